@@ -117,20 +117,24 @@ impl Replica {
     }
 
     async fn query(&self, by: DeviceId, query: &Query) -> Result<Answer, Refusal> {
-        let ask = || {
+        let ask = async || {
             self.judge(by, Need::Member)?;
-            self.core.state.read().ledger.query(by, query)
+            match query {
+                // One lookup, which is less than handing it over would take.
+                Query::Myself => self.core.state.read().ledger.query(by, query),
+                _ => self.queries.ask(by, query.clone()).await,
+            }
         };
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
-            && let Ok(Answer::Routes(routes)) = ask()
+            && let Ok(Answer::Routes(routes)) = ask().await
             // To name no peer is as good as to refuse.
             && !(routes.mirrors.is_empty() && self.in_majority())
         {
             return Ok(Answer::Routes(routes));
         }
         self.catch_up().await;
-        ask()
+        ask().await
     }
 
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {

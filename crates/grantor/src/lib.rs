@@ -20,6 +20,7 @@ mod members;
 mod node;
 mod pace;
 mod proposer;
+mod queries;
 mod raft;
 mod reads;
 mod recovery;
@@ -71,7 +72,8 @@ pub struct GrantorConfig {
     pub snapshot_bytes: u64,
     /// Milliseconds since 1970, for the audit trail only.
     pub clock: fn() -> u64,
-    /// Gives consensus a thread of its own, where it never queues behind devices' connections.
+    /// Gives consensus a thread of its own, where it never queues behind devices' connections, and
+    /// queries another.
     /// Otherwise everything runs on the caller's runtime, as a simulation needs.
     pub own_thread: bool,
 }
@@ -116,7 +118,7 @@ pub struct Grantor {
     address: String,
     tasks: JoinSet<()>,
     failure: watch::Receiver<Option<Arc<io::Error>>>,
-    _thread: Option<OwnThread>,
+    _threads: [Option<OwnThread>; 2],
 }
 
 impl Grantor {
@@ -125,9 +127,12 @@ impl Grantor {
         let disk = (config.open_disk)()?;
         let listener = config.network.listen(&config.listen).await?;
         let address = listener.address().to_owned();
-        let thread = config.own_thread.then(|| OwnThread::start("consensus")).transpose()?;
-        let consensus = thread.as_ref().map_or_else(Handle::current, OwnThread::handle);
-        let node = Arc::new(Node::new(config, consensus));
+        let thread = |name| config.own_thread.then(|| OwnThread::start(name)).transpose();
+        let threads = [thread("consensus")?, thread("queries")?];
+        let [consensus, queries] = threads
+            .each_ref()
+            .map(|own| own.as_ref().map_or_else(Handle::current, OwnThread::handle));
+        let node = Arc::new(Node::new(config, consensus, queries));
         let (failed, failure) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().accept(listener));
@@ -139,7 +144,7 @@ impl Grantor {
             failed.send_replace(Some(Arc::new(error)));
         };
         tasks.spawn_on(life, &node.consensus);
-        Ok(Self { node, address, tasks, failure, _thread: thread })
+        Ok(Self { node, address, tasks, failure, _threads: threads })
     }
 
     /// The address that was bound.

@@ -30,6 +30,8 @@ pub struct Node {
     pub config: GrantorConfig,
     /// Where Raft, the ledger and the other grantors' connections run.
     pub consensus: Handle,
+    /// Where queries are answered.
+    pub queries: Handle,
     pub counters: Arc<Counters>,
     /// For closing the connections of devices that have hung up.
     pub departures: Turns,
@@ -54,7 +56,7 @@ pub struct Phase {
 }
 
 impl Node {
-    pub fn new(config: GrantorConfig, consensus: Handle) -> Self {
+    pub fn new(config: GrantorConfig, consensus: Handle, queries: Handle) -> Self {
         let members = |roster| Arc::new(Members::new(config.network.clone(), roster));
         let phase = Phase {
             members: config.roster.as_ref().map(members),
@@ -65,6 +67,7 @@ impl Node {
             kept: Mutex::new(config.roster.clone()),
             config,
             consensus,
+            queries,
             counters: Arc::default(),
             departures: Turns::default(),
             phase: watch::Sender::new(phase),

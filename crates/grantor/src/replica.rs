@@ -21,6 +21,7 @@ use crate::intake::Lane;
 use crate::members::Members;
 use crate::node::Node;
 use crate::proposer::Proposer;
+use crate::queries::Queries;
 use crate::raft::log::{Log, load_state};
 use crate::raft::machine::{Core, Machine};
 use crate::raft::network::Dialer;
@@ -37,6 +38,7 @@ pub struct Replica {
     pub core: Arc<Core>,
     pub members: Arc<Members>,
     pub proposer: Proposer,
+    pub queries: Queries,
     pub rounds: Rounds,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Mutex<Detector>,
@@ -83,6 +85,7 @@ impl Replica {
             core,
             members,
             proposer: Proposer::default(),
+            queries: Queries::default(),
             rounds: Rounds::default(),
             leader: watch::Sender::new(None),
             detector: Mutex::new(Detector::new(Instant::now())),
@@ -106,6 +109,8 @@ impl Replica {
         spawn!(|this| this.core.refills.run(&this));
         spawn!(|this| this.proposer.run(&this.raft, this.leader.subscribe()));
         spawn!(|this| this.run_read_rounds());
+        let this = self.clone();
+        tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &node.queries);
         tokio::select! {
             biased;
             error = self.follow_raft() => error,

@@ -71,6 +71,11 @@ impl Devices {
             && self.removed <= self.count()
     }
 
+    /// A copy of the records, which shares their pages.
+    pub fn records(&self) -> Paged<Device> {
+        self.all.clone()
+    }
+
     pub fn members(&self) -> u64 {
         (self.count() - self.removed).into()
     }

@@ -33,6 +33,8 @@ mod table;
 use countdown_model::{DeviceId, GroupId, Name};
 use serde::{Deserialize, Serialize};
 
+pub use routes::Atlas;
+
 /// The whole replicated state. A clone shares its pages with the original until either changes
 /// them, so a snapshot can be written from a clone while the original carries on.
 #[derive(Clone, Serialize, Deserialize)]

@@ -18,9 +18,9 @@ pub const ANSWER_BYTES: usize = FRAME_BYTES / 2;
 const IDS_SEARCHED: usize = 20_000;
 
 impl Ledger {
-    /// Answers a question from `by`, with only what that device may see.
-    pub fn query(&self, by: DeviceId, query: &Query) -> Result<Answer, Refusal> {
-        let by = self.member(by)?;
+    /// Answers a question from `key`, with only what that device may see.
+    pub fn query(&self, key: DeviceId, query: &Query) -> Result<Answer, Refusal> {
+        let by = self.member(key)?;
         let from = |cursor: &u64| u32::try_from(*cursor).unwrap_or(u32::MAX);
         Ok(match query {
             Query::Resolve(prefix) => Answer::Resolved(self.resolve(by, prefix)?),
@@ -41,10 +41,7 @@ impl Ledger {
                 let revoked = held.filter(|s| self.caps[*s].revoked && self.may_revoke(by, *s));
                 Answer::Outstanding(self.receipt(&self.topmost(revoked.collect())))
             }
-            Query::Routes { cap, path } => match self.caps.slot(*cap)? {
-                slot if self.caps[slot].holder == by => Answer::Routes(self.routes(slot, path)),
-                _ => return Err(Refusal::NotYours),
-            },
+            Query::Routes { cap, path } => Answer::Routes(self.atlas(key, *cap)?.routes(path)),
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Shares { cursor } => {
                 let shares = self.shares.served_by(by, from(cursor));

@@ -1,18 +1,20 @@
 //! Finding the running peers that serve a path, without looking at every appointment.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Routes};
-use countdown_model::{Frames, Scope, SharePath};
+use countdown_model::refill::Terms;
+use countdown_model::{CapId, DeviceId, Frames, Refusal, Scope, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
+use crate::devices::{Device, DeviceRef};
 use crate::query::{ANSWER_BYTES, encoded_size};
-use crate::table::Slot;
+use crate::shares::Share;
+use crate::table::Paged;
 
 /// Most peers named for one folder, file or frame range.
 const PEERS_PER_ITEM: usize = 32;
@@ -21,8 +23,30 @@ const PEERS_PER_ANSWER: usize = 512;
 /// Most items below the path that one answer looks at.
 const ITEMS_PER_ANSWER: usize = 4_096;
 
-/// About the most comparisons with frame ranges for one answer, during which the ledger waits.
+/// About the most comparisons with frame ranges for one answer, during which other queries wait.
 const COMPARISONS_PER_ANSWER: usize = 1 << 22;
+
+/// All that one capability's routes depend on. It takes little to copy and shares no page that
+/// refills change, so the ledger can move on while the routes are worked out.
+pub struct Atlas {
+    cap: CapId,
+    terms: Terms,
+    share: Share,
+    devices: Paged<Device>,
+}
+
+/// Clips appointments to one capability's scope.
+///
+/// A job names a few shots and a mirror holds hundreds, so comparing the two lists for each mirror
+/// would be most of an answer's work. The index already says who holds the few items that matter.
+struct Clipper<'a> {
+    allowed: &'a Scope,
+    /// Every item that may meet `allowed`, unless there are more than the bits of a key below.
+    items: Option<BTreeMap<&'a Item, &'a Peers>>,
+    /// By which of the items a peer holds.
+    clipped: BTreeMap<u128, Option<Scope>>,
+    effort: Effort,
+}
 
 /// The comparisons that one answer has taken so far.
 #[derive(Default)]
@@ -110,11 +134,28 @@ impl Mirrors {
 }
 
 impl Ledger {
-    pub(crate) fn routes(&self, cap: Slot, path: &SharePath) -> Routes {
-        let terms = self.terms(cap);
-        let share = &self.shares[terms.share];
-        let spread = u64::from_be_bytes(self.caps.id(cap).0);
-        let (searching, clipping) = (Effort::default(), Effort::default());
+    /// The atlas of a capability that `by` holds.
+    pub fn atlas(&self, by: DeviceId, cap: CapId) -> Result<Atlas, Refusal> {
+        let (by, slot) = (self.member(by)?, self.caps.slot(cap)?);
+        if self.caps[slot].holder != by {
+            return Err(Refusal::NotYours);
+        }
+        let terms = self.terms(slot);
+        let share = self.shares[terms.share].clone();
+        Ok(Atlas { cap, terms, share, devices: self.devices.records() })
+    }
+}
+
+impl Atlas {
+    /// The running peers at, above and below `path`.
+    pub fn routes(self, path: &SharePath) -> Routes {
+        let Self { cap, terms, share, devices } = self;
+        let spread = u64::from_be_bytes(cap.0);
+        let (top, searching, narrowing) = (SharePath::root(), Effort::default(), Effort::default());
+        let near = share.mirrors.visible(&top, &terms.scope, &narrowing);
+        let near: Vec<_> = near.take(u128::BITS as usize + 1).collect();
+        let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
+        let mut clipper = Clipper::new(&terms.scope, all_near.then_some(near));
         let covering = share.mirrors.covering(path, &searching);
         let must_name = covering.len();
         let (mut mirrors, mut seen, mut bytes) = (Vec::new(), BTreeSet::new(), 0);
@@ -131,8 +172,8 @@ impl Ledger {
                 continue;
             }
             for peer in some_of(peers, spread).filter(|peer| seen.insert(*peer)) {
-                let device = &self.devices[peer];
-                let scope = clip(&share.appointments[&peer], &terms.scope, &clipping);
+                let device = &devices[peer];
+                let scope = clipper.clip(peer, || &share.appointments[&peer]);
                 let (Some(scope), Some(address)) = (scope, device.address.clone()) else {
                     continue;
                 };
@@ -147,6 +188,33 @@ impl Ledger {
             }
         }
         Routes { terms, mirrors, complete: complete && !searching.is_spent() }
+    }
+}
+
+impl<'a> Clipper<'a> {
+    fn new(allowed: &'a Scope, items: Option<Vec<(&'a Item, &'a Peers)>>) -> Self {
+        let items = items.map(BTreeMap::from_iter);
+        Self { allowed, items, clipped: BTreeMap::new(), effort: Effort::default() }
+    }
+
+    fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
+        let Self { allowed, items, clipped, effort } = self;
+        if allowed.paths().first().is_some_and(SharePath::is_root) {
+            return Some(appointed().clone());
+        }
+        let Some(items) = items else { return clip(appointed(), allowed, effort) };
+        let key = items.values().fold(0, |key, peers| key << 1 | u128::from(peers.contains(&peer)));
+        let narrowed = || {
+            let (mut paths, mut frames) = (Vec::new(), Vec::new());
+            for ((at, range), _) in items.iter().filter(|(_, peers)| peers.contains(&peer)) {
+                match range {
+                    Some(range) => frames.push(range.clone()),
+                    None => paths.extend(SharePath::canonical(at)),
+                }
+            }
+            clip(&Scope::new(paths, frames).ok()?, allowed, effort)
+        };
+        clipped.entry(key).or_insert_with(narrowed).clone()
     }
 }
 

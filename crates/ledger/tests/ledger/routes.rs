@@ -87,7 +87,33 @@ fn a_narrow_capability_gets_all_its_routes_at_once_however_large_the_share() {
     assert_eq!((named(&found), found.complete), (expected.to_vec(), true));
 }
 
-/// The ledger cannot change while a question is answered, so no owner may make one take long.
+#[test]
+fn mirrors_are_clipped_alike_whether_few_items_or_many_meet_the_scope() {
+    for others in [0, 200] {
+        let mut world = quiet_world();
+        world.add_peer("both", scope(&["a", "b/1", "c"]));
+        world.add_peer("one", scope(&["a/x/1", "a/y", "b/p.%d@5-20"]));
+        (0..others).for_each(|n| world.add_peer(&format!("m{n}"), scope(&[&format!("z/{n}")])));
+        let wanted = Some(scope(&["a/x", "b/1", "b/p.%d@1-9", "z"]));
+        let cap = world.issued("owner", grant(Issue { scope: wanted, ..issue(&["ann"], 1) }))[0];
+        let expected = [("both", scope(&["a/x", "b/1"])), ("one", scope(&["a/x/1", "b/p.%d@5-9"]))];
+        assert_eq!(named(&routes(&world, cap, "a/x")), expected);
+    }
+}
+
+#[test]
+fn an_atlas_answers_as_of_its_making_while_the_ledger_moves_on() {
+    let mut world = quiet_world();
+    world.add_peer("early", scope(&["a/b", "a/c", "a2", "d"]));
+    let cap =
+        world.issued("owner", grant(Issue { scope: Some(scope(&["a"])), ..issue(&["ann"], 1) }))[0];
+    let atlas = world.ledger.atlas(key("ann"), cap).unwrap();
+    world.ok("admin", remove("early", false));
+    assert_eq!(named(&atlas.routes(&Default::default())), [("early", scope(&["a/b", "a/c"]))]);
+    assert_eq!(named(&routes(&world, cap, "")), []);
+}
+
+/// Questions are answered one at a time, so no owner may make one take long.
 #[test]
 fn a_question_about_many_paths_among_many_ranges_stops_early_but_still_routes_each_file() {
     let mut world = quiet_world();

@@ -71,14 +71,7 @@ impl Outcome {
 
 impl Asker {
     pub async fn register(group: Group, caps: Vec<CapId>, most_unanswered: usize) -> Result<Self> {
-        let here = Hash(group.network().device().0);
-        let whereabouts = Whereabouts { machine: here, boot: here, lock: here };
-        // Nothing reads from these peers, so nothing dials the address.
-        let start =
-            Command::StartRun { previous: None, whereabouts, address: "127.0.0.1:0".into() };
-        let Done::Started(run) = group.command(start).await? else {
-            bail!("the group gave the wrong kind of answer");
-        };
+        let run = start_run(&group).await?;
         let line = |cap| Line { cap, granted: 0, served: 0, due: None };
         Ok(Self {
             link: group.refills(),
@@ -209,6 +202,18 @@ impl Asker {
             }
         }
         Ok(())
+    }
+}
+
+/// Registers the device as a serving peer.
+pub async fn start_run(group: &Group) -> Result<RunId> {
+    let here = Hash(group.network().device().0);
+    let whereabouts = Whereabouts { machine: here, boot: here, lock: here };
+    // Nothing reads from these peers, so nothing dials the address.
+    let start = Command::StartRun { previous: None, whereabouts, address: "127.0.0.1:0".into() };
+    match group.command(start).await? {
+        Done::Started(run) => Ok(run),
+        _ => bail!("the group gave the wrong kind of answer"),
     }
 }
 

@@ -28,9 +28,6 @@ pub struct Args {
     /// Meanwhile this many devices join at once, and then connect again at once
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=45_000))]
     crowd: u16,
-    /// Cores for them [default: those of the load]
-    #[arg(long, value_name = "LIST")]
-    crowd_cores: Option<Cores>,
 }
 
 /// The processes that play the devices.
@@ -48,7 +45,7 @@ pub struct Part {
 
 impl Crowd {
     /// Invites the devices, and has them ready to start.
-    pub(super) async fn gather(bed: &Bed, args: &Args, load: &Cores) -> Result<Self> {
+    pub(super) async fn gather(bed: &Bed, args: &Args, cores: &Cores) -> Result<Self> {
         let (seed, count) = (rand::random(), args.crowd);
         in_bulk((0..count).map(async |index| {
             let name = format!("crowd-{index}").parse()?;
@@ -65,7 +62,7 @@ impl Crowd {
             let launch = Launch {
                 program: std::env::current_exe()?,
                 arguments: words.chain(numbers).map(Into::into).collect(),
-                cores: Some(args.crowd_cores.as_ref().unwrap_or(load).clone()),
+                cores: Some(cores.clone()),
                 ..Launch::default()
             };
             parts.push(launch.start()?);

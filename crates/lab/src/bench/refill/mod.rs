@@ -5,6 +5,7 @@
 
 mod asker;
 pub mod crowd;
+mod flood;
 mod trials;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
 use asker::{Asker, Outcome};
 use crowd::Crowd;
+use flood::Flood;
 use trials::Fault;
 
 const HOLDERS: usize = 5_000;
@@ -61,6 +63,12 @@ pub struct Args {
     fault: Option<Fault>,
     #[command(flatten)]
     crowd: crowd::Args,
+    /// Meanwhile this many agents ask for their routes, each again as soon as it is answered
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=4_000))]
+    routes: u16,
+    /// Cores for the crowd and for those agents [default: those of the load]
+    #[arg(long, value_name = "LIST")]
+    crowd_cores: Option<Cores>,
     #[command(flatten)]
     common: Common,
 }
@@ -107,7 +115,9 @@ async fn measure(args: &Args) -> Result<()> {
         Ok(asker)
     }))
     .await?;
-    let crowd = Crowd::gather(&bed, &args.crowd, &args.cores).await?;
+    let crowd_cores = args.crowd_cores.as_ref().unwrap_or(&args.cores);
+    let crowd = Crowd::gather(&bed, &args.crowd, crowd_cores).await?;
+    let flood = Flood::gather(&bed, args.routes.into()).await?;
 
     let span = Span::after_warm_up(&args.common);
     let mean_gap = args.rate.map(|rate| Duration::from_secs_f64(peers.len() as f64 / rate as f64));
@@ -119,6 +129,7 @@ async fn measure(args: &Args) -> Result<()> {
         trials::observe(&bed, span, args.fault),
         trials::revoke(&bed, span, &doomed),
         crowd.rush(span),
+        flood.pour(span, crowd_cores.clone()),
     )?;
     let mut outcome = Outcome::new();
     for task in tasks {

@@ -1,0 +1,109 @@
+//! Agents that ask for their routes without pause, on a share laid out like the cooperative's.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use countdown_model::command::{Command, Issue, Version};
+use countdown_model::query::{Answer, Query};
+use countdown_model::{CapId, Hash, Name, Scope, SharePath};
+use countdown_wire::Group;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use super::asker;
+use crate::bench::{Bed, PLENTY, Span, Tally, on_cores};
+use crate::cast::{in_bulk, issue, issued};
+use crate::host::cores::Cores;
+
+const SHARE: &str = "shots";
+const MIRRORS: usize = 336;
+const SHOTS: usize = 2_500;
+const SHOTS_IN_A_JOB: usize = 8;
+
+/// Each agent's link, not yet connected, and its capability.
+pub struct Flood(Vec<(Group, CapId)>);
+
+impl Flood {
+    /// Starts the mirrors' runs, and gives each of `agents` a job.
+    pub(super) async fn gather(bed: &Bed, agents: usize) -> Result<Self> {
+        if agents == 0 {
+            return Ok(Self(Vec::new()));
+        }
+        let share: Name = SHARE.parse()?;
+        let version = Version { root: Hash::default(), files: 0, bytes: 0 };
+        bed.admin.command(Command::Publish { share: share.clone(), version }).await?;
+        let mirrors = bed.admit("mirror", MIRRORS).await?;
+        in_bulk(mirrors.iter().enumerate().map(async |(index, peer)| {
+            let holds = |shot: &usize| (index + 31 * shot) % MIRRORS < copies(*shot);
+            let scope = Scope::parse((0..SHOTS).filter(holds).map(folder))?;
+            let appoint = Command::Appoint { share: share.clone(), peer: peer.clone(), scope };
+            bed.admin.command(appoint).await?;
+            asker::start_run(&bed.cast.link(peer.as_str(), &bed.roster)).await
+        }))
+        .await?;
+        let agents = bed.admit("agent", agents).await?;
+        let jobs = in_bulk(agents.iter().map(async |name| {
+            // Each tenfold range of shots is as popular as the next.
+            let shot = || (SHOTS as f64).powf(rand::random()) as usize - 1;
+            let scope = Some(Scope::parse((0..SHOTS_IN_A_JOB).map(|_| folder(shot())))?);
+            let issue = Issue { scope, ..issue(vec![name.clone()], PLENTY, 1) };
+            let grant = Command::Grant { share: share.clone(), issue, for_mirror: false };
+            Ok((bed.cast.link(name.as_str(), &bed.roster), issued(&bed.admin, grant).await?[0]))
+        }));
+        Ok(Self(jobs.await?))
+    }
+
+    /// Asks on `cores` until the span ends, and prints the answers' rate, size and wait.
+    pub(super) async fn pour(self, span: Span, cores: Cores) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let (done, outcome) = oneshot::channel();
+        std::thread::spawn(move || done.send(on_cores(&cores, self.ask_all(span))));
+        outcome.await?
+    }
+
+    async fn ask_all(self, span: Span) -> Result<()> {
+        let agents: JoinSet<_> =
+            self.0.into_iter().map(|(link, cap)| ask(link, cap, span)).collect();
+        let (mut waits, mut bytes) = (Tally::new(), 0);
+        for agent in agents.join_all().await {
+            let (own, own_bytes) = agent?;
+            waits.absorb(&own);
+            bytes += own_bytes;
+        }
+        let (rate, each) = (waits.count() as f64 / span.seconds(), bytes / waits.count().max(1));
+        println!("{rate:.0} routes/s bytes_each={each} {}", waits.percentiles());
+        Ok(())
+    }
+}
+
+/// The waits for the answers inside `span`, and their bytes.
+async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Tally, u64)> {
+    let (mut waits, mut bytes) = (Tally::new(), 0);
+    while Instant::now() < span.until {
+        let (asked, path) = (Instant::now(), SharePath::root());
+        let Answer::Routes(routes) = link.query(Query::Routes { cap, path }).await? else {
+            bail!("the group gave the wrong kind of answer");
+        };
+        if span.contains(Instant::now()) {
+            waits.record(asked.elapsed());
+            bytes += postcard::to_stdvec(&routes)?.len() as u64;
+        }
+    }
+    Ok((waits, bytes))
+}
+
+/// The mirrors of a shot, the first of which are the most wanted.
+fn copies(shot: usize) -> usize {
+    match shot {
+        0..5 => 168,
+        5..25 => 67,
+        25..500 => 16,
+        _ => 6,
+    }
+}
+
+fn folder(shot: usize) -> String {
+    format!("plates/sh{shot:04}")
+}
