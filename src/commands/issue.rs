@@ -66,61 +66,38 @@ struct Wanted {
 
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut issue = self.wanted.issue()?;
-        let client = context.client()?;
+        let (issue, client) = (self.wanted.issue()?, context.client()?);
+        let mut measure = None;
         if issue.scope.is_some() || self.wanted.needs_sizes() {
             let catalog = own_catalog(context, &client, &self.share).await?;
             let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
             check_scope(&catalog, &scope, context.out)?;
             if self.wanted.needs_sizes() {
-                let measure = catalog.measure(&scope).map_err(Refusal::from)?;
-                issue.reads = self.wanted.reads_for(measure)?;
-                if self.wanted.dry_run {
-                    return print_plan(
-                        measure.files,
-                        measure.bytes,
-                        issue.reads,
-                        measure.reads,
-                        context.out,
-                    );
-                }
+                measure = Some(catalog.measure(&scope).map_err(Refusal::from)?);
             }
         }
-        print_issued(&client.grant(self.share, issue.clone()).await?, &issue, context.out)
+        let grant = async |issue| client.grant(self.share, issue).await;
+        self.wanted.conclude(issue, measure, grant, context.out).await
     }
 }
 
 impl Delegate {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut issue = self.wanted.issue()?;
-        let client = context.client()?;
+        let (issue, client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
+        let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = client.show(parent).await?.terms.scope;
             let scope = issue.scope.clone().unwrap_or_else(|| held.clone());
             if let Some(item) = held.first_outside(&scope) {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
             }
-            let listing = context.out.waiting("listing");
-            let measure =
-                measure(&client.capability(parent).patient().walk(Some(&scope)).await?, &scope);
-            drop(listing);
-            issue.reads = self.wanted.reads_for(measure)?;
-            if self.wanted.dry_run {
-                return print_plan(
-                    measure.files,
-                    measure.bytes,
-                    issue.reads,
-                    measure.reads,
-                    context.out,
-                );
-            }
+            let _listing = context.out.waiting("listing");
+            let inventory = client.capability(parent).patient().walk(Some(&scope)).await?;
+            measure = Some(measure_alone(&inventory, &scope));
         }
-        print_issued(
-            &client.delegate(parent, issue.clone(), self.pooled).await?,
-            &issue,
-            context.out,
-        )
+        let delegate = async |issue| client.delegate(parent, issue, self.pooled).await;
+        self.wanted.conclude(issue, measure, delegate, context.out).await
     }
 }
 
@@ -145,6 +122,23 @@ impl Wanted {
         self.reads.is_none() || self.dry_run
     }
 
+    /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed.
+    async fn conclude(
+        &self,
+        mut issue: Issue,
+        measure: Option<Measure>,
+        send: impl AsyncFnOnce(Issue) -> Result<Vec<CapId>, Refusal>,
+        out: Output,
+    ) -> Result<()> {
+        if let Some(measure) = measure {
+            issue.reads = self.reads_for(measure)?;
+            if self.dry_run {
+                return print_plan(measure, issue.reads, out);
+            }
+        }
+        print_issued(&send(issue.clone()).await?, &issue, out)
+    }
+
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
         let passes = measure.reads.saturating_mul(self.passes.unwrap_or(1));
         let reads = self.reads.unwrap_or(passes.saturating_add(spare_reads(measure.blocks)));
@@ -155,17 +149,12 @@ impl Wanted {
 
 /// What a holder of just `scope` pays. It also lists the folders on the way, which show it so
 /// little that each is one page.
-fn measure(inventory: &Inventory, scope: &Scope) -> Measure {
+fn measure_alone(inventory: &Inventory, scope: &Scope) -> Measure {
     let tops = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
     let on_the_way: BTreeSet<&str> =
         tops.flat_map(|top| top.lineage().filter(|above| *above != top.as_str())).collect();
-    Measure {
-        files: inventory.files.len() as u64,
-        folders: (inventory.folders.len() + on_the_way.len()) as u64,
-        bytes: inventory.bytes(),
-        blocks: inventory.blocks(),
-        reads: inventory.reads().saturating_add(on_the_way.len() as u64),
-    }
+    let (below, above) = (inventory.measure(), on_the_way.len() as u64);
+    Measure { folders: below.folders + above, reads: below.reads.saturating_add(above), ..below }
 }
 
 fn leaves(text: &str) -> Result<u32, String> {
@@ -173,7 +162,8 @@ fn leaves(text: &str) -> Result<u32, String> {
 }
 
 /// The result of `--dry-run`.
-pub fn print_plan(files: u64, bytes: u64, reads: u64, pass: u64, out: Output) -> Result<()> {
+pub fn print_plan(measure: Measure, reads: u64, out: Output) -> Result<()> {
+    let Measure { files, bytes, reads: pass, .. } = measure;
     let value = json!({"files": files, "bytes": bytes, "reads": reads, "reads_per_pass": pass});
     let rows = [
         ["files".into(), number(files)],

@@ -119,8 +119,7 @@ impl Get {
         let inventory = capability.walk(scope.as_ref()).await?;
         drop(listing);
         if self.dry_run {
-            let (files, reads) = (inventory.files.len() as u64, inventory.reads());
-            return super::issue::print_plan(files, inventory.bytes(), reads, reads, context.out);
+            return super::issue::print_plan(inventory.measure(), inventory.reads(), context.out);
         }
 
         let bar = context.out.progress("downloading");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countdown_content::{FileEntry, Kind};
+use countdown_content::{FileEntry, Kind, Measure};
 use countdown_model::{Refusal, Scope, SharePath};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -35,6 +35,12 @@ impl Inventory {
     /// The units that finding and reading every file once costs.
     pub fn reads(&self) -> u64 {
         self.blocks().saturating_add(self.listing_reads)
+    }
+
+    /// All of those figures.
+    pub fn measure(&self) -> Measure {
+        let (files, folders) = (self.files.len() as u64, self.folders.len() as u64);
+        Measure { files, folders, bytes: self.bytes(), blocks: self.blocks(), reads: self.reads() }
     }
 }
 
