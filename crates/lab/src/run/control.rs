@@ -22,12 +22,12 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use super::daemon::vacated;
 use super::layout::listening_for;
 use super::line::Line;
 use super::part::Part;
 use super::stock;
 use crate::host::clock::{Alarm, Clock};
+use crate::net::addresses::vacated;
 
 /// Replies gather up to this size before they are sent.
 const FLUSH_BYTES: usize = 64 << 10;
@@ -45,10 +45,10 @@ pub async fn listen(part: &'static Part) -> Result<()> {
     part.map.fabric.heal_everything();
     let folder: Arc<Path> = stock::common_folder(part).into();
     for &node in part.daemons.keys().filter(|node| **node > part.layout.owner()) {
-        let address = listening_for(part.layout.places[node].address).to_string();
-        vacated(&address).await;
+        let address = listening_for(part.layout.places[node].address);
+        vacated(address).await;
         let (mut listener, folder) =
-            (part.network(node, node).listen(&address).await?, folder.clone());
+            (part.network(node, node).listen(&address.to_string()).await?, folder.clone());
         tokio::spawn(async move {
             while let Some(connection) = listener.accept().await {
                 tokio::spawn(serve(connection, folder.clone()));

@@ -29,6 +29,7 @@ use super::part::Part;
 use crate::cast;
 use crate::host::disk::SlowDisk;
 use crate::host::process::{Launch, Process};
+use crate::net::addresses::vacated;
 
 /// How often `countdown serve` writes its figures.
 const STATS_EVERY: Duration = Duration::from_millis(250);
@@ -306,7 +307,7 @@ impl Part {
             whereabouts: Whereabouts { machine: here, boot: here, lock: here },
         };
         let start = async {
-            vacated(&config.listen).await;
+            vacated(listening_for(place.address)).await;
             Peer::start(config).await
         };
         let peer = match tokio::select! { biased; _ = &mut killed => return, it = start => it } {
@@ -330,16 +331,6 @@ impl Part {
                 self.record.lock().refills.push(sample);
             }
         }
-    }
-}
-
-/// A crashed run's tasks, and its listener with them, end a moment after it is dropped.
-pub async fn vacated(address: &str) {
-    for _ in 0..100 {
-        if std::net::TcpListener::bind(address).is_ok() {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
