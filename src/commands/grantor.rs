@@ -1,21 +1,16 @@
 //! `grantor`: founding, running and changing a group.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{fs, io};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_grantor::{Grantor, GrantorConfig};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, Name, Refusal, escape};
-use countdown_storage::FileDisk;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::daemon::{self, Listening};
-use crate::input::shown;
 use crate::metrics;
 use crate::output::counted;
 
@@ -43,13 +38,7 @@ pub enum GrantorCommand {
         member: String,
     },
     /// Make a new group from a backup. Devices and shares are kept; no capability is
-    Restore {
-        /// A copy of the folder `grantor` in any grantor's home
-        backup: PathBuf,
-        /// Waiting grantors with new homes
-        #[arg(required = true, value_name = "KEY@ADDR", value_parser = endpoint)]
-        members: Vec<Endpoint>,
-    },
+    Restore(super::restore::Restore),
 }
 
 #[derive(clap::Args)]
@@ -71,7 +60,7 @@ pub struct Run {
 
 impl GrantorCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let is_new = matches!(self, Self::Init { .. } | Self::Restore { .. });
+        let is_new = matches!(self, Self::Init { .. } | Self::Restore(_));
         let roster = match self {
             Self::Run(run) => return run.run(context).await,
             Self::Init { members, name } => {
@@ -91,14 +80,10 @@ impl GrantorCommand {
                 countdown_grantor::remove(&context.group()?, member).await?;
                 current_roster(context).await?
             }
-            Self::Restore { backup, members } => {
-                // Opening a log may repair it, and the backup must stay as it is.
-                let scratch = tempfile::tempdir()?;
-                let disk = copy_of(&backup, scratch.path()).map_err(|error| {
-                    Refusal::BadInput(format!("cannot read `{}`: {error}", shown(&backup)))
-                })?;
-                countdown_grantor::restore(context.network()?, full_size(members)?, disk).await?
-            }
+            Self::Restore(restore) => match restore.run(context).await? {
+                Some(roster) => roster,
+                None => return Ok(()),
+            },
         };
         context.home.save_roster(&roster)?;
         // A new group has yet to elect its leader.
@@ -150,7 +135,7 @@ impl Run {
     }
 }
 
-fn endpoint(text: &str) -> Result<Endpoint> {
+pub fn endpoint(text: &str) -> Result<Endpoint> {
     let endpoint: Endpoint = text.parse()?;
     daemon::address(&endpoint.address).map_err(anyhow::Error::msg)?;
     if endpoint.address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
@@ -159,19 +144,7 @@ fn endpoint(text: &str) -> Result<Endpoint> {
     Ok(endpoint)
 }
 
-fn copy_of(backup: &Path, scratch: &Path) -> io::Result<Arc<FileDisk>> {
-    let copy = scratch.join("grantor");
-    fs::create_dir(&copy)?;
-    for file in fs::read_dir(backup)? {
-        let file = file?;
-        if file.path().is_file() {
-            fs::copy(file.path(), copy.join(file.file_name()))?;
-        }
-    }
-    FileDisk::with_witness(&copy, &scratch.join("witness"), &[])
-}
-
-fn full_size(members: Vec<Endpoint>) -> Result<Vec<Endpoint>, Refusal> {
+pub fn full_size(members: Vec<Endpoint>) -> Result<Vec<Endpoint>, Refusal> {
     match members.len() {
         3 | 5 => Ok(members),
         given => {

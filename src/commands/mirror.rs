@@ -170,10 +170,6 @@ async fn adopt(context: &Context, share: Name, folder: PathBuf) -> Result<()> {
         bail!(Refusal::BadInput(format!("`{}` is not a folder", shown(&folder))));
     }
     let client = context.client()?;
-    // A device that is not appointed yet may not see the share, but is told if there is none.
-    if let Err(unknown @ Refusal::NoSuchName(_)) = client.share(share.clone()).await {
-        bail!(unknown);
-    }
     let keeper = Keeper::new(client, Arc::new(context.library()?), context.home.clone());
     let progress = hashing(context.out.progress("hashing"));
     match keeper.adopt(&share, folder.canonicalize()?, progress).await? {

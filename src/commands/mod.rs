@@ -10,6 +10,7 @@ mod issue;
 mod mirror;
 mod mount;
 mod read;
+mod restore;
 mod revoke;
 mod serve;
 mod share;
@@ -20,6 +21,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::CommandFactory;
+use countdown_mirror::Titles;
 
 use crate::context::Context;
 
@@ -97,7 +99,10 @@ impl Command {
             Self::Join(command) => command.run(context).await,
             Self::Remove(command) => command.run(context).await,
             Self::Devices(command) => command.run(context).await,
-            Self::Serve(command) => command.run(context).await,
+            Self::Serve(command) => {
+                Titles::new(&context.home).review(&context.client()?).await?;
+                command.run(context).await
+            }
             Self::Share(command) => command.run(context).await,
             Self::Mirror(command) => command.run(context).await,
             Self::Grant(command) => command.run(context).await,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Catalog, Progress};
-use countdown_mirror::Order;
+use countdown_mirror::{Order, Titles};
 use countdown_model::{Name, Refusal, Scope};
 use futures::future::try_join_all;
 use indicatif::{HumanBytes, ProgressBar};
@@ -51,6 +51,7 @@ impl Share {
             Some(unchanged) if unchanged.newest == version => unchanged.id,
             _ => client.publish(name.clone(), version).await?,
         };
+        Titles::new(&context.home).record(&client, &name, id, &myself.name).await?;
         library.bind(&name, version.root, id).map_err(Refusal::from)?;
 
         let mirrors = earlier.filter(|share| share.newest != version).map(|s| s.appointments);

@@ -2,7 +2,7 @@
 
 use rustix::process::{Signal, kill_process};
 
-use crate::common::{Device, Process, Ran, Sandbox, copy_folder, noise, write};
+use crate::common::{Device, Process, Ran, Sandbox, noise, write};
 
 #[test]
 fn a_group_is_founded_joined_and_restarted_by_the_documented_commands() {
@@ -84,35 +84,11 @@ fn only_the_founders_key_founds_a_group_and_only_once() {
     assert_eq!(admin.json("status")["group"], group);
 }
 
-#[test]
-fn a_restored_backup_is_a_new_group_in_which_old_capabilities_do_not_work() {
-    let sandbox = Sandbox::new();
-    let admin = sandbox.device("admin");
-    let mut lost = start_grantors(&sandbox, &admin, 31..=33);
-    admin.ok(&format!("grantor init {}", endpoints(&lost)));
-    write(sandbox.path("invitation"), admin.ok("invite agent"));
-    let agent = sandbox.device("agent");
-    agent.ok("join invitation");
-    let old = share_with_self(&sandbox, &admin);
-    let leader = admin.json("status")["leader"].clone();
-    let leader = (31..=33).map(|n| host(&sandbox, n)).find(|host| leader == host.ok("id")).unwrap();
-    assert!(lost.iter_mut().all(Process::stop));
-    copy_folder(&leader.home.join("grantor"), &sandbox.path("backup"));
-
-    let grantors = start_grantors(&sandbox, &admin, 34..=36);
-    admin.ok(&format!("grantor restore backup {}", endpoints(&grantors)));
-    std::fs::copy(admin.home.join("group.json"), agent.home.join("group.json")).unwrap();
-    let _peer = admin.start("serve");
-    admin.refused(4, &format!("cat {old} f"));
-    let new = admin.ok("grant reel --to agent --reads 1");
-    assert_eq!(agent.bytes(&format!("cat {new} f")), noise("f", 100));
-}
-
-fn host(sandbox: &Sandbox, number: u8) -> Device<'_> {
+pub fn host(sandbox: &Sandbox, number: u8) -> Device<'_> {
     sandbox.device(&format!("host-{number}"))
 }
 
-fn start_grantors(
+pub fn start_grantors(
     sandbox: &Sandbox,
     founder: &Device,
     hosts: impl Iterator<Item = u8>,
@@ -122,13 +98,13 @@ fn start_grantors(
     hosts.map(|n| host(sandbox, n).start(&run(n))).collect()
 }
 
-fn endpoints(grantors: &[Process]) -> String {
+pub fn endpoints(grantors: &[Process]) -> String {
     let each =
         grantors.iter().map(|grantor| grantor.first_line.strip_prefix("listening ").unwrap());
     each.collect::<Vec<_>>().join(" ")
 }
 
-fn share_with_self(sandbox: &Sandbox, admin: &Device) -> String {
+pub fn share_with_self(sandbox: &Sandbox, admin: &Device) -> String {
     write(sandbox.path("reel/f"), noise("f", 100));
     admin.ok("share reel --name reel");
     admin.ok("grant reel --to admin --reads 10")

@@ -12,4 +12,5 @@ mod hosts;
 mod mirrors;
 mod mount;
 mod operating;
+mod restore;
 mod usage;

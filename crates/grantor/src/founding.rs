@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_ledger::{Ledger, Standing};
+use countdown_ledger::{Ledger, Powers, Standing};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Refusal, escape};
@@ -41,24 +41,30 @@ pub async fn found(
     establish(&*network, members, |group| Ledger::found(group, admin, admin_name)).await
 }
 
-/// Like [`found`], but starts from `backup`, a copy of any one grantor's data folder. Devices and
-/// shares are kept. No earlier capability works, since the backup may lack its revocation.
-pub async fn restore(
-    network: Arc<dyn Network>,
-    members: Vec<Endpoint>,
-    backup: Arc<dyn Disk>,
-) -> Result<Roster, Refusal> {
+/// The ledger in a copy of any one grantor's data folder.
+pub async fn read_backup(backup: Arc<dyn Disk>) -> Result<Ledger, Refusal> {
     let unreadable = |error| Refusal::BadInput(format!("cannot read the backup: {error}"));
     let (log, condition) = Log::open(backup).await.map_err(unreadable)?;
     let state = replay(&log).await;
     log.store.close().await.map_err(unreadable)?;
-    let state = state.map_err(unreadable)?.ok_or_else(|| {
+    state.map_err(unreadable)?.map(|state| state.ledger).ok_or_else(|| {
         Refusal::BadInput(format!("the backup holds no ledger ({condition:?}); try another"))
-    })?;
-    if !matches!(state.ledger.standing(network.device()), Standing::Admin) {
+    })
+}
+
+/// Like [`found`], but starts from `backup`, as [`Ledger::restored_as`] describes. `trusted` must
+/// include this device.
+pub async fn restore(
+    network: Arc<dyn Network>,
+    members: Vec<Endpoint>,
+    backup: &Ledger,
+    trusted: impl Fn(&Name) -> bool,
+) -> Result<Roster, Refusal> {
+    let is_me = |it: &Powers| it.key == network.device() && it.admin && trusted(&it.name);
+    if !backup.powers().iter().any(is_me) {
         return Err(Refusal::Denied("this device is no administrator in the backup".into()));
     }
-    establish(&*network, members, |group| state.ledger.restored_as(group)).await
+    establish(&*network, members, |group| backup.restored_as(group, trusted)).await
 }
 
 /// Adds a grantor, moves one to a new address, or brings back one that has only its key left.

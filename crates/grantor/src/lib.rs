@@ -41,8 +41,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use countdown_ledger::Powers;
 use countdown_wire::OwnThread;
-pub use founding::{add, found, remove, restore};
+pub use founding::{add, found, read_backup, remove, restore};
 use node::Node;
 pub use recovery::rule as recovery_rule;
 pub use stats::GrantorStats;

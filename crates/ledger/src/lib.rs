@@ -62,6 +62,16 @@ pub enum Standing {
     Admin,
 }
 
+/// What a member can reach without being granted it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Powers {
+    pub name: Name,
+    pub key: DeviceId,
+    pub admin: bool,
+    /// The shares that it is appointed to. It may fetch their newest versions unasked.
+    pub mirrors: Vec<Name>,
+}
+
 /// Figures for metrics. Those that say "ever" only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
@@ -93,9 +103,10 @@ impl Ledger {
         ledger
     }
 
-    /// This ledger as the start of another group. Devices, shares, appointments and the audit trail
-    /// are kept. No capability, run or invitation is: the backup may predate its revocation or use.
-    pub fn restored_as(&self, group: GroupId) -> Self {
+    /// This ledger as the start of another group. Devices, shares and the audit trail are kept. No
+    /// capability, run or invitation is: the backup may predate its revocation or use. It may
+    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`Powers`].
+    pub fn restored_as(&self, group: GroupId, trusted: impl Fn(&Name) -> bool) -> Self {
         let mut ledger = Self::empty(group);
         ledger.devices = self.devices.restored();
         ledger.shares = self.shares.restored();
@@ -109,7 +120,24 @@ impl Ledger {
             ledger.scopes.release(cap.scope);
         }
         ledger.scopes.trim();
+        for device in 0..ledger.devices.count() {
+            if !trusted(&ledger.devices[device].name) {
+                ledger.devices[device].admin = false;
+                ledger.drop_appointments(device);
+            }
+        }
         ledger
+    }
+
+    /// Every device that was not removed, in the order of joining.
+    pub fn powers(&self) -> Vec<Powers> {
+        let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let powers = |device| {
+            let devices::Device { name, key, admin, .. } = self.devices[device].clone();
+            let mirrors = self.shares.mirrored_by(device).map(|s| self.shares[s].name.clone());
+            Powers { name, key, admin, mirrors: mirrors.collect() }
+        };
+        members.map(powers).collect()
     }
 
     /// The group that this ledger belongs to.

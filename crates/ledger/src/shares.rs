@@ -59,6 +59,11 @@ impl Shares {
         self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
     }
 
+    /// Those of them that it does not own.
+    pub fn mirrored_by(&self, peer: DeviceRef) -> impl Iterator<Item = ShareId> {
+        self.served_by(peer, 0).filter(move |share| self[*share].owner != peer)
+    }
+
     /// The same shares and appointments, with no peer running.
     pub fn restored(&self) -> Self {
         let mut shares = self.clone();
@@ -133,6 +138,13 @@ impl Ledger {
         let row = Row::new(call, AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });
         self.withdraw(peer, share, &mut call.outbox);
+    }
+
+    /// For a peer that has no run.
+    pub(crate) fn drop_appointments(&mut self, peer: DeviceRef) {
+        for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {
+            self.set_appointment(share, peer, None);
+        }
     }
 
     /// The share of that name, if `by` owns it.

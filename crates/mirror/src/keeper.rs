@@ -1,6 +1,6 @@
 //! The peer's side.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +10,12 @@ use countdown_content::{Adopted, Library, Manifest, Progress};
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Name, Refusal};
 use countdown_wire::Home;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Order;
+use crate::store::Store;
+use crate::{Order, Titles, blocking};
 
-const COPIES_FILE: &str = "copies.json";
 /// How often a peer looks for orders unasked, in case it missed a nudge.
 const ROUND: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(1);
@@ -36,12 +36,6 @@ pub struct Keeper {
 pub struct Holdings {
     pub held: u64,
     pub missing: u64,
-}
-
-/// The folders in which to look for a share's files before fetching them.
-#[derive(Default, Serialize, Deserialize)]
-struct Copies {
-    folders: BTreeMap<Name, PathBuf>,
 }
 
 impl Keeper {
@@ -90,9 +84,8 @@ impl Keeper {
         folder: PathBuf,
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Option<Holdings>, Refusal> {
-        let mut copies = self.copies()?;
-        copies.folders.insert(share.clone(), folder.clone());
-        self.home.save(COPIES_FILE, &copies).map_err(local)?;
+        self.record_title(share).await?;
+        Store(&self.home).set_adopted(share, Some(folder.clone()))?;
 
         let Some(order) = self.orders().await?.into_iter().rfind(|order| order.share == *share)
         else {
@@ -172,12 +165,11 @@ impl Keeper {
 
     /// Returns the number of files that had to be fetched.
     async fn fulfil(&self, order: &CapView) -> Result<usize, Refusal> {
+        self.record_title(&order.share).await?;
         let manifest = self.manifest(order).await?;
-        let store = self.home.path().join("mirrors").join(order.share.as_str());
-        let store = store.join(order.terms.root.to_string());
-        std::fs::create_dir_all(&store).map_err(local)?;
+        let store = Store(&self.home).version(&order.share, order.terms.root)?;
 
-        if let Some(copy) = self.copies()?.folders.remove(&order.share)
+        if let Some(copy) = Store(&self.home).adopted(&order.share)?
             && let Err(refusal) = self.look_in(copy, order, &manifest, drop).await
         {
             tracing::warn!(share = %order.share, "cannot use the adopted copy: {refusal}");
@@ -222,16 +214,8 @@ impl Keeper {
         Ok(blocking(adopt).await?)
     }
 
-    fn copies(&self) -> Result<Copies, Refusal> {
-        Ok(self.home.load(COPIES_FILE).map_err(local)?.unwrap_or_default())
+    async fn record_title(&self, name: &Name) -> Result<(), Refusal> {
+        let share = self.client.share(name.clone()).await?;
+        Titles::new(&self.home).record(&self.client, name, share.id, &share.owner).await
     }
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let outcome = tokio::task::spawn_blocking(work).await;
-    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
-
-fn local(error: std::io::Error) -> Refusal {
-    Refusal::Unavailable(format!("the device's home cannot be used: {error}"))
 }

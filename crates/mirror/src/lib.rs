@@ -7,6 +7,20 @@
 
 mod keeper;
 mod order;
+mod store;
+mod titles;
+
+use countdown_model::Refusal;
 
 pub use keeper::{Holdings, Keeper};
 pub use order::{Fulfilment, Order};
+pub use titles::Titles;
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+fn local(error: std::io::Error) -> Refusal {
+    Refusal::Unavailable(format!("the device's home cannot be used: {error}"))
+}

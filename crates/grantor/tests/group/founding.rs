@@ -1,6 +1,6 @@
 //! Making groups.
 
-use countdown_grantor::{Grantor, GrantorConfig, found, restore};
+use countdown_grantor::{Grantor, GrantorConfig, found, read_backup, restore};
 use countdown_model::command::Command;
 use countdown_model::group::{Endpoint, Hello};
 use countdown_model::query::Query;
@@ -73,8 +73,8 @@ async fn a_restored_backup_is_a_new_group_in_which_no_old_capability_works() {
     for _ in 0..3 {
         new.another().await;
     }
-    let backup = old.members[0].drive.mount();
-    let roster = restore(new.admin.clone(), new.endpoints(), backup).await.unwrap();
+    let backup = read_backup(old.members[0].drive.mount()).await.unwrap();
+    let roster = restore(new.admin.clone(), new.endpoints(), &backup, |_| true).await.unwrap();
     assert_ne!(roster.group, group.roster().group);
     let restored = Group::new(new.admin.clone(), roster);
     assert!(!is_live(&restored, cap).await);

@@ -1,0 +1,62 @@
+//! Where a mirror's files are: those that it fetched, and those that it was told of.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use countdown_model::{Hash, Name, Refusal};
+use countdown_wire::Home;
+use serde::{Deserialize, Serialize};
+
+use crate::local;
+
+const COPIES_FILE: &str = "copies.json";
+
+pub(crate) struct Store<'a>(pub &'a Home);
+
+/// The folders in which to look for a share's files before fetching them.
+#[derive(Default, Serialize, Deserialize)]
+struct Copies {
+    folders: BTreeMap<Name, PathBuf>,
+}
+
+impl Store<'_> {
+    /// The folder that a version is fetched to, made if need be.
+    pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
+        let folder = self.top().join(share.as_str()).join(root.to_string());
+        fs::create_dir_all(&folder).map(|()| folder).map_err(local)
+    }
+
+    pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
+        Ok(self.copies()?.folders.remove(share))
+    }
+
+    pub fn set_adopted(&self, share: &Name, folder: Option<PathBuf>) -> Result<(), Refusal> {
+        let mut copies = self.copies()?;
+        copies.folders.remove(share);
+        copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
+        self.0.save(COPIES_FILE, &copies).map_err(local)
+    }
+
+    /// Durably puts what was kept for `share` out of reach of that name. Deletes nothing.
+    pub fn set_aside(&self, share: &Name) -> Result<(), Refusal> {
+        let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let folder = top.join(share.as_str());
+        if folder.exists() {
+            // No share's name has a space.
+            let aside = top.join(format!("{share} set aside {}", now.as_millis()));
+            tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());
+            fs::rename(folder, aside).and_then(|()| File::open(top)?.sync_all()).map_err(local)?;
+        }
+        self.set_adopted(share, None)
+    }
+
+    fn copies(&self) -> Result<Copies, Refusal> {
+        Ok(self.0.load(COPIES_FILE).map_err(local)?.unwrap_or_default())
+    }
+
+    fn top(&self) -> PathBuf {
+        self.0.path().join("mirrors")
+    }
+}

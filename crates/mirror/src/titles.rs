@@ -1,0 +1,130 @@
+//! Whose each share on this device is.
+//!
+//! A device files a share's bytes under its name and its number. A restored group has forgotten the
+//! shares made after its backup, and gives those names and numbers to whoever asks first. That
+//! member could publish the old root, appoint this device, and be served another owner's files.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use countdown_client::Client;
+use countdown_model::query::ShareView;
+use countdown_model::{GroupId, Name, Refusal, ShareId};
+use countdown_wire::{Home, files};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Store;
+use crate::{blocking, local};
+
+const FOLDER: &str = "titles";
+
+/// A home's record of the owner and number of each share that it has files for.
+pub struct Titles<'a>(&'a Home);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Title {
+    owner: Name,
+    /// The group in which `id` was last found to be this share's.
+    group: GroupId,
+    /// Absent once nothing is served under it.
+    id: Option<ShareId>,
+}
+
+impl<'a> Titles<'a> {
+    /// The titles in `home`.
+    pub fn new(home: &'a Home) -> Self {
+        Self(home)
+    }
+
+    /// Stops serving each share that the device's group does not know as it was recorded. Call it
+    /// before serving. It asks the group only if that has changed.
+    pub async fn review(&self, client: &Client) -> Result<(), Refusal> {
+        if self.folder().exists() {
+            let _alone = self.lock().await?;
+            self.review_alone(client).await?;
+        }
+        Ok(())
+    }
+
+    /// Call it before binding a version of the share, or using this device's copy. A copy that was
+    /// kept for another owner under this name is set aside.
+    pub async fn record(
+        &self,
+        client: &Client,
+        name: &Name,
+        id: ShareId,
+        owner: &Name,
+    ) -> Result<(), Refusal> {
+        let _alone = self.lock().await?;
+        self.review_alone(client).await?;
+        let group = client.group().roster().group;
+        let title = Title { owner: owner.clone(), group, id: Some(id) };
+        match self.load(name)? {
+            Some(earlier) if earlier == title => return Ok(()),
+            Some(earlier) if earlier.owner != *owner => Store(self.0).set_aside(name)?,
+            _ => {}
+        }
+        self.save(name, &title)
+    }
+
+    async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
+        let group = client.group().roster().group;
+        let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
+        for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
+            let Some(title) = self.load(&name)?.filter(|title| title.group != group) else {
+                continue;
+            };
+            let Some(id) = title.id else { continue };
+            let stands = match client.share(name.clone()).await {
+                Ok(ShareView { id: now, owner, .. }) => now == id && owner == title.owner,
+                Err(Refusal::NoSuchName(_)) => false,
+                Err(refusal) => return Err(refusal),
+            };
+            if !stands {
+                tracing::warn!(share = %name, "this group does not know it; share it again");
+                unbind(&self.0.library_dir(), id).map_err(local)?;
+            }
+            self.save(&name, &Title { group, id: stands.then_some(id), ..title })?;
+        }
+        Ok(())
+    }
+
+    async fn lock(&self) -> Result<File, Refusal> {
+        let folder = self.folder();
+        let lock = move || {
+            files::private_folder(&folder)?;
+            File::create(folder.join("lock")).and_then(|file| file.lock().map(|()| file))
+        };
+        blocking(lock).await.map_err(local)
+    }
+
+    fn load(&self, name: &Name) -> Result<Option<Title>, Refusal> {
+        self.0.load(&format!("{FOLDER}/{name}.json")).map_err(local)
+    }
+
+    fn save(&self, name: &Name, title: &Title) -> Result<(), Refusal> {
+        self.0.save(&format!("{FOLDER}/{name}.json"), title).map_err(local)
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.0.path().join(FOLDER)
+    }
+}
+
+/// Durably removes a library's bindings of every version of the share `id`.
+fn unbind(library: &Path, id: ShareId) -> io::Result<()> {
+    let (bound, prefix) = (library.join("bound"), format!("{id}-"));
+    let bindings = names_in(&bound)?;
+    for binding in bindings.iter().filter(|binding| binding.starts_with(&prefix)) {
+        fs::remove_file(bound.join(binding))?;
+    }
+    if bindings.is_empty() { Ok(()) } else { File::open(bound)?.sync_all() }
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+    }
+}
