@@ -1,27 +1,25 @@
 //! Counted, verified reads a second from one real serving peer.
 //!
-//! The load mirrors the nginx baseline: 256 connections, random aligned ranges of 512 files, and as
-//! many requests in flight as h2load keeps. Every answer is verified against the share's root hash.
+//! With `--size`, the load mirrors the nginx baseline: 256 connections, random aligned ranges of 512
+//! files, and as many requests in flight as h2load keeps. With `--rate` it is the design's typical
+//! traffic. Every answer is verified against the share's root hash.
 
-use std::collections::BTreeMap;
+mod reader;
+
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use countdown_content::{FileEntry, Library, verify_read};
+use countdown_content::Library;
 use countdown_model::command::Command;
-use countdown_model::group::Endpoint;
 use countdown_model::query::{Answer, Query};
-use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_model::{CapId, Hash, Name, SharePath, limits};
-use countdown_wire::{Connection, Network, Tls, decode};
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
+use countdown_model::{CapId, SharePath, limits};
+use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
 
+use self::reader::{Habit, Reader};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
@@ -29,17 +27,22 @@ use crate::host::cores::Cores;
 const CONNECTIONS: usize = 256;
 const FILES: usize = 512;
 const FILE_BYTES: u32 = 2 << 20;
-const ALIGNMENT: u32 = 4096;
 /// How long the last answers may take.
 const DRAIN: Duration = Duration::from_secs(20);
 
 /// Counted, verified reads a second from one serving peer, over 256 connections
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Bytes in each read
-    #[arg(long, value_name = "BYTES")]
+    /// Saturate the peer with reads of this many bytes
+    #[arg(long, value_name = "BYTES", required_unless_present = "rate", conflicts_with = "rate")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::OPERATION_BYTES)))]
-    size: u32,
+    size: Option<u32>,
+    /// Offer this many reads a second, of typical sizes and in bursts of 4
+    #[arg(long, value_name = "READS", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// Add this many connections that read whole MiBs without pause, and are not in the figures
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    bulk: u8,
     /// Cores for the serving peer
     #[arg(long, value_name = "LIST")]
     server_cores: Cores,
@@ -50,25 +53,14 @@ pub struct Args {
     common: Common,
 }
 
-/// One connection and its leaf.
-struct Reader {
-    connection: Connection,
-    cap: CapId,
-    root: Hash,
-    paths: Arc<[SharePath]>,
-    size: u32,
-    /// As a client does, it asks for the proof of a file's hash only until it has checked one.
-    entries: Vec<Option<FileEntry>>,
-    in_flight: BTreeMap<u64, Asked>,
-    sent: u64,
-    tally: Tally,
-}
-
-struct Asked {
-    file: usize,
-    offset: u64,
-    known_entry: bool,
-    at: Instant,
+impl Args {
+    fn habit(&self, connection: usize) -> Habit {
+        match self.size {
+            _ if connection >= CONNECTIONS => Habit::Saturate { size: limits::OPERATION_BYTES },
+            Some(size) => Habit::Saturate { size },
+            None => Habit::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
+        }
+    }
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -84,7 +76,7 @@ async fn measure(args: &Args) -> Result<()> {
     let (library, share) = (Library::open(home.library_dir())?, SHARE.parse()?);
     let version = library.share(&share, &folder, |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &servers).await?)?;
-    let holders = bed.admit("holder", CONNECTIONS).await?;
+    let holders = bed.admit("holder", CONNECTIONS + usize::from(args.bulk)).await?;
     let each = issue(holders.clone(), PLENTY, 1);
     let caps = issued(&bed.admin, Command::Grant { share, issue: each, for_mirror: false }).await?;
 
@@ -94,20 +86,22 @@ async fn measure(args: &Args) -> Result<()> {
     let mut server = launch.start()?;
     server.expect("serving").await?;
     let endpoint = bed.cast.endpoint(name, address);
-    let readers = in_bulk(holders.iter().zip(&caps).map(|(holder, &cap)| {
-        Reader::connect(&bed, holder, &endpoint, cap, version.root, &paths, args.size)
+    let readers = in_bulk(holders.iter().zip(&caps).map(async |(holder, &cap)| {
+        let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
+        Ok(Reader::new(connection, cap, version.root, paths.clone()))
     }))
     .await?;
 
     let span = Span::after_warm_up(&args.common);
-    let tasks: Vec<_> = readers.into_iter().map(|reader| tokio::spawn(reader.work(span))).collect();
+    let work = |(index, reader): (_, Reader)| tokio::spawn(reader.work(args.habit(index), span));
+    let tasks: Vec<_> = readers.into_iter().enumerate().map(work).collect();
     let processes: Vec<_> = bed.grantors.iter().chain([&server]).collect();
     let busy = span.busy_cores(&processes).await;
-    let (mut tally, mut served) = (Tally::new(), 0);
-    for task in tasks {
+    let (mut tally, mut bulk, mut served) = (Tally::new(), Tally::new(), 0);
+    for (index, task) in tasks.into_iter().enumerate() {
         let reader = tokio::time::timeout_at((span.until + DRAIN).into(), task).await;
         let reader = reader.context("the peer stopped answering")???;
-        tally.absorb(&reader.tally);
+        if index < CONNECTIONS { &mut tally } else { &mut bulk }.absorb(&reader.tally);
         served += reader.sent;
     }
     // A peer that stops cleanly reports everything, so the ledger must then agree exactly.
@@ -119,7 +113,13 @@ async fn measure(args: &Args) -> Result<()> {
     let (grantors, server, load) = (&busy[..GRANTORS], busy[GRANTORS], busy[GRANTORS + 1]);
     println!("cores busy: server {server:.2}, grantors {grantors:.2?}, load {load:.2}");
     let rate = tally.count() as f64 / span.seconds();
-    println!("{rate:.0} reads/s {} size={}", tally.percentiles(), args.size);
+    if args.bulk > 0 {
+        println!("bulk: {:.0} MiB/s", bulk.count() as f64 / span.seconds());
+    } else {
+        println!("cpu_us a read: server {:.2}, load {:.2}", server * 1e6 / rate, load * 1e6 / rate);
+    }
+    let size = args.size.map_or("typical".into(), |size| size.to_string());
+    println!("{rate:.0} reads/s {} size={size}", tally.percentiles());
     Ok(())
 }
 
@@ -145,82 +145,4 @@ async fn counted(bed: &Bed, caps: &[CapId]) -> Result<u64> {
         }
     }));
     Ok(served.await?.iter().sum())
-}
-
-impl Reader {
-    async fn connect(
-        bed: &Bed,
-        holder: &Name,
-        server: &Endpoint,
-        cap: CapId,
-        root: Hash,
-        paths: &Arc<[SharePath]>,
-        size: u32,
-    ) -> Result<Self> {
-        Ok(Self {
-            connection: Tls::new(&bed.cast.identity(holder.as_str())).dial(server).await?,
-            cap,
-            root,
-            paths: paths.clone(),
-            size,
-            entries: vec![None; FILES],
-            in_flight: BTreeMap::new(),
-            sent: 0,
-            tally: Tally::new(),
-        })
-    }
-
-    async fn work(mut self, span: Span) -> Result<Self> {
-        let depth = match self.size {
-            ..=4096 => 32,
-            4097..=65536 => 8,
-            _ => 2,
-        };
-        let mut random = SmallRng::seed_from_u64(rand::random());
-        loop {
-            let now = Instant::now();
-            while now < span.until && self.in_flight.len() < depth {
-                self.ask(&mut random, now)?;
-            }
-            if self.in_flight.is_empty() {
-                return Ok(self);
-            }
-            self.connection.writer.flush().await?;
-            let mut frame = Some(self.connection.reader.frame().await?);
-            while let Some(answer) = frame {
-                self.check(&answer, span)?;
-                frame = self.connection.reader.buffered()?;
-            }
-        }
-    }
-
-    fn ask(&mut self, random: &mut SmallRng, at: Instant) -> Result<()> {
-        let file = random.random_range(0..FILES);
-        let block = random.random_range(0..=(FILE_BYTES - self.size) / ALIGNMENT);
-        let (offset, known_entry) = (u64::from(block * ALIGNMENT), self.entries[file].is_some());
-        let path = self.paths[file].clone();
-        let operation = Operation::Read { path, offset, length: self.size, known_entry };
-        self.sent += 1;
-        self.in_flight.insert(self.sent, Asked { file, offset, known_entry, at });
-        let request = ToPeer::Request { id: self.sent, cap: self.cap, operation };
-        Ok(self.connection.writer.push(&request)?)
-    }
-
-    fn check(&mut self, frame: &Bytes, span: Span) -> Result<()> {
-        let (FromPeer::Served { id }, body) = decode(frame)? else {
-            bail!("a read was not served: {:?}", decode::<FromPeer>(frame)?.0);
-        };
-        let asked = self.in_flight.remove(&id).context("an answer matches no request")?;
-        let (path, entry) = (&self.paths[asked.file], &mut self.entries[asked.file]);
-        let known = entry.as_ref().filter(|_| asked.known_entry);
-        let verified =
-            verify_read(self.root, path, asked.offset, self.size, known, frame.slice_ref(body))?;
-        ensure!(verified.bytes.len() == self.size as usize, "a read came back short");
-        *entry = Some(verified.entry);
-        let now = Instant::now();
-        if span.contains(now) {
-            self.tally.record(now - asked.at);
-        }
-        Ok(())
-    }
 }
