@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use crate::checked::{Checked, ReadAt};
 use crate::file_tree::FileTree;
 use crate::index::Image;
-use crate::source;
+use crate::source::{self, Admitted};
 use crate::{FileEntry, Manifest, Source, Unserved, Wait};
 
 /// A source for tests and simulation. It never blocks, starts no thread and draws no randomness:
@@ -69,18 +69,13 @@ impl Source for MemorySource {
         _: Wait,
         out: &mut Vec<u8>,
     ) -> Result<(), Unserved> {
+        let admitted = Admitted::new(terms, operation)?;
         let versions = self.versions.read();
         let stored = versions.get(&(terms.share, terms.root)).ok_or(Refusal::NotHere)?;
-        let answered =
-            source::answer(&stored.manifest.index(), terms, operation, out, |wanted, out| {
-                let file = &stored.files[wanted.path];
-                wanted.blocks.write(
-                    &file.checked,
-                    copy_from(&file.bytes),
-                    copy_from(&file.tree),
-                    out,
-                )
-            });
+        let answered = source::answer(&stored.manifest.index(), &admitted, out, |wanted, out| {
+            let file = &stored.files[wanted.path];
+            wanted.blocks.write(&file.checked, copy_from(&file.bytes), copy_from(&file.tree), out)
+        });
         answered.map_err(|fault| fault.told(operation))
     }
 }

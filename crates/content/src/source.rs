@@ -122,33 +122,67 @@ pub(crate) struct Wanted<'a> {
     pub blocks: Blocks,
 }
 
+/// An operation that is within the limits, and how it stands to its capability's scope.
+pub(crate) struct Admitted<'a> {
+    terms: &'a Terms,
+    operation: &'a Operation,
+    /// Whether the scope covers the path that it names.
+    covered: bool,
+}
+
+impl<'a> Admitted<'a> {
+    pub fn new(terms: &'a Terms, operation: &'a Operation) -> Result<Self, Refusal> {
+        let covered = match operation {
+            Operation::Read { length, .. } if *length > OPERATION_BYTES => {
+                return Err(Refusal::over_limit("bytes in one read", OPERATION_BYTES as usize));
+            }
+            Operation::Read { path, .. } | Operation::List { path, .. } => terms.scope.covers(path),
+            Operation::Manifest { .. } => false,
+        };
+        Ok(Self { terms, operation, covered })
+    }
+
+    /// The path, offset and length of a read in scope that needs no proof of its file's entry.
+    pub fn bare_read(&self) -> Option<(&'a SharePath, u64, u32)> {
+        match self.operation {
+            Operation::Read { path, offset, length, known_entry: true } if self.covered => {
+                Some((path, *offset, *length))
+            }
+            _ => None,
+        }
+    }
+
+    /// The scope is consulted first, so that not even the time taken depends on what lies outside it.
+    fn find(&self, index: &Index<impl Image>, path: &SharePath) -> Result<Found, Fault> {
+        let named = self.covered || self.terms.scope.reveals(path);
+        let found = if named { index.find(path)? } else { None };
+        let shown =
+            found.filter(|found| self.covered || matches!(found.node.body, Body::Folder(_)));
+        shown.ok_or_else(|| Refusal::NoSuchPath(path.clone()).into())
+    }
+}
+
 /// [`Source::answer`] for the version in `index`, whose files `read` supplies.
 pub(crate) fn answer(
     index: &Index<impl Image>,
-    terms: &Terms,
-    operation: &Operation,
+    admitted: &Admitted,
     out: &mut Vec<u8>,
     read: impl FnOnce(&Wanted, &mut Vec<u8>) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     let start = out.len();
-    append(index, terms, operation, out, read).inspect_err(|_| out.truncate(start))
+    append(index, admitted, out, read).inspect_err(|_| out.truncate(start))
 }
 
 fn append(
     index: &Index<impl Image>,
-    terms: &Terms,
-    operation: &Operation,
+    admitted: &Admitted,
     out: &mut Vec<u8>,
     read: impl FnOnce(&Wanted, &mut Vec<u8>) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
-    match *operation {
+    let terms = admitted.terms;
+    match *admitted.operation {
         Operation::Read { ref path, offset, length, known_entry } => {
-            if length > OPERATION_BYTES {
-                return Err(
-                    Refusal::over_limit("bytes in one read", OPERATION_BYTES as usize).into()
-                );
-            }
-            let found = find(index, &terms.scope, path)?;
+            let found = admitted.find(index, path)?;
             let Body::File(file) = found.node.body else {
                 return Err(
                     Refusal::BadInput(format!("`{path}` is a folder; list it instead")).into()
@@ -167,7 +201,7 @@ fn append(
             read(&Wanted { path, file, blocks }, out)
         }
         Operation::List { ref path, cursor } => {
-            let found = find(index, &terms.scope, path)?;
+            let found = admitted.find(index, path)?;
             listing::write(index, &terms.scope, path, &found, cursor, out).map(drop)
         }
         Operation::Manifest { .. } if !terms.for_mirror => {
@@ -187,12 +221,4 @@ fn append(
             Ok(())
         }
     }
-}
-
-/// The scope is consulted first, so that not even the time taken depends on what lies outside it.
-fn find(index: &Index<impl Image>, scope: &Scope, path: &SharePath) -> Result<Found, Fault> {
-    let covered = scope.covers(path);
-    let found = if covered || scope.reveals(path) { index.find(path)? } else { None };
-    let shown = found.filter(|found| covered || matches!(found.node.body, Body::Folder(_)));
-    shown.ok_or_else(|| Refusal::NoSuchPath(path.clone()).into())
 }

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Hash, Refusal, ShareId, SharePath};
@@ -19,7 +18,7 @@ use super::{Library, LibraryError, problems};
 use crate::checked::Checked;
 use crate::file_tree::FileTree;
 use crate::range::Blocks;
-use crate::source::{self, Fault, Wanted};
+use crate::source::{self, Admitted, Fault, Wanted};
 use crate::{Source, Unserved, Wait};
 
 /// One version of one share in one library.
@@ -63,13 +62,14 @@ impl Source for Library {
             return Err(Unserved::WouldBlock);
         }
         let key = Key { library: self.serial, share: terms.share, root: terms.root };
-        if wait == Wait::No && answer_again(key, terms, operation, out).is_some() {
+        let admitted = Admitted::new(terms, operation)?;
+        if wait == Wait::No && answer_again(key, &admitted, out).is_some() {
             return Ok(());
         }
         let answered = self.holding(key, wait).and_then(|holding| {
             let read =
                 |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &holding, wanted, wait, out);
-            source::answer(&holding.index(wait), terms, operation, out, read)
+            source::answer(&holding.index(wait), &admitted, out, read)
         });
         answered
             .inspect_err(|fault| self.note_damaged_record(key, fault))
@@ -160,13 +160,8 @@ impl Library {
 
 /// The usual read: of a file that is open, by a holder who knows its entry. It needs no manifest.
 /// Anything else, and any fault, is left to the full path.
-fn answer_again(key: Key, terms: &Terms, operation: &Operation, out: &mut Vec<u8>) -> Option<()> {
-    let Operation::Read { ref path, offset, length, known_entry: true } = *operation else {
-        return None;
-    };
-    if length > OPERATION_BYTES || !terms.scope.covers(path) {
-        return None;
-    }
+fn answer_again(key: Key, admitted: &Admitted, out: &mut Vec<u8>) -> Option<()> {
+    let (path, offset, length) = admitted.bare_read()?;
     let file = FILES.get(&(key, path.clone()))?;
     let blocks = Blocks::touched_by(file.checked.file(), offset, length)?;
     let now = file.opened.elapsed().as_millis() as u64;
