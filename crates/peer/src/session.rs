@@ -21,8 +21,9 @@ use tokio::time::{sleep, timeout};
 use crate::Shared;
 use crate::till::{Mail, Waiter};
 
-/// Replies are flushed once they pass this size, which keeps them in the processor's cache.
-const FLUSH_BYTES: usize = 128 << 10;
+/// Replies are flushed once they pass this size. Each flush ends in a short TCP segment, so fewer
+/// are cheaper, for as long as the replies stay in the processor's cache.
+const FLUSH_BYTES: usize = 512 << 10;
 /// After sending this much, a connection lets the others on its thread go first.
 const TURN_BYTES: usize = 1 << 20;
 const LONGEST_SHORT_READ: u32 = 64 << 10;

@@ -30,8 +30,10 @@ const BACKLOG: u32 = 4_096;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
 const UNSENT_BYTES: u32 = 128 << 10;
-/// How much is encrypted for one write. A connection's flush ends only when all of it has left.
-const ENCRYPT_AHEAD: Option<usize> = Some(256 << 10);
+/// How much is encrypted for one write. With TLS's overhead it just fits two of the kernel's 64 KiB
+/// segments; the sliver of a third costs a quarter of the rate. A connection's flush ends only when
+/// all of it has left.
+const ENCRYPT_AHEAD: Option<usize> = Some(130_000);
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// A device's [`Network`] on real sockets.
