@@ -31,14 +31,17 @@ pub(crate) struct Checked {
 
 struct CheckedTile {
     places: Counted<Value>,
-    /// Empty above the lowest tier.
-    leaves: Counted<OnceLock<CheckedLeaf>>,
+    /// Of each leaf that was read whole. Empty above the lowest tier.
+    prints: Counted<OnceLock<Print>>,
+    /// Unset until a read starts or ends inside one of its leaves.
+    cuts: OnceLock<Counted<OnceLock<CutLeaf>>>,
 }
 
-struct CheckedLeaf {
+/// What it takes to check and prove some blocks of a leaf without the rest.
+struct CutLeaf {
     prints: [Print; BLOCKS],
-    /// The tree from the leaf down to its blocks, which is not stored. Only a cut leaf needs it.
-    inner: OnceLock<[Value; 2 * BLOCKS - 1]>,
+    /// The tree from the leaf down to its blocks, which is not stored.
+    places: [Value; 2 * BLOCKS - 1],
 }
 
 /// Items that count towards [`Checked::memory_used`].
@@ -51,7 +54,8 @@ impl Checked {
         Self { file, tree, tiles: Counted::unset(tree.tiles()) }
     }
 
-    /// Bytes held for all files of this process: about 2.4% of the bytes that were read.
+    /// Bytes held for all files of this process: 0.5% of each MiB that was read in whole leaves,
+    /// and 2.3% of any other.
     pub fn memory_used() -> usize {
         MEMORY_USED.load(Relaxed)
     }
@@ -62,34 +66,37 @@ impl Checked {
 
     /// Whether some blocks of `leaf` can be checked and proven without reading the rest.
     pub fn can_cut(&self, leaf: u64, stored: &impl ReadAt) -> Result<bool, Fault> {
-        Ok(self.leaf(leaf, stored)?.1.get().is_some_and(|known| known.inner.get().is_some()))
+        Ok(self.cut(leaf, stored)?.is_some())
     }
 
-    /// Checks `bytes`, which are the `blocks` of one leaf: all of them, unless [`Self::can_cut`].
-    /// With `will_cut`, that holds from now on.
-    pub fn check(
-        &self,
-        blocks: Span,
-        bytes: &[u8],
-        will_cut: bool,
-        stored: &impl ReadAt,
-    ) -> Result<(), Fault> {
-        let (value, slot) = self.leaf(blocks.start / LEAF_BLOCKS, stored)?;
-        let prints = bytes.chunks(BLOCK_BYTES as usize).map(Print::of);
-        let first = (blocks.start % LEAF_BLOCKS) as usize;
-        let known = match slot.get() {
-            Some(known) if prints.clone().zip(&known.prints[first..]).all(|(a, b)| a == *b) => {
-                known
-            }
-            None if self.tree.hash_leaves(blocks.start * BLOCK_BYTES, bytes).eq([*value]) => {
-                slot.get_or_init(|| CheckedLeaf::new(prints))
-            }
-            _ => return Err(Fault::damaged("its bytes have changed")),
-        };
-        if will_cut {
-            known.inner.get_or_init(|| inner_tree(blocks.start, bytes));
+    /// Checks `bytes`, which are all of `leaf`.
+    pub fn check_leaf(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
+        let (tile, index) = self.tile_of(leaf, stored)?;
+        let slot = &tile.prints.0[index];
+        if let Some(known) = slot.get() {
+            return unchanged(*known == Print::of(bytes));
         }
+        let offset = leaf * LEAF_BLOCKS * BLOCK_BYTES;
+        unchanged(self.tree.hash_leaves(offset, bytes).eq([tile.places.0[2 * index]]))?;
+        slot.get_or_init(|| Print::of(bytes));
         Ok(())
+    }
+
+    /// Like [`Self::check_leaf`], for a leaf of several blocks. Then [`Self::can_cut`] holds.
+    pub fn check_to_cut(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
+        let (tile, index) = self.tile_of(leaf, stored)?;
+        let (cut, value) = CutLeaf::new(leaf, bytes, self.tree.top() == Span::top(1));
+        unchanged(value == tile.places.0[2 * index])?;
+        tile.cuts.get_or_init(|| Counted::unset(tile.prints.0.len())).0[index].get_or_init(|| cut);
+        Ok(())
+    }
+
+    /// Checks `bytes`, which start at block `first` and lie in one leaf. Needs [`Self::can_cut`].
+    pub fn check_part(&self, first: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
+        let cut = self.cut(first / LEAF_BLOCKS, stored)?.expect("a cut leaf was checked first");
+        let mut known = cut.prints[(first % LEAF_BLOCKS) as usize..].iter();
+        let mut prints = bytes.chunks(BLOCK_BYTES as usize).map(Print::of);
+        unchanged(prints.all(|print| known.next() == Some(&print)))
     }
 
     /// The value of `node`, counted in blocks. One inside a leaf needs [`Self::can_cut`].
@@ -100,9 +107,9 @@ impl Checked {
         if node == (Span { start: first, end: last }) {
             return self.stored_value(leaves, stored);
         }
-        let inner = self.leaf(leaves.start, stored)?.1.get().and_then(|known| known.inner.get());
+        let cut = self.cut(leaves.start, stored)?.expect("a cut leaf was checked first");
         let place = Span { start: node.start - first, end: node.end - first }.place();
-        Ok(&inner.expect("a cut leaf was checked first")[place as usize])
+        Ok(&cut.places[place as usize])
     }
 
     fn stored_value(&self, leaves: Span, stored: &impl ReadAt) -> Result<&Value, Fault> {
@@ -113,14 +120,15 @@ impl Checked {
         Ok(&self.tile(tile, stored)?.places.0[place])
     }
 
-    fn leaf(
-        &self,
-        leaf: u64,
-        stored: &impl ReadAt,
-    ) -> Result<(&Value, &OnceLock<CheckedLeaf>), Fault> {
+    fn cut(&self, leaf: u64, stored: &impl ReadAt) -> Result<Option<&CutLeaf>, Fault> {
+        let (tile, index) = self.tile_of(leaf, stored)?;
+        Ok(tile.cuts.get().and_then(|cuts| cuts.0[index].get()))
+    }
+
+    /// The tile that holds `leaf`, and which of its leaves that is.
+    fn tile_of(&self, leaf: u64, stored: &impl ReadAt) -> Result<(&CheckedTile, usize), Fault> {
         let tile = self.tree.tile_of_leaf(leaf);
-        let (checked, index) = (self.tile(tile, stored)?, (leaf - tile.below.start) as usize);
-        Ok((&checked.places.0[2 * index], &checked.leaves.0[index]))
+        Ok((self.tile(tile, stored)?, (leaf - tile.below.start) as usize))
     }
 
     #[inline]
@@ -131,16 +139,26 @@ impl Checked {
     #[cold]
     fn load(&self, tile: Tile, stored: &impl ReadAt) -> Result<&CheckedTile, Fault> {
         let places = tile.load(*self.stored_value(tile.below, stored)?, stored)?;
-        let leaves = Counted::unset(if tile.is_lowest() { places.len().div_ceil(2) } else { 0 });
-        let checked = CheckedTile { places: Counted::new(places.into()), leaves };
+        let prints = Counted::unset(if tile.is_lowest() { places.len().div_ceil(2) } else { 0 });
+        let checked =
+            CheckedTile { places: Counted::new(places.into()), prints, cuts: OnceLock::new() };
         Ok(self.tiles.0[tile.number].get_or_init(|| checked))
     }
 }
 
-impl CheckedLeaf {
-    fn new(mut prints: impl Iterator<Item = Print>) -> Self {
-        let prints = std::array::from_fn(|_| prints.next().unwrap_or_default());
-        Self { prints, inner: OnceLock::new() }
+impl CutLeaf {
+    /// Hashes `bytes`, the two or more blocks of `leaf`. Also returns the leaf's value.
+    fn new(leaf: u64, bytes: &[u8], is_whole_file: bool) -> (Self, Value) {
+        let mut cut = Self { prints: Default::default(), places: Default::default() };
+        let blocks = bytes.chunks(BLOCK_BYTES as usize);
+        let top = Span::top(blocks.len() as u64);
+        for (index, block) in blocks.enumerate() {
+            let offset = (leaf * LEAF_BLOCKS + index as u64) * BLOCK_BYTES;
+            (cut.prints[index], cut.places[2 * index]) = (Print::of(block), subtree(offset, block));
+        }
+        let parent = |node, left: &_, right: &_| merge(left, right, is_whole_file && node == top);
+        let value = top.fill(&mut cut.places, &parent);
+        (cut, value)
     }
 }
 
@@ -163,14 +181,6 @@ impl<T> Drop for Counted<T> {
     }
 }
 
-/// The nodes, in their places, of the leaf `bytes` that starts at block `first`.
-fn inner_tree(first: u64, bytes: &[u8]) -> [Value; 2 * BLOCKS - 1] {
-    let mut places = [[0; 32]; 2 * BLOCKS - 1];
-    let blocks = bytes.chunks(BLOCK_BYTES as usize);
-    let top = Span::top(blocks.len() as u64);
-    for (index, block) in blocks.enumerate() {
-        places[2 * index] = subtree((first + index as u64) * BLOCK_BYTES, block);
-    }
-    top.fill(&mut places, &|_, left, right| merge(left, right, false));
-    places
+fn unchanged(matches: bool) -> Result<(), Fault> {
+    if matches { Ok(()) } else { Err(Fault::damaged("its bytes have changed")) }
 }

@@ -42,7 +42,8 @@ impl Blocks {
 
     /// Appends the blocks and their proof, having checked both against the file's hash.
     ///
-    /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the range is read whole the first time.
+    /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the
+    /// range is read whole the first time.
     pub fn write(
         &self,
         checked: &Checked,
@@ -51,32 +52,62 @@ impl Blocks {
         out: &mut Vec<u8>,
     ) -> Result<(), Fault> {
         let leaves = self.span.in_units_of(LEAF_BLOCKS);
-        let (first, last) = (self.blocks_of(leaves.start), self.blocks_of(leaves.end - 1));
         let mut loaded = self.span;
-        if self.cuts(first) && !checked.can_cut(leaves.start, &stored)? {
-            loaded = loaded.hull(first);
-        }
-        if self.cuts(last) && !checked.can_cut(leaves.end - 1, &stored)? {
-            loaded = loaded.hull(last);
+        for edge in [leaves.start, leaves.end - 1] {
+            if self.cuts(self.blocks_of(edge)) && !checked.can_cut(edge, &stored)? {
+                loaded = loaded.hull(self.blocks_of(edge));
+            }
         }
 
         let (start, length) = (out.len(), self.within(loaded, loaded).end);
         out.reserve(length + USUAL_SIBLINGS * size_of::<Value>());
         out.resize(start + length, 0);
-        let bytes = &mut out[start..];
-        read(loaded.start * BLOCK_BYTES, bytes)?;
-        for leaf in (leaves.start..leaves.end).map(|leaf| self.blocks_of(leaf)) {
-            let part = Span { start: leaf.start.max(loaded.start), end: leaf.end.min(loaded.end) };
-            checked.check(part, &bytes[self.within(loaded, part)], self.cuts(leaf), &stored)?;
+        if loaded == self.span {
+            // The proof comes first, so that its cache misses overlap with those just above.
+            self.prove(checked, &stored, out)?;
+            return self.load(loaded, checked, read, &stored, &mut out[start..][..length]);
         }
+        self.load(loaded, checked, read, &stored, &mut out[start..])?;
         let sent = self.within(loaded, self.span);
-        if sent.start > 0 {
-            bytes.copy_within(sent.clone(), 0);
-        }
-        out.truncate(start + sent.len());
+        out.truncate(start + sent.end);
+        out.drain(start..start + sent.start);
+        self.prove(checked, &stored, out)
+    }
+
+    /// Fills `bytes` with the `loaded` blocks, and checks them.
+    fn load(
+        &self,
+        loaded: Span,
+        checked: &Checked,
+        read: impl ReadAt,
+        stored: &impl ReadAt,
+        bytes: &mut [u8],
+    ) -> Result<(), Fault> {
+        read(loaded.start * BLOCK_BYTES, bytes)?;
+        let leaves = loaded.in_units_of(LEAF_BLOCKS);
+        (leaves.start..leaves.end).try_for_each(|leaf| {
+            let all = self.blocks_of(leaf);
+            let part = Span { start: all.start.max(loaded.start), end: all.end.min(loaded.end) };
+            let bytes = &bytes[self.within(loaded, part)];
+            if part != all {
+                checked.check_part(part.start, bytes, stored)
+            } else if self.cuts(all) {
+                checked.check_to_cut(leaf, bytes, stored)
+            } else {
+                checked.check_leaf(leaf, bytes, stored)
+            }
+        })
+    }
+
+    fn prove(
+        &self,
+        checked: &Checked,
+        stored: &impl ReadAt,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
         // Finding all the values before copying any lets their cache misses overlap.
         let mut siblings = Vec::with_capacity(USUAL_SIBLINGS);
-        let mut find = |node| checked.value(node, &stored).map(|value| siblings.push(value));
+        let mut find = |node| checked.value(node, stored).map(|value| siblings.push(value));
         self.each_sibling(self.top(), &mut find)?;
         siblings.into_iter().for_each(|value| out.extend_from_slice(value));
         Ok(())

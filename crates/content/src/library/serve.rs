@@ -38,7 +38,7 @@ static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
 /// Past this, all manifest pages are dropped, to be loaded again as they are needed. It holds two
 /// whole versions of a million files.
 const MANIFEST_MEMORY: usize = 320 << 20;
-/// Past this, all files are closed, and checked afresh. It covers about 5 GiB of them.
+/// Past this, all files are closed, and checked afresh. It covers 5 to 24 GiB of them.
 const CHECKED_MEMORY: usize = 128 << 20;
 /// A holder in the middle of a file may get its right bytes for this long after it was removed.
 const RECHECK_LIVE_MS: u64 = 100;

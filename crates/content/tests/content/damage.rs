@@ -39,6 +39,25 @@ fn a_damaged_file_is_withdrawn_whole_until_it_is_repaired_and_shared_again() {
 }
 
 #[test]
+fn a_change_is_noticed_whether_its_leaf_was_read_whole_in_part_or_never() {
+    // A file of one leaf, and one of several. Each range holds the byte that changes.
+    for size in [12_000, 100_000] {
+        let ranges = [(0, 16_384), (4096, 4096), (4096, 50_000)];
+        let befores = ranges.map(Some).into_iter().chain([None]);
+        for (before, (offset, length)) in befores.flat_map(|one| ranges.map(|other| (one, other))) {
+            let device = Device::with(&[("a", &noise(1, size))]);
+            let holder = device.publish().1;
+            if let Some((offset, length)) = before {
+                let first = holder.read("a", offset, length).unwrap();
+                assert_eq!(holder.read("a", offset, length), Ok(first));
+            }
+            flip(&device.folder.join("a"), 5000);
+            assert_eq!(holder.read("a", offset, length), corrupt("a"), "{size} {before:?}");
+        }
+    }
+}
+
+#[test]
 fn a_file_that_is_removed_resized_or_swapped_is_withdrawn_even_while_open() {
     let changes: [fn(&Path); 5] = [
         |file| fs::remove_file(file).unwrap(),
