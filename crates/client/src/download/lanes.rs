@@ -2,25 +2,33 @@
 //!
 //! Each lane prefers one of a file's peers and takes a new block when it is free, so a faster peer
 //! does more of the work. A lane is free once its block is written, from when a kill cannot lose it.
-//! Files wait for the disk outside the lanes.
+//! Blocks wait for the disk outside the lanes.
+//!
+//! Only a few blocks may be written and not yet synced. Whoever else syncs on that disk, such as a
+//! grantor, waits behind all of them, and a network is often faster than a disk.
 
 use std::sync::Arc;
 
 use countdown_model::Refusal;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 
-use super::partial::Partial;
+use super::partial::{Partial, Written};
 use super::{Progress, blocking};
 use crate::cache::interrupted;
 use crate::{BLOCK_BYTES, Capability};
 
 /// Complete files that may be waiting for the disk. Each holds a thread and three descriptors.
 const MOST_UNNAMED: usize = 64;
+/// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
+const MOST_UNSYNCED_BYTES: usize = 8 << 20;
 
 pub(super) struct Lanes<R> {
     free: Vec<Capability>,
     tasks: JoinSet<Event>,
     unnamed: usize,
+    /// A permit for each byte that may yet be written before a sync ends.
+    disk: Arc<Semaphore>,
     progress: Progress,
     report: R,
     /// Stops all spending.
@@ -31,20 +39,24 @@ pub(super) struct Lanes<R> {
 
 enum Event {
     Stored(Capability, Result<Stored, Refusal>),
+    Synced(Result<(), Refusal>),
     Named(Result<(), Refusal>),
 }
 
 struct Stored {
-    bytes: u64,
-    /// The file, if it now has every block.
-    complete: Option<Arc<Partial>>,
+    file: Arc<Partial>,
+    written: Written,
+    room: OwnedSemaphorePermit,
 }
 
 impl<R: FnMut(&Progress)> Lanes<R> {
     pub fn new(capability: &Capability, lanes: usize, progress: Progress, report: R) -> Self {
         let free = (0..lanes).rev().map(|lane| capability.patient().in_lane(lane)).collect();
-        let tasks = JoinSet::new();
-        Self { free, tasks, unnamed: 0, progress, report, failure: None, corrupt: None }
+        let (tasks, disk) = (
+            JoinSet::new(),
+            Arc::new(Semaphore::new(super::tried("WINDOW", MOST_UNSYNCED_BYTES >> 20) << 20)),
+        );
+        Self { free, tasks, unnamed: 0, disk, progress, report, failure: None, corrupt: None }
     }
 
     /// Hands out the missing `blocks` of one file. Fails once nothing more should be spent.
@@ -53,13 +65,14 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         self.progress.bytes_done += file.entry.size - missing;
         if blocks.is_empty() {
             self.await_room().await?;
-            self.name(file.clone());
+            self.name(file.clone(), None);
         }
         for index in blocks {
             self.await_room().await?;
             let (lane, file) = (self.free.pop().expect("there is room"), file.clone());
+            let disk = self.disk.clone();
             self.tasks.spawn(async move {
-                let stored = store(&lane, file, index).await;
+                let stored = store(&lane, file, index, disk).await;
                 Event::Stored(lane, stored)
             });
         }
@@ -86,9 +99,22 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    fn name(&mut self, file: Arc<Partial>) {
+    fn name(&mut self, file: Arc<Partial>, room: Option<OwnedSemaphorePermit>) {
         self.unnamed += 1;
-        self.tasks.spawn_blocking(move || Event::Named(file.finish()));
+        self.tasks.spawn_blocking(move || {
+            let _until_synced = room;
+            Event::Named(file.finish())
+        });
+    }
+
+    fn sync(&mut self, Stored { file, written, room }: Stored) {
+        if written.completes {
+            return self.name(file, Some(room));
+        }
+        self.tasks.spawn_blocking(move || {
+            let _until_synced = room;
+            Event::Synced(file.sync(written.count))
+        });
     }
 
     fn settle(&mut self, joined: Result<Event, JoinError>) {
@@ -103,11 +129,13 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         match event {
             Event::Stored(lane, stored) => {
                 self.free.push(lane);
-                let Stored { bytes, complete } = stored?;
+                let stored = stored?;
+                let bytes = stored.room.num_permits() as u64;
                 self.progress.bytes_fetched += bytes;
                 self.progress.bytes_done += bytes;
-                complete.into_iter().for_each(|file| self.name(file));
+                self.sync(stored);
             }
+            Event::Synced(synced) => synced?,
             Event::Named(named) => {
                 self.unnamed -= 1;
                 named?;
@@ -118,12 +146,14 @@ impl<R: FnMut(&Progress)> Lanes<R> {
     }
 }
 
-async fn store(lane: &Capability, file: Arc<Partial>, index: u64) -> Result<Stored, Refusal> {
+async fn store(
+    lane: &Capability,
+    file: Arc<Partial>,
+    index: u64,
+    disk: Arc<Semaphore>,
+) -> Result<Stored, Refusal> {
     lane.remember_entry(&file.path, file.entry);
     let block = lane.read_once(&file.path, index * BLOCK_BYTES, BLOCK_BYTES).await?.bytes;
-    blocking(move || {
-        let complete = file.store(index, &block)?.then_some(file);
-        Ok(Stored { bytes: block.len() as u64, complete })
-    })
-    .await
+    let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
+    blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }

@@ -224,3 +224,7 @@ fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
         _ => Refusal::Unavailable(format!("`{path}` cannot be written: {error}; try again")),
     }
 }
+
+fn tried(name: &str, default: usize) -> usize {
+    std::env::var(format!("COUNTDOWN_TRY_{name}")).map_or(default, |text| text.parse().unwrap())
+}

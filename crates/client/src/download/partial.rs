@@ -1,8 +1,8 @@
 //! A file on its way in: verified blocks in a hidden file beside its final name.
 //!
-//! A file of several blocks also has a list of the hash of each block that was written. Neither is
-//! synced until the end. A later run trusts a block only if it still has its listed hash, so a kill
-//! or a power cut costs just the blocks that it really lost.
+//! A file of several blocks also has a list of the hash of each block that was written. The list is
+//! never synced. A later run trusts a block only if it still has its listed hash, so a kill or a
+//! power cut costs just the blocks that it really lost.
 
 use std::fs::{File, TryLockError};
 use std::io;
@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use countdown_content::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
+use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, unlinkat};
 use rustix::io::Errno;
 
@@ -33,9 +34,22 @@ pub(super) struct Partial {
     list: Option<File>,
     /// Whether it holds blocks that another run wrote.
     resumed: bool,
-    missing: AtomicUsize,
+    /// How many blocks were missing at first, and how many have been written since.
+    missing: usize,
+    written: AtomicUsize,
+    /// How many of those are synced. The kernel reports a failure only once, so it is kept.
+    synced: Mutex<Result<usize, Refusal>>,
+    direct: Option<File>,
     /// Whether it is new and nothing has been put in it.
     blank: AtomicBool,
+}
+
+/// What became of a block.
+pub(super) struct Written {
+    /// The blocks written by this run, up to this one.
+    pub count: usize,
+    /// Whether it was the last that was missing.
+    pub completes: bool,
 }
 
 impl Partial {
@@ -59,12 +73,30 @@ impl Partial {
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
         let blank = AtomicBool::new(data.metadata().map_err(failed)?.len() == 0);
-        let (resumed, missing) = (false, AtomicUsize::new(0));
-        let mut file =
-            Self { path, entry, destination, folder, stem, data, list, resumed, missing, blank };
+        let direct = (list.is_some() && super::tried("DIRECT", 0) == 1)
+            .then(|| {
+                open_in(&folder, &format!("{stem}.part"), OFlags::WRONLY | OFlags::DIRECT).ok()
+            })
+            .flatten();
+        let (resumed, missing, written, synced) = (false, 0, 0.into(), Mutex::new(Ok(0)));
+        let mut file = Self {
+            path,
+            entry,
+            destination,
+            folder,
+            stem,
+            data,
+            list,
+            resumed,
+            missing,
+            written,
+            synced,
+            direct,
+            blank,
+        };
         let missing = file.prepare().map_err(|error| file.refusal(error))?;
         file.resumed = (missing.len() as u64) < entry.size.div_ceil(BLOCK_BYTES);
-        file.missing = missing.len().into();
+        file.missing = missing.len();
         Ok((file, missing))
     }
 
@@ -72,10 +104,24 @@ impl Partial {
         (self.entry.size - index * BLOCK_BYTES).min(BLOCK_BYTES)
     }
 
-    /// Writes a verified block, and returns whether it was the last that was missing.
-    pub fn store(&self, index: u64, bytes: &[u8]) -> Result<bool, Refusal> {
+    /// Writes a verified block.
+    pub fn store(&self, index: u64, bytes: &[u8]) -> Result<Written, Refusal> {
         self.write(index, bytes).map_err(|error| self.refusal(error))?;
-        Ok(self.missing.fetch_sub(1, Ordering::AcqRel) == 1)
+        let count = self.written.fetch_add(1, Ordering::AcqRel) + 1;
+        Ok(Written { count, completes: count == self.missing })
+    }
+
+    /// Returns once the first `count` blocks that were written are on disk. Callers share syncs.
+    pub fn sync(&self, count: usize) -> Result<(), Refusal> {
+        let mut synced = self.synced.lock();
+        if synced.clone()? < count && (count == usize::MAX || super::tried("SYNC", 1) == 1) {
+            let written = self.written.load(Ordering::Acquire);
+            *synced = self.data.sync_data().map(|()| written).map_err(|error| self.refusal(error));
+            if super::tried("DROP", 0) == 1 {
+                fadvise(&self.data, 0, None, Advice::DontNeed).ok();
+            }
+        }
+        synced.clone().map(drop)
     }
 
     /// Gives the complete file its name. The sync comes first, or a crash could leave the name on
@@ -85,7 +131,7 @@ impl Partial {
         let sound = !self.resumed || self.list.is_none() || self.is_whole()?;
         if sound {
             if self.entry.size > 0 {
-                self.data.sync_data().map_err(|error| self.refusal(error))?;
+                self.sync(usize::MAX)?;
             }
             self.destination.name(&self.folder, &format!("{}.part", self.stem), &self.path)?;
             self.blank.store(false, Ordering::Relaxed);
@@ -134,12 +180,23 @@ impl Partial {
     fn write(&self, index: u64, bytes: &[u8]) -> io::Result<()> {
         self.blank.store(false, Ordering::Relaxed);
         let offset = index * BLOCK_BYTES;
-        self.data.write_all_at(bytes, offset)?;
+        match &self.direct {
+            Some(direct) if bytes.len() % 4096 == 0 => {
+                let mut buffer = Vec::<u8>::with_capacity(bytes.len() + 4096);
+                let start = buffer.as_ptr().align_offset(4096);
+                buffer.resize(start, 0);
+                buffer.extend_from_slice(bytes);
+                direct.write_all_at(&buffer[start..], offset)?;
+            }
+            _ => self.data.write_all_at(bytes, offset)?,
+        }
         let Some(list) = &self.list else { return Ok(()) };
         let slot = LIST_HEADER.len() as u64 + index * HASH_BYTES;
         list.write_all_at(blake3::hash(bytes).as_bytes(), slot)?;
         // Only a hint. It starts the block's write-back, which leaves little for the final sync.
-        fadvise(&self.data, offset, NonZero::new(BLOCK_BYTES), Advice::DontNeed).ok();
+        if super::tried("ADVISE", 0) == 1 {
+            fadvise(&self.data, offset, NonZero::new(BLOCK_BYTES), Advice::DontNeed).ok();
+        }
         Ok(())
     }
 
