@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -104,6 +105,30 @@ class Bench:
         if label:
             self.figures[f"{label}, ms"].append(1000 * (time.perf_counter() - start))
 
+    @contextmanager
+    def syncs_beside(self, label):
+        """Times small writes with a sync, such as a grantor makes, while something else goes on."""
+
+        def sync():
+            with open("synced", "wb", buffering=0) as file:
+                while not done.wait(0.002):
+                    start = time.perf_counter()
+                    os.pwrite(file.fileno(), bytes(4 * KIB), 0)
+                    os.fdatasync(file.fileno())
+                    waits.append(1000 * (time.perf_counter() - start))
+
+        done, waits = threading.Event(), []
+        syncer = threading.Thread(target=sync)
+        syncer.start()
+        try:
+            with self.timed(label):
+                yield
+        finally:
+            done.set()
+            syncer.join()
+        self.figures[f"{label}: syncs beside it, p99 ms"].append(sorted(waits)[len(waits) * 99 // 100])
+        self.figures[f"{label}: syncs beside it, longest ms"].append(max(waits))
+
     def memory(self, label, node):
         nodes = json.loads(Path("homes/cluster.json").read_text())["nodes"]
         pid = next(each["pid"] for each in nodes if each["name"] == node)
@@ -169,6 +194,23 @@ def transfer(bench):
     with bench.timed("many: gateway"):
         listed = run("curl", "-fsS", "--noproxy", "*", f"{gateway}many?list")
     assert listed.count(b"plate.") == 100_000
+
+
+def disk(bench):
+    """What downloads and a mirror's copy do to the syncs of a grantor on the same disk."""
+    reel = bench.input("reel")
+    bench.share(reel)
+    with bench.syncs_beside("idle"):
+        time.sleep(1)
+    for folder in ["small", "frames", "movie"]:
+        cap = bench.grant("reel")
+        with bench.syncs_beside(f"{folder}: get"):
+            bench.run("agent-1", "get", cap, "out", "--path", folder)
+        run("diff", "-r", reel / folder, f"out/{folder}")
+    free_space("out")
+    with bench.syncs_beside("frames: mirror add"):
+        bench.run("admin", "mirror", "add", "reel", "--to", "peer-1", "--path", "frames")
+    run("diff", "-r", reel / "frames", *Path("homes/peer-1/mirrors/reel").glob("*/frames"))
 
 
 def tools(bench):
@@ -295,7 +337,7 @@ def ledger(bench):
     assert bench.json("agent-2", "caps") == []
 
 
-SUITES = {f.__name__: f for f in [transfer, tools, share, mirror, million, sparse, ledger]}
+SUITES = {f.__name__: f for f in [transfer, disk, tools, share, mirror, million, sparse, ledger]}
 
 
 def main():
@@ -318,8 +360,9 @@ def main():
                     suite(Bench(options.binary, inputs, figures, stack))
                 free_space(".")
     for label, runs in figures.items():
-        spread = f" ({min(runs):.0f} to {max(runs):.0f})" if len(runs) > 1 else ""
-        print(f"{label} {statistics.median(runs):.0f}{spread}")
+        digits = 1 if max(runs) < 20 else 0
+        middle, least, most = (f"{f(runs):.{digits}f}" for f in [statistics.median, min, max])
+        print(label, middle + (f" ({least} to {most})" if len(runs) > 1 else ""))
 
 
 if __name__ == "__main__":

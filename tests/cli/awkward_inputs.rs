@@ -150,7 +150,7 @@ fn a_download_killed_at_60_percent_pays_only_for_what_is_missing() {
         let (cap, agent) = (cluster.grant(mib as u64 - 1), cluster.agent(1));
         let mut get =
             Process::spawn(agent.command(&format!("get {cap} out")).stderr(Stdio::null()));
-        while get.is_running() && bytes_written(&get) < mib * MIB * 6 / 10 {
+        while get.is_running() && get.bytes_written() < mib * MIB * 6 / 10 {
             std::thread::yield_now();
         }
         get.end(signal);
@@ -223,10 +223,4 @@ fn cat_ends_quietly_when_its_reader_hangs_up() {
     let ended = cat.wait_with_output().unwrap();
     assert_eq!((ended.status.code(), ended.stderr.len()), (Some(0), 0));
     assert!(agent.settled(&cap)["served"].as_u64().unwrap() < 20);
-}
-
-/// The size on disk would not do, as room for the whole file is reserved first.
-fn bytes_written(process: &Process) -> usize {
-    let counters = fs::read_to_string(format!("/proc/{}/io", process.pid())).unwrap_or_default();
-    counters.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap_or(0)
 }

@@ -13,4 +13,5 @@ mod mirrors;
 mod mount;
 mod operating;
 mod restore;
+mod slow_disk;
 mod usage;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_client::{Client, Existing, Inventory};
+use countdown_client::{Client, Inventory};
 use countdown_content::{Adopted, Library, Manifest, Progress};
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Name, Refusal};
@@ -179,8 +179,7 @@ impl Keeper {
         if count > 0 {
             let capability = self.client.capability(order.id).patient();
             let inventory = Inventory { files: missing, ..Inventory::default() };
-            let fetched =
-                capability.download_inventory(&store, inventory, Existing::Replace, |_| {}).await;
+            let fetched = capability.download_to_serve(&store, inventory).await;
             // Serve what did arrive, also if the rest did not.
             let still_missing = self.look_in(store, order, &manifest, drop).await?.missing;
             fetched?;

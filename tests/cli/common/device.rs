@@ -147,6 +147,13 @@ impl Process {
         Pid::from_child(&self.child)
     }
 
+    /// A download's size on disk would not do, as room for the whole file is reserved first.
+    pub fn bytes_written(&self) -> usize {
+        let counters = std::fs::read_to_string(format!("/proc/{}/io", self.pid()));
+        let written = |line: &str| line.strip_prefix("wchar: ")?.parse().ok();
+        counters.unwrap_or_default().lines().find_map(written).unwrap_or(0)
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
     }

@@ -25,6 +25,8 @@ pub(super) struct Destination {
     shown: Arc<PathBuf>,
     version: Hash,
     existing: Existing,
+    /// The largest file that stays in the page cache.
+    pub most_cached: u64,
 }
 
 /// What a final name holds.
@@ -37,11 +39,16 @@ pub(super) enum Found {
 
 impl Destination {
     /// Creates `folder` if need be. The user named it, so it may be a link itself.
-    pub fn open(folder: PathBuf, version: Hash, existing: Existing) -> Result<Self, Refusal> {
+    pub fn open(
+        folder: PathBuf,
+        version: Hash,
+        existing: Existing,
+        most_cached: u64,
+    ) -> Result<Self, Refusal> {
         let top = fs::create_dir_all(&folder)
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
-        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing })
+        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing, most_cached })
     }
 
     /// Opens the folder `path`, making it and its parents if need be.

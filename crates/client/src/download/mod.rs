@@ -25,6 +25,9 @@ use crate::{Capability, Inventory};
 /// Files that are examined or prepared at once.
 const FILES_AT_ONCE: usize = 8;
 const BATCH_BLOCKS: u64 = 64;
+/// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
+/// which is faster than finding new ones and evicts nothing.
+const MOST_CACHED_BYTES: u64 = 256 << 20;
 
 type Files = Vec<(SharePath, FileEntry)>;
 
@@ -109,13 +112,43 @@ impl Capability {
         destination: &Path,
         inventory: Inventory,
         existing: Existing,
+        report: impl FnMut(&Progress),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Progress, Refusal> {
+        let destination = self.destination(destination, existing, MOST_CACHED_BYTES).await?;
+        self.download_to(destination, inventory, report, stop).await
+    }
+
+    /// Like [`Self::download_inventory`], for a mirror: it replaces files that differ, and leaves
+    /// all of them in the page cache, as they are about to be read.
+    pub async fn download_to_serve(
+        &self,
+        destination: &Path,
+        inventory: Inventory,
+    ) -> Result<Progress, Refusal> {
+        let destination = self.destination(destination, Existing::Replace, u64::MAX).await?;
+        self.download_to(destination, inventory, |_| {}, pending()).await
+    }
+
+    async fn destination(
+        &self,
+        folder: &Path,
+        existing: Existing,
+        most_cached: u64,
+    ) -> Result<Destination, Refusal> {
+        let (folder, root) = (folder.to_owned(), self.terms().await?.root);
+        blocking(move || Destination::open(folder, root, existing, most_cached)).await
+    }
+
+    async fn download_to(
+        &self,
+        destination: Destination,
+        inventory: Inventory,
         mut report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
         let stopped = || Refusal::Unavailable("the download was stopped; run it again".into());
         let mut stop = pin!(stop.fuse());
-        let (folder, root) = (destination.to_owned(), self.terms().await?.root);
-        let destination = blocking(move || Destination::open(folder, root, existing)).await?;
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let width = lanes(inventory.blocks());
         let mut progress = Progress { files, bytes, ..Progress::default() };
@@ -223,8 +256,4 @@ fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
         )),
         _ => Refusal::Unavailable(format!("`{path}` cannot be written: {error}; try again")),
     }
-}
-
-fn tried(name: &str, default: usize) -> usize {
-    std::env::var(format!("COUNTDOWN_TRY_{name}")).map_or(default, |text| text.parse().unwrap())
 }

@@ -6,7 +6,6 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::num::NonZero;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
@@ -39,7 +38,6 @@ pub(super) struct Partial {
     written: AtomicUsize,
     /// How many of those are synced. The kernel reports a failure only once, so it is kept.
     synced: Mutex<Result<usize, Refusal>>,
-    direct: Option<File>,
     /// Whether it is new and nothing has been put in it.
     blank: AtomicBool,
 }
@@ -73,11 +71,6 @@ impl Partial {
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
         let blank = AtomicBool::new(data.metadata().map_err(failed)?.len() == 0);
-        let direct = (list.is_some() && super::tried("DIRECT", 0) == 1)
-            .then(|| {
-                open_in(&folder, &format!("{stem}.part"), OFlags::WRONLY | OFlags::DIRECT).ok()
-            })
-            .flatten();
         let (resumed, missing, written, synced) = (false, 0, 0.into(), Mutex::new(Ok(0)));
         let mut file = Self {
             path,
@@ -91,7 +84,6 @@ impl Partial {
             missing,
             written,
             synced,
-            direct,
             blank,
         };
         let missing = file.prepare().map_err(|error| file.refusal(error))?;
@@ -114,10 +106,10 @@ impl Partial {
     /// Returns once the first `count` blocks that were written are on disk. Callers share syncs.
     pub fn sync(&self, count: usize) -> Result<(), Refusal> {
         let mut synced = self.synced.lock();
-        if synced.clone()? < count && (count == usize::MAX || super::tried("SYNC", 1) == 1) {
+        if synced.clone()? < count {
             let written = self.written.load(Ordering::Acquire);
             *synced = self.data.sync_data().map(|()| written).map_err(|error| self.refusal(error));
-            if super::tried("DROP", 0) == 1 {
+            if self.entry.size > self.destination.most_cached {
                 fadvise(&self.data, 0, None, Advice::DontNeed).ok();
             }
         }
@@ -180,24 +172,10 @@ impl Partial {
     fn write(&self, index: u64, bytes: &[u8]) -> io::Result<()> {
         self.blank.store(false, Ordering::Relaxed);
         let offset = index * BLOCK_BYTES;
-        match &self.direct {
-            Some(direct) if bytes.len() % 4096 == 0 => {
-                let mut buffer = Vec::<u8>::with_capacity(bytes.len() + 4096);
-                let start = buffer.as_ptr().align_offset(4096);
-                buffer.resize(start, 0);
-                buffer.extend_from_slice(bytes);
-                direct.write_all_at(&buffer[start..], offset)?;
-            }
-            _ => self.data.write_all_at(bytes, offset)?,
-        }
+        self.data.write_all_at(bytes, offset)?;
         let Some(list) = &self.list else { return Ok(()) };
         let slot = LIST_HEADER.len() as u64 + index * HASH_BYTES;
-        list.write_all_at(blake3::hash(bytes).as_bytes(), slot)?;
-        // Only a hint. It starts the block's write-back, which leaves little for the final sync.
-        if super::tried("ADVISE", 0) == 1 {
-            fadvise(&self.data, offset, NonZero::new(BLOCK_BYTES), Advice::DontNeed).ok();
-        }
-        Ok(())
+        list.write_all_at(blake3::hash(bytes).as_bytes(), slot)
     }
 
     fn remove(&self, kind: &str) {
