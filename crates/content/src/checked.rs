@@ -4,10 +4,11 @@
 //! leaf of the file is hashed with BLAKE3 once, and then recognised by its [`Print`]s. File bytes are
 //! never kept: every read takes them from the file, and checks them.
 
+use std::hint::black_box;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::file_tree::{FileTree, Tile};
+use crate::file_tree::{FileTree, TILE_LEAVES, Tile};
 use crate::print::Print;
 use crate::range::{LEAF_BLOCKS, merge, subtree};
 use crate::shape::{Span, Value};
@@ -67,6 +68,21 @@ impl Checked {
     /// Whether some blocks of `leaf` can be checked and proven without reading the rest.
     pub fn can_cut(&self, leaf: u64, stored: &impl ReadAt) -> Result<bool, Fault> {
         Ok(self.cut(leaf, stored)?.is_some())
+    }
+
+    /// Touches what a range that starts or ends in `leaf` will need, so that the cache misses
+    /// overlap. One by one they take an eighth of a short read's time.
+    pub fn prefetch(&self, leaf: u64) {
+        let tile = self.tree.tile_of_leaf(leaf);
+        let Some(checked) = self.tiles.0[tile.number].get() else { return };
+        let index = (leaf - tile.below.start) as usize;
+        for level in 0..TILE_LEAVES.ilog2() {
+            let sibling = ((index >> level ^ 1) << (level + 1)) + (1 << level) - 1;
+            black_box(checked.places.0.get(sibling).map(|value| value[0] ^ value[31]));
+        }
+        if let Some(cut) = checked.cuts.get().and_then(|cuts| cuts.0[index].get()) {
+            black_box((cut.prints[0], cut.places.each_ref().map(|value| value[0])));
+        }
     }
 
     /// Checks `bytes`, which are all of `leaf`.

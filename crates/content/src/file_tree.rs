@@ -14,7 +14,7 @@ use crate::shape::{Span, VALUE_BYTES, Value};
 use crate::source::Fault;
 
 const LEAF_BYTES: u64 = LEAF_BLOCKS * BLOCK_BYTES;
-const TILE_LEAVES: u64 = 64;
+pub(crate) const TILE_LEAVES: u64 = 64;
 const TILE_PLACES: u64 = 2 * TILE_LEAVES;
 /// The file bytes below one tile of the lowest tier.
 pub(crate) const GROUP_BYTES: u64 = TILE_LEAVES * LEAF_BYTES;

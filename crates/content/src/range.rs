@@ -52,8 +52,9 @@ impl Blocks {
         out: &mut Vec<u8>,
     ) -> Result<(), Fault> {
         let leaves = self.span.in_units_of(LEAF_BLOCKS);
-        let mut loaded = self.span;
-        for edge in [leaves.start, leaves.end - 1] {
+        let (edges, mut loaded) = ([leaves.start, leaves.end - 1], self.span);
+        edges.into_iter().for_each(|edge| checked.prefetch(edge));
+        for edge in edges {
             if self.cuts(self.blocks_of(edge)) && !checked.can_cut(edge, &stored)? {
                 loaded = loaded.hull(self.blocks_of(edge));
             }
@@ -62,11 +63,6 @@ impl Blocks {
         let (start, length) = (out.len(), self.within(loaded, loaded).end);
         out.reserve(length + USUAL_SIBLINGS * size_of::<Value>());
         out.resize(start + length, 0);
-        if loaded == self.span {
-            // The proof comes first, so that its cache misses overlap with those just above.
-            self.prove(checked, &stored, out)?;
-            return self.load(loaded, checked, read, &stored, &mut out[start..][..length]);
-        }
         self.load(loaded, checked, read, &stored, &mut out[start..])?;
         let sent = self.within(loaded, self.span);
         out.truncate(start + sent.end);
