@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 
+use super::trials;
 use crate::bench::{Bed, GRANTORS, Span};
 use crate::cast::{in_bulk, patiently};
 use crate::host::cores::Cores;
@@ -71,24 +72,37 @@ impl Crowd {
         Ok(Self(parts))
     }
 
-    /// Prints how long each step took, up to the last device's answer.
-    pub(super) async fn rush(mut self, span: Span) -> Result<()> {
+    /// Prints how long each step took. With an `outage`, the grantors restart as the devices
+    /// return, and their new processes are the result.
+    pub(super) async fn rush(
+        mut self,
+        bed: &Bed,
+        span: Span,
+        outage: bool,
+    ) -> Result<Vec<Process>> {
         if self.0.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         tokio::time::sleep_until(span.from.into()).await;
-        let mut seconds = [0.0; 2];
-        for step in &mut seconds {
-            let started = Instant::now();
-            try_join_all(self.0.iter_mut().map(async |part| {
-                part.tell("go").await?;
-                part.expect("done").await
-            }))
-            .await?;
-            *step = started.elapsed().as_secs_f64();
+        let join = self.step().await?;
+        if outage {
+            trials::kill_all(bed).await;
         }
-        println!("crowd join_s={:.2} reconnect_s={:.2}", seconds[0], seconds[1]);
-        Ok(())
+        let restart = async { if outage { trials::start_all(bed).await } else { Ok(Vec::new()) } };
+        let (reconnect, restarted) = tokio::try_join!(self.step(), restart)?;
+        println!("crowd join_s={join:.2} reconnect_s={reconnect:.2}");
+        Ok(restarted)
+    }
+
+    /// The seconds up to the last device's answer.
+    async fn step(&mut self) -> Result<f64> {
+        let started = Instant::now();
+        try_join_all(self.0.iter_mut().map(async |part| {
+            part.tell("go").await?;
+            part.expect("done").await
+        }))
+        .await?;
+        Ok(started.elapsed().as_secs_f64())
     }
 }
 

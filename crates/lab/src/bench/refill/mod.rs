@@ -59,7 +59,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0)]
     revocations: u8,
     /// What to do to a grantor
-    #[arg(long)]
+    #[arg(long, requires_if("outage", "crowd"))]
     fault: Option<Fault>,
     #[command(flatten)]
     crowd: crowd::Args,
@@ -124,12 +124,12 @@ async fn measure(args: &Args) -> Result<()> {
     let tasks: Vec<_> =
         askers.into_iter().map(|asker| tokio::spawn(asker.work(span, mean_gap))).collect();
     let grantors: Vec<_> = bed.grantors.iter().collect();
-    let (busy, ..) = tokio::try_join!(
+    let (busy, .., _restarted) = tokio::try_join!(
         async { Ok(span.busy_cores(&grantors).await) },
         trials::observe(&bed, span, args.fault),
         trials::revoke(&bed, span, &doomed),
-        crowd.rush(span),
         flood.pour(span, crowd_cores.clone()),
+        crowd.rush(&bed, span, args.fault == Some(Fault::Outage)),
     )?;
     let mut outcome = Outcome::new();
     for task in tasks {

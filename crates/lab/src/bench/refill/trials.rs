@@ -12,8 +12,10 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::Tree;
 use crate::bench::{Bed, Span, Tally};
+use crate::host::process::{Launch, Process};
 
 const RESTART_LIMIT: Duration = Duration::from_secs(60);
+const OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -23,6 +25,8 @@ pub enum Fault {
     Pause,
     /// Afterwards, kill a follower and time its return
     Restart,
+    /// Kill every grantor once the crowd has joined, and start them 2 s later as it returns
+    Outage,
 }
 
 /// Applies `fault`, and prints the elections and the first grantor's snapshots inside `span`.
@@ -94,6 +98,30 @@ pub async fn restart(bed: &mut Bed) -> Result<()> {
     let (seconds, memory) = (started.elapsed().as_secs_f64(), bed.grantors[index].peak_memory());
     println!("restart_s={seconds:.2} peak MiB {memory}");
     Ok(())
+}
+
+/// Kills every grantor, and sits out the outage.
+pub async fn kill_all(bed: &Bed) {
+    bed.grantors.iter().for_each(|grantor| grantor.signal(Signal::KILL));
+    sleep(OUTAGE).await;
+}
+
+/// Prints the time from the grantors' start until each has a leader. Their logs tell, since a
+/// question would queue with the crowd.
+pub async fn start_all(bed: &Bed) -> Result<Vec<Process>> {
+    let leaders = |launch: &Launch| {
+        let log = launch.log.as_ref().and_then(|log| std::fs::read_to_string(log).ok());
+        log.unwrap_or_default().matches("the group has a leader").count()
+    };
+    let (before, started): (Vec<_>, _) =
+        (bed.launches.iter().map(leaders).collect(), Instant::now());
+    let grantors = bed.launches.iter().map(Launch::start).collect::<Result<_>>()?;
+    while bed.launches.iter().zip(&before).any(|(launch, before)| leaders(launch) == *before) {
+        ensure!(started.elapsed() < RESTART_LIMIT, "the grantors did not find each other");
+        sleep(Duration::from_millis(10)).await;
+    }
+    println!("leader_s={:.2}", started.elapsed().as_secs_f64());
+    Ok(grantors)
 }
 
 async fn leader(bed: &Bed) -> Result<(usize, ReplicaStatus)> {
