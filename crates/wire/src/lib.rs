@@ -20,7 +20,7 @@ pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, Memory, RefillEvent, RefillLink};
 pub use home::Home;
 pub use identity::Identity;
-pub use network::{Listener, Network};
+pub use network::{Listener, Network, Rank};
 pub use thread::OwnThread;
 pub use tls::Tls;
 pub use turns::Turns;

@@ -18,6 +18,12 @@ pub trait Network: Send + Sync + 'static {
     /// Connects to `endpoint`, and fails unless it holds the key named there.
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection>;
 
+    /// The same, for a caller that is not an ordinary device. Either fails with `ResourceBusy` if
+    /// the listener has no room.
+    async fn dial_as(&self, endpoint: &Endpoint, _rank: Rank) -> io::Result<Connection> {
+        self.dial(endpoint).await
+    }
+
     /// Listens on `address`, where port 0 picks a free one.
     async fn listen(&self, address: &str) -> io::Result<Listener>;
 
@@ -25,6 +31,18 @@ pub trait Network: Send + Sync + 'static {
     fn random(&self) -> u64 {
         rand::random()
     }
+}
+
+/// Who goes first when a listener has more callers than it can greet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// A grantor, or their founder.
+    Member,
+    /// A serving peer that needs refills.
+    Peer,
+    Device,
+    /// A device that is waiting at another listener too.
+    Spare,
 }
 
 /// A listening address. Dropping it stops the listening.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use countdown_model::group::{Endpoint, Hello, Roster};
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_storage::{Incoming, SnapshotInfo};
-use countdown_wire::{Connection, Network};
+use countdown_wire::{Connection, Network, Rank};
 use openraft::raft::{
     AppendEntriesRequest, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -118,7 +118,7 @@ pub async fn open(
     opening: Opening,
 ) -> io::Result<Connection> {
     let greet = async {
-        let mut connection = network.dial(to).await?;
+        let mut connection = network.dial_as(to, Rank::Member).await?;
         connection.writer.push(&Hello::Replica)?;
         connection.writer.send(&(VERSION, opening)).await?;
         connection.reader.message::<Result<(), Refusal>>().await?.map_err(io::Error::other)?;

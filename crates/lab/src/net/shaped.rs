@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use countdown_wire::{Connection, Listener, Network, Tls, async_trait};
+use countdown_wire::{Connection, Listener, Network, Rank, Tls, async_trait};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
@@ -42,6 +42,10 @@ impl Network for Shaped {
     }
 
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection> {
+        self.dial_as(endpoint, Rank::Device).await
+    }
+
+    async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
         let (near, map) = (self.node, self.map.clone());
         let Some(&far) = map.nodes.get(&endpoint.device) else {
             return Err(io::Error::other(format!("{endpoint} is not part of this run")));
@@ -49,7 +53,7 @@ impl Network for Shaped {
         let direct = map.behind_relay.get(&far).map(SocketAddr::to_string);
         let address = direct.unwrap_or_else(|| endpoint.address.clone());
         if !map.fabric.affects(near, far) {
-            return self.tls.dial(&Endpoint { device: endpoint.device, address }).await;
+            return self.tls.dial_as(&Endpoint { device: endpoint.device, address }, rank).await;
         }
         let dial = async {
             map.fabric.handshake(near, far).await;
@@ -57,7 +61,7 @@ impl Network for Shaped {
             socket.set_nodelay(true)?;
             let (own, piped) = tokio::io::duplex(PIPE_BYTES);
             tokio::spawn(async move { map.fabric.join((near, piped), (far, socket)).await });
-            self.tls.dial_over(own, endpoint.device).await
+            self.tls.dial_over(own, endpoint.device, rank).await
         };
         tokio::time::timeout(DIAL_LIMIT, dial).await?
     }

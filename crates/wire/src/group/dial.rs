@@ -9,9 +9,11 @@ use countdown_model::group::{
 };
 use countdown_model::{DeviceId, GroupId, Position, Refusal};
 use futures::future::select_ok;
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Connection, Network};
+use super::manners::{Manners, scatter};
+use crate::{Connection, Network, Rank};
 
 /// How long one member may take to give its welcome, and to find a majority if that is asked.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(3);
@@ -33,6 +35,7 @@ pub struct Search {
     pub seen: Position,
     /// The grantor that is being left, while its connection is still open.
     pub leaving: Option<DeviceId>,
+    pub rank: Rank,
     /// Take only a grantor that is in touch with a majority.
     pub needs_majority: bool,
     /// How long each member has to itself before the next is tried too.
@@ -51,8 +54,9 @@ impl Search {
         }
         let first = self.network.random() as usize % members.len();
         members.rotate_left(first);
-        let tries =
-            members.iter().zip(0..).map(|(member, turn)| Box::pin(self.court(member, turn)));
+        let manners = Mutex::new(Manners::new(self.rank));
+        let court = |(member, turn)| Box::pin(self.court(member, turn, &manners));
+        let tries = members.iter().zip(0..).map(court);
         let Ok((welcomed, _)) = select_ok(tries).await;
         welcomed
     }
@@ -61,26 +65,44 @@ impl Search {
         &self,
         member: &Endpoint,
         turn: u32,
+        manners: &Mutex<Manners>,
     ) -> Result<Welcomed, std::convert::Infallible> {
         if turn > 0 {
             sleep(self.head_start * turn).await;
         }
         let mut rest = Duration::from_millis(20);
         loop {
-            match timeout(ATTEMPT_LIMIT, self.attempt(member)).await {
+            let begun = manners.lock().begin(turn, Instant::now());
+            let rank = match begun {
+                Ok(rank) => rank,
+                Err(later) => {
+                    sleep_until(later + self.head_start * turn).await;
+                    continue;
+                }
+            };
+            let outcome = timeout(ATTEMPT_LIMIT, self.attempt(member, rank)).await;
+            manners.lock().end(turn);
+            match outcome {
                 Ok(Ok(Ok(welcomed))) => return Ok(welcomed),
                 Ok(Ok(Err(refusal))) => (self.on_refusal)(refusal),
+                Ok(Err(error)) if error.kind() == io::ErrorKind::ResourceBusy => {
+                    manners.lock().on_busy(Instant::now(), self.network.random());
+                    (self.on_refusal)(unreachable(member, &error));
+                }
                 Ok(Err(error)) => tracing::debug!(%member, %error, "cannot reach a grantor"),
                 Err(_) => {}
             }
-            // Jitter keeps thousands of devices from returning in step.
-            sleep(rest.mul_f64(0.5 + (self.network.random() % 512) as f64 / 1024.0)).await;
+            sleep(scatter(rest, self.network.random())).await;
             rest = (2 * rest).min(LONGEST_REST);
         }
     }
 
-    async fn attempt(&self, member: &Endpoint) -> io::Result<Result<Welcomed, Refusal>> {
-        let mut connection = self.network.dial(member).await?;
+    async fn attempt(
+        &self,
+        member: &Endpoint,
+        rank: Rank,
+    ) -> io::Result<Result<Welcomed, Refusal>> {
+        let mut connection = self.network.dial_as(member, rank).await?;
         let asked = Instant::now();
         let hello = Hello::Device { group: self.roster.group, seen: self.seen };
         connection.writer.send(&hello).await?;
@@ -184,6 +206,7 @@ mod tests {
             roster: roster(4),
             seen: 0,
             leaving: None,
+            rank: Rank::Device,
             needs_majority: true,
             head_start: Duration::from_secs(1),
             on_refusal: Box::new(drop),

@@ -19,7 +19,7 @@ use super::calls::{Calls, Replier};
 use super::dial::{Search, Welcomed};
 use super::watch::{Advice, Watch};
 use super::{RefillEvent, Shared};
-use crate::{Connection, decode};
+use crate::{Connection, Rank, decode};
 
 /// A device is attached only while it has work.
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
@@ -237,6 +237,7 @@ impl Driver {
             roster: self.shared.roster.lock().clone(),
             seen: self.seen,
             leaving: self.link.as_ref().map(|link| link.connection.remote),
+            rank: if self.refilling { Rank::Peer } else { Rank::Device },
             needs_majority: advice == Advice::LeaveForMajority,
             head_start: self.link.as_ref().map_or(FIRST_HEAD_START, |link| link.watch.patience()),
             on_refusal: Box::new(move |refusal| *turned_away.lock() = Some(refusal)),

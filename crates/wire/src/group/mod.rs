@@ -6,6 +6,7 @@
 mod calls;
 mod dial;
 mod driver;
+mod manners;
 mod watch;
 
 use std::io;

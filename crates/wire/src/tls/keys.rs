@@ -15,7 +15,8 @@ use rustls::{
     SignatureScheme,
 };
 
-use crate::Identity;
+use super::door;
+use crate::{Identity, Rank};
 
 /// The version of everything on the wire. Ends that differ fail in the handshake.
 const PROTOCOL: &[u8] = b"countdown/1";
@@ -35,7 +36,7 @@ pub fn credentials(identity: &Identity) -> Arc<CertifiedKey> {
 }
 
 /// Settings for dialing `remote` and no other device.
-pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId) -> Arc<ClientConfig> {
+pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId, rank: Rank) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has a TLS 1.3 suite")
@@ -43,6 +44,7 @@ pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId) -> Arc<ClientConfig> {
         .with_custom_certificate_verifier(Arc::new(KeyVerifier { expected: Some(remote) }))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)));
     config.alpn_protocols = vec![PROTOCOL.to_vec()];
+    config.alpn_protocols.extend(door::word_for(rank).map(Vec::from));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Arc::new(config)

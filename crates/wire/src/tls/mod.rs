@@ -1,5 +1,6 @@
 //! The real transport: mutual TLS over TCP.
 
+mod door;
 mod inlet;
 mod keys;
 
@@ -11,22 +12,24 @@ use std::time::Duration;
 use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use futures::{StreamExt, future, stream};
+use futures::future::select_all;
 use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Connection, Identity, Listener, Network, Turns};
+use crate::{Connection, Identity, Listener, Network, Rank};
+use door::Door;
 use inlet::Inlet;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
-/// Far below [`HANDSHAKE_LIMIT`], so that a busy listener never drops a handshake that it held up.
-const TURN_LIMIT: Duration = Duration::from_millis(250);
-const CONCURRENT_HANDSHAKES: usize = 1_024;
 const BACKLOG: u32 = 4_096;
+/// A full backlog drops a connection's first packet, which the kernel repeats only after a second.
+/// Members are few, so they try again sooner, on further sockets.
+const KNOCK_EVERY: Duration = Duration::from_millis(40);
+const MEMBER_KNOCKS: u32 = 25;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
 const UNSENT_BYTES: u32 = 128 << 10;
@@ -60,8 +63,9 @@ impl Tls {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
         remote: DeviceId,
+        rank: Rank,
     ) -> io::Result<Connection> {
-        let connector = TlsConnector::from(keys::dialing(self.credentials.clone(), remote));
+        let connector = TlsConnector::from(keys::dialing(self.credentials.clone(), remote, rank));
         let (stream, received) = Inlet::new(stream);
         // The key is the identity, so the name is neither sent nor checked.
         let name = IpAddr::from([0; 4]).into();
@@ -73,12 +77,25 @@ impl Tls {
         Ok(connection)
     }
 
-    async fn connect(&self, address: SocketAddr, remote: DeviceId) -> io::Result<Connection> {
-        let socket = socket_for(address)?;
-        if let Some(source) = self.source {
-            socket.bind((source, 0).into())?;
-        }
-        self.dial_over(tuned(socket.connect(address).await?)?, remote).await
+    async fn connect(
+        &self,
+        address: SocketAddr,
+        remote: DeviceId,
+        rank: Rank,
+    ) -> io::Result<Connection> {
+        let knock = async |turn: u32| {
+            if turn > 0 {
+                sleep(KNOCK_EVERY * turn).await;
+            }
+            let socket = socket_for(address)?;
+            if let Some(source) = self.source {
+                socket.bind((source, 0).into())?;
+            }
+            socket.connect(address).await
+        };
+        let knocks = if rank == Rank::Member { MEMBER_KNOCKS } else { 1 };
+        let (tcp, ..) = select_all((0..knocks).map(|turn| Box::pin(knock(turn)))).await;
+        self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(door::explain)
     }
 }
 
@@ -89,10 +106,14 @@ impl Network for Tls {
     }
 
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection> {
+        self.dial_as(endpoint, Rank::Device).await
+    }
+
+    async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
         let attempts = async {
             let mut outcome = Err(no_address(&endpoint.address));
             for address in lookup_host(&endpoint.address).await? {
-                outcome = self.connect(address, endpoint.device).await;
+                outcome = self.connect(address, endpoint.device, rank).await;
                 if outcome.is_ok() {
                     break;
                 }
@@ -110,27 +131,8 @@ impl Network for Tls {
         let listener = socket.listen(BACKLOG)?;
         let bound = listener.local_addr()?.to_string();
         let acceptor = TlsAcceptor::from(keys::accepting(self.credentials.clone()));
-        let turns = Turns::default();
-        let connections = stream::unfold(listener, |listener| async {
-            Some((next_socket(&listener).await, listener))
-        })
-        .map(move |tcp| turns.clone().take_within(TURN_LIMIT, greet(acceptor.clone(), tcp)))
-        .map(|handshake| tokio::spawn(timeout(HANDSHAKE_LIMIT, handshake)))
-        .buffer_unordered(CONCURRENT_HANDSHAKES)
-        .filter_map(|outcome| future::ready(outcome.ok().and_then(|timed| timed.ok()?.ok())));
+        let connections = Door::connections(listener, move |tcp| greet(acceptor.clone(), tcp));
         Ok(Listener::new(bound, connections))
-    }
-}
-
-async fn next_socket(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((tcp, _)) => return tcp,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
     }
 }
 

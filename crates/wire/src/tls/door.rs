@@ -1,0 +1,192 @@
+//! Which handshakes a listener takes on, decided before any costly part of them.
+//!
+//! A caller names its [`Rank`] in its first packet, beside the protocol. Nothing proves that word,
+//! so it opens no more than a place in a bounded queue.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, Stream};
+use rustix::net::{RecvFlags, recv};
+use rustls::server::Acceptor;
+use rustls::{AlertDescription, Error};
+use tokio::io::Interest;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::HANDSHAKE_LIMIT;
+use crate::{Connection, Rank, Turns};
+
+/// Far below a handshake's limit, so that a busy listener never drops one that it held up.
+const TURN_LIMIT: Duration = Duration::from_millis(250);
+/// The callers in one queue, and how many of them shake hands at once.
+const PLACES: usize = 3_072;
+const SHAKING: usize = 1_024;
+/// With this many devices in their queue, a further attempt by one of them would only add work.
+const CROWD: usize = 256;
+/// Several times what the members of a group open.
+const MEMBERS: usize = 128;
+/// Those in the queues, and those that have not spoken yet.
+const CALLERS: usize = 2 * PLACES + 2_048;
+/// Several times our own ClientHello.
+const HELLO_BYTES: usize = 4 << 10;
+/// The fatal alert `user_canceled`, which is for reasons that are no fault in the protocol.
+const BUSY: &[u8] = b"\x15\x03\x03\x00\x02\x02\x5a";
+
+/// One listener's queues.
+pub struct Door {
+    members: Semaphore,
+    peers: Queue,
+    devices: Queue,
+}
+
+struct Queue {
+    places: Semaphore,
+    shaking: Semaphore,
+    turns: Turns,
+}
+
+impl Door {
+    /// The callers of `listener` that get through `handshake`.
+    pub fn connections<F: Future<Output = io::Result<Connection>> + Send + 'static>(
+        listener: TcpListener,
+        handshake: impl Fn(TcpStream) -> F + Clone + Send + 'static,
+    ) -> impl Stream<Item = Connection> {
+        let all = (Self::new(), listener, handshake, JoinSet::new());
+        stream::unfold(all, |(door, listener, handshake, mut callers)| async move {
+            loop {
+                tokio::select! {
+                    // Or a crowd's arrivals would use up every turn that this task gets.
+                    biased;
+                    Some(outcome) = callers.join_next() => if let Ok(Ok(Ok(connection))) = outcome {
+                        return Some((connection, (door, listener, handshake, callers)));
+                    },
+                    tcp = next_socket(&listener), if callers.len() < CALLERS => {
+                        let (door, handshake) = (door.clone(), handshake.clone());
+                        let admit = async move { door.admit(tcp, handshake).await };
+                        callers.spawn(timeout(HANDSHAKE_LIMIT, admit));
+                    }
+                }
+            }
+        })
+    }
+
+    fn new() -> Arc<Self> {
+        let queue = || Queue {
+            places: Semaphore::new(PLACES),
+            shaking: Semaphore::new(SHAKING),
+            turns: Turns::default(),
+        };
+        Arc::new(Self { members: Semaphore::new(MEMBERS), peers: queue(), devices: queue() })
+    }
+
+    /// Runs `handshake` when the caller's turn comes, or tells the caller that there is no room.
+    async fn admit<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        tcp: TcpStream,
+        handshake: impl FnOnce(TcpStream) -> F,
+    ) -> io::Result<T> {
+        let rank = tcp.async_io(Interest::READABLE, || peek_rank(&tcp)).await?;
+        if rank == Rank::Member
+            && let Ok(_place) = self.members.try_acquire()
+        {
+            return handshake(tcp).await;
+        }
+        let queue = if rank <= Rank::Peer { &self.peers } else { &self.devices };
+        let crowded = rank == Rank::Spare && PLACES - queue.places.available_permits() >= CROWD;
+        let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
+            // Closing with the hello unread would reset the connection, and might lose the alert.
+            tcp.try_read(&mut [0; HELLO_BYTES])?;
+            tcp.writable().await?;
+            tcp.try_write(BUSY)?;
+            return Err(ErrorKind::ResourceBusy.into());
+        };
+        let _shaking = queue.shaking.acquire().await;
+        queue.turns.clone().take_within(TURN_LIMIT, handshake(tcp)).await
+    }
+}
+
+/// What a caller of `rank` offers after the protocol. A listener never selects it.
+pub fn word_for(rank: Rank) -> Option<&'static [u8]> {
+    match rank {
+        Rank::Member => Some(b"rank/member"),
+        Rank::Peer => Some(b"rank/peer"),
+        Rank::Device => None,
+        Rank::Spare => Some(b"rank/spare"),
+    }
+}
+
+/// Makes a failed handshake `ResourceBusy`, if that is what the listener said.
+pub fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(Error::AlertReceived(AlertDescription::UserCanceled)) => {
+            io::Error::new(ErrorKind::ResourceBusy, "it has too many callers; try again")
+        }
+        _ => error,
+    }
+}
+
+async fn next_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((tcp, _)) => return tcp,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Leaves the ClientHello in the socket. Whatever is wrong with it is for the handshake to say.
+fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
+    let (mut bytes, mut acceptor) = ([0; HELLO_BYTES], Acceptor::default());
+    let (count, _) = recv(tcp, &mut bytes, RecvFlags::PEEK)?;
+    if acceptor.read_tls(&mut &bytes[..count])? == 0 {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    let accepted = match acceptor.accept() {
+        Ok(Some(accepted)) => accepted,
+        Ok(None) if count < HELLO_BYTES => return Err(ErrorKind::WouldBlock.into()),
+        _ => return Ok(Rank::Device),
+    };
+    let last = accepted.client_hello().alpn().and_then(Iterator::last);
+    let named = [Rank::Member, Rank::Peer, Rank::Spare].into_iter().find(|r| word_for(*r) == last);
+    Ok(named.unwrap_or(Rank::Device))
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::group::Endpoint;
+
+    use super::*;
+    use crate::{Identity, Network, Tls};
+
+    /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
+    async fn let_in(queued: usize, ranks: [Rank; 4]) -> Vec<bool> {
+        let (door, caller) = (Door::new(), Tls::new(&Identity::generate()));
+        let _crowd = door.devices.places.acquire_many(queued as u32).await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (endpoint, mut outcomes) = (Endpoint { address, ..Endpoint::default() }, Vec::new());
+        for rank in ranks {
+            let hang_up = async |_| Ok(());
+            let admit = async { door.admit(listener.accept().await?.0, hang_up).await };
+            let (admitted, dialed) = tokio::join!(admit, caller.dial_as(&endpoint, rank));
+            assert_eq!(dialed.err().unwrap().kind() == ErrorKind::ResourceBusy, admitted.is_err());
+            outcomes.push(admitted.is_ok());
+        }
+        outcomes
+    }
+
+    #[tokio::test]
+    async fn a_crowd_of_devices_keeps_out_neither_members_nor_peers() {
+        let ranks = [Rank::Member, Rank::Peer, Rank::Device, Rank::Spare];
+        assert_eq!(let_in(CROWD - 1, ranks).await, [true, true, true, true]);
+        assert_eq!(let_in(CROWD, ranks).await, [true, true, true, false]);
+        assert_eq!(let_in(PLACES, ranks).await, [true, true, false, false]);
+    }
+}
