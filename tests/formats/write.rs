@@ -98,6 +98,7 @@ async fn hold_units(peer: &Group, needs: [(CapId, u64); 2]) -> Result<()> {
     let mut link = peer.refills();
     for (sequence, served) in [(1, 0), (2, 2)] {
         let report = |(cap, need)| Report {
+            ring: None,
             cap,
             line: 1,
             served,

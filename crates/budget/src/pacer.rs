@@ -19,6 +19,7 @@ const JITTER: Duration = Duration::from_millis(3);
 const WIDEST_GAP: Duration = Duration::from_millis(16);
 /// The link sees a batch through, so repeating one is only a last resort.
 const LEAST_RETRY: Duration = Duration::from_secs(1);
+const LEAST_SILENCE: Duration = Duration::from_millis(75);
 /// A longer wait is an outage, and says nothing about the next round trip.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(400);
 
@@ -48,6 +49,12 @@ impl Pacer {
     /// Since when an answer has been owed and none has come.
     pub fn unheard_since(&self) -> Option<Time> {
         self.unheard_since
+    }
+
+    /// Whether an answer has been owed for much longer than usual.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        let limit = LEAST_SILENCE.max(3 * self.round_trip());
+        self.unheard_since.is_some_and(|since| now.saturating_sub(since) >= limit)
     }
 
     /// The earliest time for another batch, unless an answer has to come first.

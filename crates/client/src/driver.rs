@@ -52,6 +52,7 @@ pub(crate) async fn run(
                 received: 0,
                 watching: false,
                 silent: false,
+                cut_off: false,
                 check_at: now + IDLE,
             };
             link.enter(Phase::Up);
@@ -89,6 +90,8 @@ struct Driver<'a> {
     /// Whether `check_at` follows the health's verdicts rather than the idle limit.
     watching: bool,
     silent: bool,
+    /// The peer has said that it cannot reach the grantors, and served nothing since.
+    cut_off: bool,
     check_at: Instant,
 }
 
@@ -153,7 +156,12 @@ impl Driver<'_> {
             match raw::split(frame)? {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), now),
-                (FromPeer::Pong, _) => self.on_pong(now),
+                (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now),
+                (FromPeer::Left { voucher, slip }, _) => {
+                    if let Some(errand) = self.link.settle_departure() {
+                        errand.run(voucher, slip, now);
+                    }
+                }
                 (FromPeer::Closing(refusal), _) => {
                     self.link.enter(Phase::Failed { at: now });
                     return Err(io::Error::other(defused(refusal)));
@@ -168,7 +176,11 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn on_pong(&mut self, now: Instant) {
+    fn on_pong(&mut self, cut_off: bool, now: Instant) {
+        self.cut_off = cut_off;
+        if cut_off {
+            self.check_at = now;
+        }
         let Some(queueing) = self.health.on_pong(now) else { return };
         let dice = || self.network.random();
         if let Some(until) = self.crowding.lock().on_sample(self.peer, queueing, now, dice) {
@@ -178,6 +190,7 @@ impl Driver<'_> {
 
     fn answer(&mut self, id: u64, result: Result<Bytes, Refusal>, now: Instant) {
         let Some(pending) = self.link.settle(id, result.is_ok(), now) else { return };
+        self.cut_off &= result.is_err();
         self.health.on_reply(now - pending.since, result.as_ref().map_or(0, Bytes::len));
         let result = result.map_err(defused);
         if let Some(observer) = &self.observer {
@@ -222,10 +235,13 @@ impl Driver<'_> {
 
     fn watch(&mut self, now: Instant) -> io::Result<Instant> {
         self.link.warn_late(Lateness::Overdue, OVERDUE, now);
-        self.link.warn_late(Lateness::Held, HELD + 4 * self.health.round_trip(), now);
+        // A peer that the grantors answer waits for units, which a mirror would wait for too.
+        let limit = HELD + 4 * self.health.round_trip();
+        let held_at = self.cut_off.then(|| self.link.warn_late(Lateness::Held, limit, now));
+        let latest = held_at.flatten().into_iter().fold(now + SILENT_CHECK, Instant::min);
         while !self.silent {
             match self.health.judge(now) {
-                Verdict::AskAgainAt(due) => return Ok(due.min(now + SILENT_CHECK)),
+                Verdict::AskAgainAt(due) => return Ok(due.min(latest)),
                 Verdict::Ping => self.connection.writer.push(&ToPeer::Ping)?,
                 Verdict::Silent => {
                     self.silent = true;
@@ -233,7 +249,7 @@ impl Driver<'_> {
                 }
             }
         }
-        Ok(now + SILENT_CHECK)
+        Ok(latest)
     }
 }
 

@@ -26,6 +26,7 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
+mod courier;
 mod crowding;
 mod download;
 mod driver;

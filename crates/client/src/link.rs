@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::read::{Operation, ToPeer};
+use countdown_model::ring::Slip;
 use countdown_model::{CapId, Refusal, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
+
+use crate::courier::Errand;
 
 /// Most requests that one link holds, sent or not.
 const MOST_REQUESTS: usize = 8 * limits::READS_IN_FLIGHT;
@@ -74,7 +77,7 @@ pub(crate) enum News {
 /// How long a request has seen no progress.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lateness {
-    /// Longer than a refill should take: the peer may be cut off from the grantors.
+    /// Longer than a refill should take, and the peer says that it is cut off from the grantors.
     Held,
     /// Longer than a peer lets a read wait.
     Overdue,
@@ -103,6 +106,10 @@ struct State {
     unsent: VecDeque<u64>,
     /// Frames that get no reply.
     notes: Vec<ToPeer>,
+    /// Departures, which follow the requests that came before them.
+    leaving: Vec<(ToPeer, Errand)>,
+    /// Departures that the peer has yet to answer, in order.
+    left: VecDeque<Errand>,
     on_wire: usize,
     used_at: Instant,
     /// When the oldest request was last served, or a long reply last grew. Requests behind those
@@ -125,6 +132,8 @@ impl Link {
             pending: BTreeMap::new(),
             unsent: VecDeque::new(),
             notes: Vec::new(),
+            leaving: Vec::new(),
+            left: VecDeque::new(),
             on_wire: 0,
             used_at: now,
             progress_at: None,
@@ -172,6 +181,22 @@ impl Link {
         }
     }
 
+    /// Tells the peer that the reads of `cap` move on. If it answers, `errand` is run.
+    pub fn leave(&self, cap: CapId, slip: Option<Slip>, errand: Errand) {
+        let mut state = self.state.lock();
+        if state.leaving.len() + state.left.len() < MOST_HINTS && !state.phase.has_ended() {
+            state.leaving.push((ToPeer::Leave { cap, slip }, errand));
+            self.work.notify_one();
+        }
+    }
+
+    /// Whether a request that is queued now will still precede a departure of `cap`.
+    pub fn is_about_to_leave(&self, cap: CapId) -> bool {
+        let of_cap =
+            |leave: &ToPeer| matches!(leave, ToPeer::Leave { cap: own, .. } if *own == cap);
+        self.state.lock().leaving.iter().any(|(leave, _)| of_cap(leave))
+    }
+
     pub fn phase(&self) -> Phase {
         self.state.lock().phase
     }
@@ -209,7 +234,11 @@ impl Link {
             Phase::Probing | Phase::Silent { .. } => {
                 state.pending.values_mut().for_each(|pending| pending.warn(News::Stalled));
             }
-            Phase::Closed | Phase::Failed { .. } => state.pending.clear(),
+            Phase::Closed | Phase::Failed { .. } => {
+                state.pending.clear();
+                state.leaving.clear();
+                state.left.clear();
+            }
         }
     }
 
@@ -225,6 +254,15 @@ impl Link {
             let Request { cap, operation, .. } = pending.request.clone();
             send(&ToPeer::Request { id, cap, operation });
         }
+        for (leave, errand) in state.leaving.drain(..) {
+            send(&leave);
+            state.left.push_back(errand);
+        }
+    }
+
+    /// Takes the departure that the peer has answered, unless it made that up.
+    pub fn settle_departure(&self) -> Option<Errand> {
+        self.state.lock().left.pop_front()
     }
 
     /// Takes the request that a reply names, unless the peer made the id up.
@@ -247,17 +285,20 @@ impl Link {
         self.state.lock().progress_at = Some(now);
     }
 
-    /// Warns, once, each reader that has seen no progress for `limit`.
-    pub fn warn_late(&self, lateness: Lateness, limit: Duration, now: Instant) {
+    /// Warns, once, each reader that has seen no progress for `limit`. Returns when the next will have.
+    pub fn warn_late(&self, lateness: Lateness, limit: Duration, now: Instant) -> Option<Instant> {
         let mut state = self.state.lock();
-        if state.progress_at.is_some_and(|at| now - at < limit) {
-            return;
+        if let Some(at) = state.progress_at.filter(|at| now - *at < limit) {
+            return Some(at + limit);
         }
-        let old = state.pending.values_mut().take_while(|pending| now - pending.since >= limit);
-        for pending in old.filter(|pending| pending.lateness < Some(lateness)) {
+        for pending in state.pending.values_mut().filter(|it| it.lateness < Some(lateness)) {
+            if now - pending.since < limit {
+                return Some(pending.since + limit);
+            }
             pending.lateness = Some(lateness);
             pending.warn(News::Late(lateness));
         }
+        None
     }
 
     /// Whether the peer owes any reply.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
+use countdown_model::{DeviceId, Refusal};
 use countdown_wire::Network;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +16,8 @@ use crate::{Observer, Options, driver};
 
 /// After this much silence a fresh connection is tried, as TCP backs off far longer after a cut.
 const REDIAL_SILENT: Duration = Duration::from_secs(2);
+/// With this many peers cut off and no read served in between, the fault is with the grantors.
+const MOST_LEFT: usize = 3;
 const FIRST_SPELL: Duration = Duration::from_secs(2);
 const LAST_SPELL: Duration = Duration::from_secs(16);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
@@ -29,6 +31,8 @@ pub(crate) struct Pool {
     crowding: Arc<Mutex<Crowding>>,
     peers: Mutex<BTreeMap<Endpoint, Arc<Peer>>>,
     links: Mutex<Vec<Arc<Link>>>,
+    /// Peers that reads have left as cut off, since one was last served.
+    left: Mutex<Vec<DeviceId>>,
 }
 
 /// One serving peer.
@@ -70,6 +74,7 @@ impl Pool {
             crowding: Arc::default(),
             peers: Mutex::default(),
             links: Mutex::default(),
+            left: Mutex::default(),
         }
     }
 
@@ -107,6 +112,19 @@ impl Pool {
             self.open(peer, &mut state, Phase::Probing, now).ok();
         }
         fitness
+    }
+
+    /// Whether a read may leave `peer`, which is cut off, for a mirror.
+    pub fn may_leave(&self, peer: &Peer) -> bool {
+        let (mut left, device) = (self.left.lock(), peer.endpoint.device);
+        if left.len() < MOST_LEFT && !left.contains(&device) {
+            left.push(device);
+        }
+        left.contains(&device)
+    }
+
+    pub fn on_served(&self) {
+        self.left.lock().clear();
     }
 
     /// The connection to `peer`, whatever its fitness.

@@ -122,7 +122,10 @@ impl<'a> Search<'a> {
             match news {
                 Some((attempt, _, News::Answered(Ok(body)))) => {
                     match verify(self.route.table.terms(), body) {
-                        Some(verified) => return Ok(verified),
+                        Some(verified) => {
+                            self.capability.pool().on_served();
+                            return Ok(verified);
+                        }
                         None => self.on_bad_proof(attempt.peer),
                     }
                 }
@@ -158,7 +161,10 @@ impl<'a> Search<'a> {
     fn try_next_peer(&mut self, now: Instant) -> Result<bool, Refusal> {
         let Some(peer) = self.choose(now) else { return Ok(false) };
         let link = self.capability.pool().link(&peer, now)?;
-        let ticket = link.submit(self.request.clone(), now)?;
+        let ticket = match self.capability.courier() {
+            Some(courier) => courier.submit(link, self.request.clone(), now),
+            None => link.submit(self.request.clone(), now),
+        }?;
         let attempt = Attempt { peer, ticket, overdue: false, recalled: false };
         if let Some(old) = self.current.replace(attempt) {
             old.ticket.cancel();
@@ -238,8 +244,14 @@ impl<'a> Search<'a> {
                 attempt.peer.note_trouble(Instant::now());
             }
             News::Answered(Err(refusal)) => return self.on_refusal(attempt.peer, refusal),
-            News::Stalled => self.current = Some(attempt),
+            News::Stalled => {
+                if matches!(attempt.ticket.phase(), Phase::Silent { .. }) {
+                    self.forget_slips();
+                }
+                self.current = Some(attempt);
+            }
             News::Late(Lateness::Held) => {
+                self.forget_slips();
                 self.current = Some(attempt);
                 self.recall(Instant::now());
             }
@@ -259,13 +271,19 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
+    /// Peers fail together, and units that are carried to a failed one are stuck.
+    fn forget_slips(&self) {
+        self.capability.courier().inspect(|courier| courier.forget_slips());
+    }
+
     /// Takes the request back if a mirror might do better. Peers that were left are shunned, so
-    /// when the grantors themselves are slow the moving soon stops.
+    /// when the grantors themselves are away the moving soon stops.
     fn recall(&mut self, now: Instant) {
         let is_fit = |peer: Arc<Peer>| self.capability.pool().fitness(&peer, now) == Fitness::Fit;
         if self.recalls < MOST_RECALLS
             && self.choose(now).is_some_and(is_fit)
             && let Some(attempt) = &mut self.current
+            && self.capability.pool().may_leave(&attempt.peer)
         {
             self.recalls += 1;
             attempt.recalled = true;

@@ -69,7 +69,7 @@ pub fn to_grantor_seeds() -> Vec<Vec<u8>> {
 
 /// A greeting, then frames for a peer that has a read waiting. It never holds more than a window.
 pub fn from_grantor(mut input: &[u8]) -> bool {
-    let mut budget = Budget::new(WORLD.run, Policy::default());
+    let mut budget = Budget::new(WORLD.run, Policy::default(), countdown_model::Hash([7; 32]));
     let (mut now, mut accepted) = (Time::ZERO, false);
     take::<Hello>(&mut input);
     while let Some(message) = take(&mut input) {
@@ -148,7 +148,8 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     let World { cap, run, .. } = *WORLD;
     let refill = move |sequence, served, need| {
         let claim = Some(Box::new(key(HOLDER)));
-        let report = Report { cap, line: 1, served, returned: 0, need, want: need, claim };
+        let report =
+            Report { cap, line: 1, served, returned: 0, need, want: need, claim, ring: None };
         (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report] }))
     };
     let commands = admission(3).into_iter().chain([

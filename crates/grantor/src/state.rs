@@ -82,12 +82,14 @@ impl State {
                 self.head.membership =
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
-            EntryPayload::Normal(proposal) if proposal.format != entry::FORMAT => {
+            EntryPayload::Normal(proposal)
+                if !(entry::FIRST_FORMAT..=entry::FORMAT).contains(&proposal.format) =>
+            {
                 return Err(unknown_format("a log entry", proposal.format));
             }
             EntryPayload::Normal(proposal) => {
                 for bundle in &proposal.bundles {
-                    self.apply_bundle(bundle, entry.log_id.index, &mut effects);
+                    self.apply_bundle(proposal.format, bundle, entry.log_id.index, &mut effects);
                 }
             }
         }
@@ -95,14 +97,20 @@ impl State {
         Ok(effects)
     }
 
-    fn apply_bundle(&mut self, bundle: &Bundle, position: Position, effects: &mut Effects) {
+    fn apply_bundle(
+        &mut self,
+        format: u8,
+        bundle: &Bundle,
+        position: Position,
+        effects: &mut Effects,
+    ) {
         if !self.head.order.admit(bundle, position) {
             return;
         }
         let mut results = Vec::new();
         let out = &mut effects.notices;
         for (by, frame) in entry::items(&bundle.items) {
-            match postcard::from_bytes(frame) {
+            match entry::decode_item(format, frame) {
                 Ok(ToGrantor::Refill(batch)) if batch.reports.len() <= limits::BATCH_LINES => {
                     self.ledger.refill(by, &batch, out);
                     effects.batches += 1;

@@ -7,7 +7,7 @@ use countdown_model::query::Units;
 
 use crate::Ledger;
 use crate::caps::{Cap, Subtree};
-use crate::lines::Line;
+use crate::ring::Moved;
 use crate::table::Slot;
 
 macro_rules! ensure {
@@ -76,7 +76,16 @@ impl Ledger {
             for line in &cap.lines {
                 let held = line.granted.checked_sub(line.served);
                 let held = held.and_then(|rest| rest.checked_sub(line.returned));
-                ensure!(held.is_some_and(|held| held <= WINDOW), "a line's totals are impossible");
+                // In a ring, a line may have passed on more than it has yet reported.
+                let most = if cap.ring.is_some() { COUNT } else { WINDOW };
+                let held = held.filter(|held| *held <= most);
+                ensure!(held.is_some(), "a line's totals are impossible");
+                sum += u128::from(line.held());
+                let Moved { passed, received, .. } = line.moved;
+                ensure!(
+                    passed <= line.returned && received <= line.granted,
+                    "a line moved too much"
+                );
             }
         }
         ensure!(sum <= COUNT.into(), "a subtree's sums are out of range");
@@ -130,7 +139,7 @@ impl Ledger {
 
     fn check_lines(&self, slot: Slot, cap: &Cap) -> Result<(), &'static str> {
         for line in &cap.lines {
-            ensure!(line.held() > 0 || line.parked.is_some(), "a settled line is still open");
+            ensure!(line.is_active() || line.moved.seated, "a settled line is still open");
             let run = self.runs.get(line.run).ok_or("a line outlived its run")?;
             ensure!(run.leaves.get(line.entry as usize) == Some(&Some(slot)), "a line is unlisted");
             let Some(parked) = line.parked else { continue };
@@ -149,7 +158,10 @@ impl Ledger {
                 }
             }
         }
-        ensure!(cap.window == cap.lines.iter().map(Line::held).sum(), "its window is miscounted");
+        let seated = cap.lines.iter().any(|line| line.moved.seated);
+        ensure!(cap.ring.is_some() || !seated, "a seat outlived its ring");
+        ensure!(cap.ring.is_some() || cap.in_transit() == Some(0), "its window is miscounted");
+        ensure!(cap.ring.is_none() || seated || cap.in_transit().is_none(), "its ring is empty");
         ensure!(cap.window <= WINDOW, "its window is overfull");
         let parked = cap.lines.iter().filter(|line| line.parked.is_some()).count();
         ensure!(parked == cap.parked as usize, "its parked lines are miscounted");

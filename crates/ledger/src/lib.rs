@@ -23,6 +23,7 @@ mod quotas;
 mod refill;
 mod requests;
 mod revoke;
+mod ring;
 mod routes;
 mod runs;
 mod scopes;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::caps::Settlement;
 use crate::parking::Parked;
+use crate::ring::Moved;
 use crate::table::Slot;
 
 /// One leaf's units at one run, as running totals.
@@ -22,6 +23,9 @@ pub struct Line {
     pub parked: Option<Parked>,
     /// It was sent a recall, and has had no unit since.
     pub recalled: bool,
+    /// A snapshot stores it apart.
+    #[serde(skip)]
+    pub moved: Moved,
 }
 
 /// Where a line is. Valid until a line of that leaf is closed.
@@ -34,6 +38,16 @@ pub struct LineRef {
 impl Line {
     pub fn held(&self) -> u64 {
         self.granted - self.served - self.returned
+    }
+
+    /// The total that its updates name.
+    pub fn granted_here(&self) -> u64 {
+        self.granted - self.moved.received
+    }
+
+    /// Whether it has units or waits for some.
+    pub fn is_active(&self) -> bool {
+        self.held() > 0 || self.parked.is_some()
     }
 }
 
@@ -57,6 +71,7 @@ impl Ledger {
         run: Slot,
         id: LineId,
         (served, returned): (u64, u64),
+        moved: Moved,
     ) -> LineRef {
         let entry = self.runs[run].add_line(leaf);
         let granted = served + returned;
@@ -72,14 +87,15 @@ impl Ledger {
             returned,
             parked: None,
             recalled: false,
+            moved,
         });
         self.totals.lines += 1;
         LineRef { leaf, index: lines.len() - 1 }
     }
 
-    /// Forgets the line if it holds nothing and waits for nothing.
+    /// Forgets the line if it holds nothing, waits for nothing and has no seat.
     pub(crate) fn close_if_settled(&mut self, at: LineRef) {
-        if self.line(at).held() == 0 && self.line(at).parked.is_none() {
+        if !self.line(at).is_active() && !self.line(at).moved.seated {
             let line = self.caps[at.leaf].lines.swap_remove(at.index);
             self.runs[line.run].remove_line(line.entry);
             self.totals.lines -= 1;
@@ -107,22 +123,33 @@ impl Ledger {
         if total == 0 {
             return false;
         }
-        let leaf = &mut self.caps[at.leaf];
-        leaf.window -= total;
-        leaf.own_served += settlement.served;
-        let line = &mut leaf.lines[at.index];
+        let line = &mut self.caps[at.leaf].lines[at.index];
         line.served += settlement.served;
         line.returned += settlement.returned;
         line.granted -= settlement.forfeited;
         self.runs[line.run].holding -= total;
+        self.release(at.leaf, settlement)
+    }
+
+    /// Takes units out of a leaf's window. Says whether any line may be waiting for this.
+    pub(crate) fn release(&mut self, slot: Slot, settlement: Settlement) -> bool {
+        let leaf = &mut self.caps[slot];
+        // Only forged vouchers can make it more than the window.
+        let settlement = settlement.within(leaf.window);
+        let total = settlement.total();
+        if total == 0 {
+            return false;
+        }
+        leaf.window -= total;
+        leaf.own_served += settlement.served;
         self.devices.reads[leaf.holder] += settlement.served;
         self.totals.outstanding -= total;
         self.totals.served += settlement.served;
         self.totals.forfeited += settlement.forfeited;
-        let awaited = self.caps.settle(at.leaf, settlement);
-        if self.caps[at.leaf].revoked {
-            let ended = self.caps.lineage(at.leaf).filter(|slot| !self.caps[*slot].in_force());
-            let (ended, share) = (ended.count() as u64, self.caps[at.leaf].share);
+        let awaited = self.caps.settle(slot, settlement);
+        if self.caps[slot].revoked {
+            let ended = self.caps.lineage(slot).filter(|slot| !self.caps[*slot].in_force());
+            let (ended, share) = (ended.count() as u64, self.caps[slot].share);
             self.owned_mut(share).capabilities -= ended;
         }
         awaited

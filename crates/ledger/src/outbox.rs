@@ -25,10 +25,11 @@ impl Ledger {
         let update = Update {
             cap: self.caps.id(at.leaf),
             line: line.id,
-            granted: line.granted,
+            granted: line.granted_here(),
             share: 0,
             verdict,
             terms: None,
+            seat: self.seat_word(at),
         };
         outbox.updates.insert((line.run, at.leaf, line.id), update);
     }

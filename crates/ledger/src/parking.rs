@@ -46,12 +46,15 @@ impl Ledger {
         let leaf = &self.caps[at.leaf];
         let line = &leaf.lines[at.index];
         let same_run = leaf.lines.iter().filter(|other| other.run == line.run);
+        // Seats take turns with one share.
+        let other_seats = (leaf.lines.iter().enumerate())
+            .filter(|(index, other)| other.moved.seated && *index != at.index);
         let ask = Ask {
             need: need.saturating_sub(line.granted),
             want: want.saturating_sub(line.granted),
-            held: same_run.map(|line| line.held()).sum(),
+            held: same_run.map(|line| line.held()).sum::<u64>().min(leaf.window),
             window: leaf.window,
-            lines: leaf.lines.len() as u64,
+            lines: (leaf.lines.len() - other_seats.count()) as u64,
             free: supply.free,
             surplus: supply.surplus,
             contended: supply.contended,
@@ -117,6 +120,7 @@ impl Ledger {
         }
         if on.is_none() {
             self.recall(at.leaf, outbox);
+            self.suspect_ring(at.leaf, outbox);
         }
     }
 
@@ -129,6 +133,7 @@ impl Ledger {
             let drawing = |cap: &crate::caps::Cap| cap.pooled && cap.units.outstanding > 0;
             for leaf in self.caps.subtree(count, drawing) {
                 self.recall(leaf, outbox);
+                self.dissolve_ring(leaf, outbox);
             }
         }
     }

@@ -3,14 +3,16 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use countdown_model::limits::LINES_HELD;
+use countdown_model::limits::{LINES_HELD, WINDOW};
 use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
+use countdown_model::ring::{RingReport, SeatWish, SeatWord};
 use countdown_model::{DeviceId, ShareId};
 
 use crate::Ledger;
 use crate::caps::Settlement;
-use crate::lines::LineRef;
+use crate::lines::{Line, LineRef};
 use crate::outbox::Outbox;
+use crate::ring::Moved;
 use crate::table::{Found, Slot};
 
 /// No honest total comes near this, and sums of totals below it cannot overflow.
@@ -23,7 +25,6 @@ pub const WARMED_TOGETHER: usize = 32;
 /// The run whose batch is being applied.
 struct Reporter {
     run: Slot,
-    superseded: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
     /// The share last asked about, and whether the run's device is appointed to it.
@@ -50,8 +51,7 @@ impl Ledger {
         let runs = &self.devices[self.runs[run].device].runs;
         let may_open =
             runs.iter().map(|run| self.runs[*run].open_lines()).sum::<usize>() < LINES_HELD;
-        let mut reporter =
-            Reporter { run, superseded, may_open, appointed: None, outbox: Outbox::default() };
+        let mut reporter = Reporter { run, may_open, appointed: None, outbox: Outbox::default() };
         let mut updates = Vec::with_capacity(batch.reports.len());
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
             self.warm(reports.iter().filter_map(|report| match self.caps.find(report.cap) {
@@ -107,28 +107,29 @@ impl Ledger {
         if verdict == Verdict::Open && pushed.is_some_and(|push| push.verdict == Verdict::Recall) {
             verdict = Verdict::Recall;
         }
-        let granted = self.line(at).granted;
+        let seat = self.offer_seat(at, ring_of(report).seat, barred.is_none());
+        let granted = self.line(at).granted_here();
         self.close_if_settled(at);
-        Update { cap: report.cap, line: report.line, granted, share, verdict, terms }
+        Update { cap: report.cap, line: report.line, granted, share, verdict, terms, seat }
     }
 
     /// Books the report's totals and lets parked lines have what that frees. Returns the report's
     /// line, opened if need be, or `None` if the totals are impossible or there is no room.
     fn book(&mut self, reporter: &mut Reporter, leaf: Slot, report: &Report) -> Option<LineRef> {
         let run = reporter.run;
-        let is_it = |line: &crate::lines::Line| line.run == run && line.id == report.line;
+        let is_it = |line: &Line| line.run == run && line.id == report.line;
+        let ring = ring_of(report);
         let settled = report.served.checked_add(report.returned)?;
         if let Some(at) = self.find_line(leaf, is_it) {
-            let line = self.line(at);
-            let served = report.served.checked_sub(line.served)?;
-            let returned = report.returned.checked_sub(line.returned)?;
-            if settled > line.granted {
-                return None;
-            }
-            if line.parked.is_some() {
+            let (settlement, passed, received) = changes(self.line(at), report)?;
+            if self.line(at).parked.is_some() {
                 self.line_mut(at).parked.as_mut()?.need = report.need;
             }
-            if !self.settle(at, Settlement { served, returned, forfeited: 0 }) {
+            if self.line(at).moved.seated {
+                self.book_moves(at, passed, received);
+                self.line_mut(at).moved.seated = ring.seat != SeatWish::None;
+            }
+            if !(self.settle(at, settlement) | self.end_ring_if_empty(leaf)) {
                 return Some(at);
             }
             // Waking closes the lines that it finds exhausted, which may move or close this one.
@@ -138,11 +139,13 @@ impl Ledger {
             }
         } else {
             let open = self.caps[leaf].lines.iter().filter(|line| line.run == run).count();
-            if settled > LARGEST_TOTAL || open >= LINES_PER_RUN || !reporter.may_open {
+            let possible = ring.passed <= report.returned && ring.received <= settled;
+            if !possible || settled > LARGEST_TOTAL || open >= LINES_PER_RUN || !reporter.may_open {
                 return None;
             }
         }
-        Some(self.open_line(leaf, run, report.line, (report.served, report.returned)))
+        let totals = (report.served, report.returned);
+        Some(self.open_line(leaf, run, report.line, totals, Moved::at_opening(ring)))
     }
 
     fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {
@@ -151,22 +154,40 @@ impl Ledger {
         {
             return appointed;
         }
-        let device = self.runs[reporter.run].device;
-        let appointed = !reporter.superseded && self.shares.appointment(share, device).is_some();
+        let appointed = self.may_serve(reporter.run, share);
         reporter.appointed = Some((share, appointed));
         appointed
     }
 
     fn unchanged(&self, run: Slot, leaf: Slot, report: &Report, verdict: Verdict) -> Update {
         match self.find_line(leaf, |line| line.run == run && line.id == report.line) {
-            Some(at) => Update { granted: self.line(at).granted, ..closed(report, verdict) },
+            Some(at) => Update { granted: self.line(at).granted_here(), ..closed(report, verdict) },
             None => closed(report, verdict),
         }
     }
 }
 
+fn ring_of(report: &Report) -> &RingReport {
+    report.ring.as_deref().unwrap_or(&RingReport { passed: 0, received: 0, seat: SeatWish::None })
+}
+
+/// What the line has settled, passed and received since its last report, unless that is impossible.
+fn changes(line: &Line, report: &Report) -> Option<(Settlement, u64, u64)> {
+    let ring = ring_of(report);
+    let passed = ring.passed.checked_sub(line.moved.passed)?;
+    let received = ring.received.checked_sub(line.moved.received)?;
+    let served = report.served.checked_sub(line.served)?;
+    let returned = report.returned.checked_sub(line.returned)?.checked_sub(passed)?;
+    let granted = line.granted.checked_add(received)?;
+    let held = granted.checked_sub(report.served.checked_add(report.returned)?)?;
+    let may_move = line.moved.seated && held <= WINDOW && granted <= LARGEST_TOTAL;
+    let settlement = Settlement { served, returned, forfeited: 0 };
+    (may_move || (passed, received) == (0, 0)).then_some((settlement, passed, received))
+}
+
 /// The answer for a line that the ledger does not have: settled at the peer's own totals.
 fn closed(report: &Report, verdict: Verdict) -> Update {
-    let granted = report.served.saturating_add(report.returned);
-    Update { cap: report.cap, line: report.line, granted, share: 0, verdict, terms: None }
+    let settled = report.served.saturating_add(report.returned);
+    let (granted, seat) = (settled.saturating_sub(ring_of(report).received), SeatWord::None);
+    Update { cap: report.cap, line: report.line, granted, share: 0, verdict, terms: None, seat }
 }

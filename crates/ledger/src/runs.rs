@@ -65,6 +65,12 @@ impl Ledger {
         (self.devices[self.runs[run].device].key == key).then_some(run)
     }
 
+    /// Whether the run may get units for `share`.
+    pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
+        let Run { superseded, device, .. } = self.runs[run];
+        !superseded && self.shares.appointment(share, device).is_some()
+    }
+
     pub(crate) fn start_run(
         &mut self,
         call: &mut Call,
@@ -153,6 +159,7 @@ impl Ledger {
         for run in self.devices[device].runs.clone() {
             self.for_each_line(run, |ledger, at| {
                 if ledger.caps[at.leaf].share == share && !ledger.caps[at.leaf].revoked {
+                    ledger.change_key(at, outbox);
                     ledger.turn_away(at, Verdict::NotAppointed, outbox);
                 }
             });
@@ -171,6 +178,7 @@ impl Ledger {
     fn supersede(&mut self, run: Slot, outbox: &mut Outbox) {
         self.runs[run].superseded = true;
         self.for_each_line(run, |ledger, at| {
+            ledger.change_key(at, outbox);
             if ledger.line(at).parked.is_some() {
                 ledger.turn_away(at, Verdict::NotAppointed, outbox);
             }
@@ -180,14 +188,25 @@ impl Ledger {
     /// Ends a superseded run that can serve no more.
     fn forfeit(&mut self, run: Slot, outbox: &mut Outbox) {
         self.for_each_line(run, |ledger, at| {
+            if ledger.line(at).moved.seated {
+                ledger.bury_seat(at);
+            }
             let forfeited = ledger.line(at).held();
-            let awaited = ledger.settle(at, Settlement { forfeited, ..Default::default() });
+            let mut awaited = ledger.settle(at, Settlement { forfeited, ..Default::default() });
             ledger.close_if_settled(at);
+            awaited |= ledger.end_ring_if_empty(at.leaf);
             if awaited {
                 ledger.wake(at.leaf, outbox);
             }
         });
         self.forget_run_if_done(run);
+    }
+
+    /// The line's run is no longer trusted, so nor is a key that it knows.
+    fn change_key(&mut self, at: LineRef, outbox: &mut Outbox) {
+        if self.line(at).moved.seated {
+            self.dissolve_ring(at.leaf, outbox);
+        }
     }
 
     fn for_each_line(&mut self, run: Slot, mut visit: impl FnMut(&mut Self, LineRef)) {

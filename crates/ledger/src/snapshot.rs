@@ -1,15 +1,23 @@
-//! The stored form: a magic, a version, the state in postcard, and a BLAKE3 hash of the state.
+//! The stored form: a magic, a version, the state and its rings in postcard, and their BLAKE3 hash.
 
 use std::io::{self, BufWriter, Read, Write};
 
 use serde::{Deserialize, Deserializer};
 
 use crate::Ledger;
+use crate::caps::Cap;
+use crate::ring::{Moved, Ring};
+use crate::table::Slot;
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Covers the layout of the state, and every rule that replicas replay from the log.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// The same without rings.
+const FIRST_VERSION: u32 = 1;
 const BUFFER_BYTES: usize = 256 << 10;
+
+/// For each leaf whose units have moved between lines: its ring, and the part of each line.
+type Rings = Vec<(Slot, Option<Box<Ring>>, Vec<Moved>)>;
 
 impl Ledger {
     /// Writes the whole state. Replicas that applied the same entries write the same bytes.
@@ -18,7 +26,7 @@ impl Ledger {
         writer.write_all(&VERSION.to_le_bytes())?;
         let mut hashing = Hashing { writer, hasher: blake3::Hasher::new(), fault: None };
         let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut hashing);
-        let encoded = postcard::to_io(self, &mut buffered).map(drop);
+        let encoded = postcard::to_io(&(self, self.rings()), &mut buffered).map(drop);
         drop(buffered);
         let Hashing { mut writer, hasher, fault } = hashing;
         fault.map_or(encoded.map_err(io::Error::other), Err)?;
@@ -39,7 +47,7 @@ impl Ledger {
         let rest = bytes.strip_prefix(MAGIC).ok_or_else(|| damaged("it lacks the magic"))?;
         let (version, rest) = rest.split_first_chunk().ok_or_else(|| damaged("it is cut short"))?;
         let version = u32::from_le_bytes(*version);
-        if version != VERSION {
+        if !(FIRST_VERSION..=VERSION).contains(&version) {
             return Err(io::Error::new(
                 io::ErrorKind::Unsupported,
                 format!(
@@ -52,10 +60,33 @@ impl Ledger {
         if blake3::hash(state).as_bytes() != hash {
             return Err(damaged("it does not match its hash"));
         }
-        let ledger: Self = postcard::from_bytes(state).map_err(|e| damaged(&e.to_string()))?;
+        let decoded = match version {
+            FIRST_VERSION => postcard::from_bytes(state).map(|ledger| (ledger, Rings::new())),
+            _ => postcard::from_bytes(state),
+        };
+        let (mut ledger, rings): (Self, Rings) = decoded.map_err(|e| damaged(&e.to_string()))?;
         drop(bytes);
+        ledger.put_rings(rings).ok_or_else(|| damaged("a ring does not fit its leaf"))?;
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
+    }
+
+    fn rings(&self) -> Rings {
+        let moved = self.caps.records().filter(|(_, cap)| {
+            cap.ring.is_some() || cap.lines.iter().any(|line| line.moved != Moved::default())
+        });
+        let parts = |cap: &Cap| cap.lines.iter().map(|line| line.moved).collect();
+        moved.map(|(slot, cap)| (slot, cap.ring.clone(), parts(cap))).collect()
+    }
+
+    fn put_rings(&mut self, rings: Rings) -> Option<()> {
+        for (slot, ring, parts) in rings {
+            self.caps.get(slot).filter(|cap| cap.lines.len() == parts.len())?;
+            let cap = &mut self.caps[slot];
+            cap.ring = ring;
+            cap.lines.iter_mut().zip(parts).for_each(|(line, moved)| line.moved = moved);
+        }
+        Some(())
     }
 }
 

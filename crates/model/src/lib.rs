@@ -9,6 +9,7 @@ pub mod limits;
 pub mod query;
 pub mod read;
 pub mod refill;
+pub mod ring;
 
 mod ids;
 mod path;

@@ -15,7 +15,7 @@ use countdown_content::Source;
 use countdown_model::command::{Command, Done, Whereabouts};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
-use countdown_model::{Outcome, Refusal, RunId, escape, limits};
+use countdown_model::{Hash, Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Group, Listener};
 pub use lock::MachineLock;
 use serde::{Deserialize, Serialize};
@@ -95,8 +95,9 @@ impl Peer {
             group.refills()
         };
         let run = register(&group, whereabouts, advertised).await?;
+        let secret = Hash(std::array::from_fn(|_| group.network().random() as u8));
         let shared = Arc::new(Shared {
-            till: Till::new(Budget::new(run, Policy::Adaptive)),
+            till: Till::new(Budget::new(run, Policy::Adaptive, secret)),
             source,
             nudge: Notify::new(),
             bytes_sent: 0.into(),

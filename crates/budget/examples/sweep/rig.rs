@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use countdown_budget::{Budget, BudgetStats, Leaf, Policy, Taken, Time};
+use countdown_budget::{Budget, BudgetStats, Itinerary, Leaf, Leg, Policy, Taken, Time};
 use countdown_check::plan::PlannedRead;
 use countdown_check::{Histogram, Plan};
+use countdown_model::Hash;
 use countdown_model::refill::{Batch, Notice};
+use countdown_model::ring::{Slip, Voucher};
 
 use crate::grantor::Grantor;
 
 /// What a leaf's reads must wait, well after peers went dark, for it to count as starved.
 const STARVED: Duration = Duration::from_millis(500);
+/// From an agent to a peer, or back. Waits leave out the one round trip that every read takes.
+const HOP: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy)]
 pub struct Setting {
@@ -21,6 +25,8 @@ pub struct Setting {
     pub policy: Policy,
     /// How long before each run its agent announces it.
     pub lead: Option<Duration>,
+    /// Whether agents carry their units from peer to peer.
+    pub carried: bool,
     /// Whether 30% of the peers freeze when the warm-up ends. Agents turn to others at once.
     pub dark: bool,
 }
@@ -35,7 +41,14 @@ pub struct Figures {
 }
 
 enum Event {
+    /// The agent sends a read.
+    Send(usize),
+    /// The agent hears that the peer was left.
+    Left(usize, u64, Leg<usize>, Option<Voucher>, Option<Slip>),
     Read(Leaf),
+    Arrive(Leaf, bool),
+    Leave(usize, u64, Leg<usize>, Option<Slip>),
+    Deposit(Leaf, Option<Voucher>),
     Announce(Leaf, u8),
     Batch(Batch),
     Notice(Notice),
@@ -52,6 +65,7 @@ pub struct Rig {
     grantor: Grantor,
     busy_until: Time,
     peers: Vec<(Budget<(Time, Leaf)>, Time)>,
+    agents: Vec<(Leaf, Itinerary<usize>)>,
     waits: Histogram,
     starved: BTreeSet<[u8; 8]>,
 }
@@ -60,7 +74,9 @@ impl Rig {
     pub fn play(plan: &Plan, setting: Setting) -> Figures {
         let mut grantor = Grantor::new();
         let peers = (0..crate::PEERS as u8)
-            .map(|index| (Budget::new(grantor.add_peer(index), setting.policy), Time::MAX))
+            .map(|index| {
+                (Budget::new(grantor.add_peer(index), setting.policy, Hash([index; 32])), Time::MAX)
+            })
             .collect();
         let leaves: Vec<Leaf> = plan.agents.iter().map(|_| grantor.grant(1 << 30)).collect();
         let mut rig = Self {
@@ -72,6 +88,7 @@ impl Rig {
             grantor,
             busy_until: Time::ZERO,
             peers,
+            agents: leaves.iter().map(|leaf| (*leaf, Itinerary::default())).collect(),
             waits: Histogram::default(),
             starved: BTreeSet::new(),
         };
@@ -103,11 +120,11 @@ impl Rig {
                 turns.find(|peer| !rig.is_dark(*peer, at)).expect("most peers stay")
             };
             if let Some(lead) = self.setting.lead {
-                let at = Time::from_micros(run[0].at).saturating_sub(lead);
+                let at = Time::from_micros(run[0].at).saturating_sub(lead) + HOP;
                 self.add(at, choose(self, at), Event::Announce(leaf, run.len() as u8));
             }
             for at in run.iter().map(|read| Time::from_micros(read.at)) {
-                self.add(at, choose(self, at), Event::Read(leaf));
+                self.add(at, choose(self, at), Event::Send(agent as usize));
             }
         }
     }
@@ -125,7 +142,7 @@ impl Rig {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 < end) {
             let ((now, _), (peer, event)) = next.remove_entry();
             self.now = now;
-            if matches!(event, Event::Batch(_)) || !self.is_dark(peer, now) {
+            if matches!(event, Event::Batch(_) | Event::Left(..)) || !self.is_dark(peer, now) {
                 self.handle(peer, event);
             }
         }
@@ -135,6 +152,18 @@ impl Rig {
         let (now, arrival) = (self.now, self.now + self.setting.round_trip / 2);
         let (budget, timer) = &mut self.peers[peer];
         match event {
+            Event::Send(agent) => return self.send(agent, peer),
+            Event::Left(agent, number, leg, voucher, slip) => {
+                self.add(now + HOP, leg.to, Event::Deposit(self.agents[agent].0, voucher));
+                self.agents[agent].1.on_left(number, &leg.from, slip);
+                return self.proceed(agent);
+            }
+            Event::Arrive(leaf, bringing) => drop(budget.arrive(now, leaf, bringing)),
+            Event::Deposit(leaf, voucher) => budget.deposit(now, leaf, voucher.as_ref()),
+            Event::Leave(agent, number, leg, slip) => {
+                let (voucher, slip) = budget.leave(now, self.agents[agent].0, slip);
+                self.add(now + HOP, peer, Event::Left(agent, number, leg, voucher, slip));
+            }
             Event::Read(leaf) => {
                 if let Some(taken) = budget.take(now, leaf, || (now, leaf)) {
                     self.finish(peer, (now, leaf), taken);
@@ -165,6 +194,24 @@ impl Rig {
         if let Some(at) = budget.poll_timeout().map(|at| at.max(now)).filter(|at| at < timer) {
             *timer = at;
             self.add(at, peer, Event::Timer);
+        }
+    }
+
+    fn send(&mut self, agent: usize, peer: usize) {
+        let (leaf, itinerary) = &mut self.agents[agent];
+        let (leaf, at) = (*leaf, self.now + HOP);
+        if self.setting.carried
+            && let Some(bringing) = itinerary.on_read(&peer, self.now, || false)
+        {
+            self.add(at, peer, Event::Arrive(leaf, bringing));
+        }
+        self.add(at, peer, Event::Read(leaf));
+        self.proceed(agent);
+    }
+
+    fn proceed(&mut self, agent: usize) {
+        if let Some((number, leg, slip)) = self.agents[agent].1.poll_leg(self.now) {
+            self.add(self.now + HOP, leg.from, Event::Leave(agent, number, leg, slip));
         }
     }
 

@@ -204,7 +204,13 @@ impl World {
                     self.state().peers[peer].requests.push(operation.clone());
                     waiting.push((Instant::now() + delay, id, operation));
                 }
-                Some(ToPeer::Ping) => connection.writer.push(&FromPeer::Pong)?,
+                Some(ToPeer::Ping) => {
+                    let cut_off = self.mood(peer) == Mood::Dark;
+                    connection.writer.push(&FromPeer::Pong { cut_off })?;
+                }
+                Some(ToPeer::Leave { .. }) => {
+                    connection.writer.push(&FromPeer::Left { voucher: None, slip: None })?;
+                }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;
                     if self.mood(peer) == Mood::Dark {
@@ -214,7 +220,7 @@ impl World {
                     }
                 }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
-                Some(ToPeer::Nudge) | None => {}
+                Some(ToPeer::Nudge | ToPeer::Arrive { .. } | ToPeer::Deposit { .. }) | None => {}
             }
             for (_, id, operation) in waiting.extract_if(.., |(due, ..)| *due <= Instant::now()) {
                 self.reply(peer, id, &operation, &mut connection.writer)?;

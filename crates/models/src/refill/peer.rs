@@ -48,7 +48,7 @@ impl Peer {
     }
 
     fn replay(run: RunId, leaf: Leaf, history: Vec<Event>) -> Stepped {
-        let mut budget = Budget::new(run, Policy::default());
+        let mut budget = Budget::new(run, Policy::default(), countdown_model::Hash([7; 32]));
         let (mut now, mut units, mut batch) = (Time::ZERO, Vec::<Unit>::new(), None);
         for event in &history {
             match event {
