@@ -9,10 +9,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
 use countdown_mirror::Keeper;
-use countdown_peer::{CoreThreads, MachineLock, Peer, PeerConfig};
+use countdown_peer::{MachineLock, Peer, PeerConfig};
 use countdown_wire::OwnThread;
 use serde_json::json;
-use tokio::runtime::Handle;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::context::Context;
@@ -36,9 +35,6 @@ pub struct Serve {
     /// Append a JSON line of counters to FILE four times a second
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
-    /// Keep each connection on one core
-    #[arg(long, hide = true)]
-    thread_per_core: bool,
 }
 
 impl Serve {
@@ -66,12 +62,10 @@ impl Serve {
             whereabouts: lock.whereabouts(),
         };
         let refills = OwnThread::start("refills")?;
-        let threads = if self.thread_per_core { Some(CoreThreads::start().await?) } else { None };
-        let servers = threads.as_ref().map_or(vec![Handle::current()], CoreThreads::handles);
         let peer = tokio::select! {
             biased;
             () = &mut stopped => return Ok(()),
-            peer = Peer::start_across(config, refills.handle(), &servers) => peer?,
+            peer = Peer::start_on(config, refills.handle()) => peer?,
         };
 
         let serving = async {

@@ -1,6 +1,5 @@
 //! The serving peer. It answers holders' reads from a content source, and spends a unit on each.
 
-mod cores;
 mod lock;
 mod session;
 mod till;
@@ -10,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-pub use cores::CoreThreads;
 use countdown_budget::{Budget, Policy};
 pub use countdown_budget::{BudgetStats, Histogram};
 use countdown_content::Source;
@@ -81,22 +79,11 @@ impl Peer {
     /// Like [`Self::start`], with refills on the runtime `refills`, where they never queue behind
     /// reads. The group must not have been used yet, or its connection stays where it is.
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
-        Self::start_across(config, refills, &[Handle::current()]).await
-    }
-
-    /// Like [`Self::start_on`], with a listener on each of `servers`. A connection stays where it
-    /// was accepted.
-    pub async fn start_across(
-        config: PeerConfig,
-        refills: Handle,
-        servers: &[Handle],
-    ) -> Result<Self, Refusal> {
         let PeerConfig { group, source, listen, advertise, whereabouts } = config;
-        let listeners =
-            cores::listen(group.network(), &listen, servers).await.map_err(|error| {
-                Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
-            })?;
-        let address = listeners[0].address().to_owned();
+        let listener = group.network().listen(&listen).await.map_err(|error| {
+            Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
+        })?;
+        let address = listener.address().to_owned();
         let advertised = advertise.unwrap_or_else(|| address.clone());
         if advertised.parse::<SocketAddr>().is_ok_and(|bound| bound.ip().is_unspecified()) {
             return Err(Refusal::BadInput(format!(
@@ -120,9 +107,7 @@ impl Peer {
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
         let pumped = shared.clone();
         refilling.spawn_on(async move { pumped.till.pump(link).await }, &refills);
-        for (listener, server) in listeners.into_iter().zip(servers) {
-            serving.spawn_on(accept(listener, shared.clone()), server);
-        }
+        serving.spawn(accept(listener, shared.clone()));
         Ok(Self { address, run, group, shared, serving, _refilling: refilling })
     }
 
@@ -208,7 +193,7 @@ async fn accept(mut listener: Listener, shared: Arc<Shared>) {
     let mut sessions = JoinSet::new();
     while let Some(mut connection) = listener.accept().await {
         while sessions.try_join_next().is_some() {}
-        if shared.connections.load(Ordering::Relaxed) < limits::CONNECTIONS as u64 {
+        if sessions.len() < limits::CONNECTIONS {
             sessions.spawn(Session::new(connection, shared.clone()).run());
             continue;
         }

@@ -27,11 +27,6 @@ pub trait Network: Send + Sync + 'static {
     /// Listens on `address`, where port 0 picks a free one.
     async fn listen(&self, address: &str) -> io::Result<Listener>;
 
-    /// Like [`Self::listen`], but others may listen there too, and each gets some of the connections.
-    async fn listen_shared(&self, address: &str) -> io::Result<Listener> {
-        self.listen(address).await
-    }
-
     /// A random number. A simulation draws it from its seed.
     fn random(&self) -> u64 {
         rand::random()

@@ -43,9 +43,6 @@ pub struct Args {
     /// Add this many connections that read whole MiBs without pause, and are not in the figures
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk: u8,
-    /// Give the peer a thread for each core, in place of one shared runtime
-    #[arg(long)]
-    thread_per_core: bool,
     /// Cores for the serving peer
     #[arg(long, value_name = "LIST")]
     server_cores: Cores,
@@ -86,7 +83,6 @@ async fn measure(args: &Args) -> Result<()> {
     let address = bed.loopback.block().address(GRANTORS);
     let mut launch = bed.cast.server(name, address, address);
     launch.cores = Some(args.server_cores.clone());
-    launch.arguments.extend(args.thread_per_core.then(|| "--thread-per-core".into()));
     let mut server = launch.start()?;
     server.expect("serving").await?;
     let endpoint = bed.cast.endpoint(name, address);

@@ -124,20 +124,9 @@ impl Network for Tls {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
-        self.bind(address, false).await
-    }
-
-    async fn listen_shared(&self, address: &str) -> io::Result<Listener> {
-        self.bind(address, true).await
-    }
-}
-
-impl Tls {
-    async fn bind(&self, address: &str, shared: bool) -> io::Result<Listener> {
         let address = lookup_host(address).await?.next().ok_or_else(|| no_address(address))?;
         let socket = socket_for(address)?;
         socket.set_reuseaddr(true)?;
-        socket.set_reuseport(shared)?;
         socket.bind(address)?;
         let listener = socket.listen(BACKLOG)?;
         let bound = listener.local_addr()?.to_string();
