@@ -31,8 +31,9 @@ pub struct Share {
 impl Share {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, library, name) = (context.client()?, context.library()?, self.name);
-        let myself = client.myself().await?;
-        let earlier = match client.share(name.clone()).await {
+        let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
+        let myself = myself?;
+        let earlier = match earlier {
             Ok(share) if share.owner != myself.name => bail!(not_the_owner(&name, &share.owner)),
             Ok(share) => Some(share),
             Err(Refusal::NoSuchName(_)) => None,

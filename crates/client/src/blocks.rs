@@ -213,7 +213,10 @@ impl OpenFile {
         if offset + first.len() as u64 >= end {
             return Ok(first);
         }
-        let mut all = first.to_vec();
+        let mut all = Vec::new();
+        // Only a hint: the size is the word of the share's owner.
+        all.try_reserve_exact((end - offset) as usize).ok();
+        all.extend_from_slice(&first);
         while offset + (all.len() as u64) < end {
             all.extend_from_slice(&self.read_in_block(offset + all.len() as u64, end).await?);
         }

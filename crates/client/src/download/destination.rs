@@ -88,8 +88,9 @@ impl Destination {
         };
         let kind = FileType::from_raw_mode(stat.st_mode);
         if kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
-            let hash = open_in(&folder, path.name(), OFlags::RDONLY).and_then(|file| hash(&file));
-            if hash.map_err(|error| self.refusal(path, error))? == entry.hash {
+            let file = open_in(&folder, path.name(), OFlags::RDONLY);
+            let found = file.and_then(|file| FileEntry::of_file(&file, entry.size));
+            if found.map_err(|error| self.refusal(path, error))? == entry {
                 return Ok(Found::Identical);
             }
         }
@@ -137,11 +138,6 @@ impl Destination {
 pub(super) fn open_in(folder: &OwnedFd, name: &str, flags: OFlags) -> io::Result<File> {
     let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK;
     Ok(openat(folder, name, flags, Mode::from_raw_mode(0o666))?.into())
-}
-
-/// The hash of a file that has just been opened.
-pub(super) fn hash(file: &File) -> io::Result<Hash> {
-    Ok(Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()))
 }
 
 fn taken(path: &SharePath) -> Refusal {

@@ -25,6 +25,7 @@ use crate::{Capability, Inventory};
 /// Files that are examined or prepared at once.
 const FILES_AT_ONCE: usize = 8;
 const BATCH_BLOCKS: u64 = 64;
+const BATCH_FOLDERS: usize = 64;
 /// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
 /// which is faster than finding new ones and evicts nothing.
 const MOST_CACHED_BYTES: u64 = 256 << 20;
@@ -194,9 +195,12 @@ async fn survey(
     progress: &mut Progress,
     report: &mut impl FnMut(&Progress),
 ) -> Result<Files, Refusal> {
-    let maker = destination.clone();
-    let folders = inventory.folders;
-    blocking(move || folders.iter().try_for_each(|path| maker.folder(path).map(drop))).await?;
+    let make = |run: Vec<SharePath>| {
+        let destination = destination.clone();
+        blocking(move || run.iter().try_for_each(|path| destination.folder(path).map(drop)))
+    };
+    let runs = stream::iter(inventory.folders).chunks(BATCH_FOLDERS);
+    runs.map(make).buffered(FILES_AT_ONCE).try_collect::<()>().await?;
     let mut examined = stream::iter(batches(inventory.files))
         .map(|batch| {
             let destination = destination.clone();

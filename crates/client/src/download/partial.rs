@@ -14,10 +14,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use countdown_content::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, unlinkat};
 use rustix::io::Errno;
 
-use super::destination::{Destination, hash, open_in};
+use super::destination::{Destination, open_in};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
@@ -138,7 +139,9 @@ impl Partial {
     }
 
     fn is_whole(&self) -> Result<bool, Refusal> {
-        Ok(hash(&self.data).map_err(|error| self.refusal(error))? == self.entry.hash)
+        let found =
+            self.data.metadata().and_then(|found| FileEntry::of_file(&self.data, found.len()));
+        Ok(found.map_err(|error| self.refusal(error))? == self.entry)
     }
 
     fn prepare(&self) -> io::Result<Vec<u64>> {
@@ -155,18 +158,20 @@ impl Partial {
             None => listed.copy_from_slice(&self.entry.hash.0[..(blocks * HASH_BYTES) as usize]),
             Some(list) => read_or_start_list(list, &mut listed)?,
         }
-        let mut missing = Vec::new();
-        let mut block = Vec::new();
-        for (index, listed) in (0..).zip(listed.as_chunks().0) {
-            let mut present = found == self.entry.size && Hash(*listed) != Hash::default();
-            if present {
-                block.resize(self.block_length(index) as usize, 0);
-                self.data.read_exact_at(&mut block, index * BLOCK_BYTES)?;
-                present = blake3::hash(&block) == *listed;
-            }
-            missing.extend((!present).then_some(index));
+        if found != self.entry.size {
+            return Ok((0..blocks).collect());
         }
-        Ok(missing)
+        let if_missing = |block: &mut Vec<u8>, (index, listed): (usize, &[u8; 32])| {
+            let index = index as u64;
+            if Hash(*listed) == Hash::default() {
+                return Ok(Some(index));
+            }
+            block.resize(self.block_length(index) as usize, 0);
+            self.data.read_exact_at(block, index * BLOCK_BYTES)?;
+            Ok((blake3::hash(block) != *listed).then_some(index))
+        };
+        let checked = listed.as_chunks().0.par_iter().enumerate().map_init(Vec::new, if_missing);
+        checked.filter_map(io::Result::transpose).collect()
     }
 
     fn write(&self, index: u64, bytes: &[u8]) -> io::Result<()> {

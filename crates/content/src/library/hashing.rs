@@ -1,13 +1,14 @@
 //! Hashes files on all cores, and packs their trees into one file.
 
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use countdown_model::Hash;
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
@@ -28,6 +29,15 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// A thread that waits for a large file's tasks starts on other files, so this bounds how many are
 /// open, and how deep its stack gets.
 const LARGE_FILES_AT_ONCE: usize = 64;
+/// The pack is synced each time it has grown by this, while the other threads hash on.
+const SYNC_BYTES: u64 = 2 << 20;
+
+impl FileEntry {
+    /// Hashes the first `size` bytes of `file`, on all cores.
+    pub fn of_file(file: &File, size: u64) -> io::Result<Self> {
+        Ok(Self { size, hash: hash_file(file, size, |error| error, |_, _, _| Ok(()))? })
+    }
+}
 
 pub(super) struct Hasher<'a> {
     folder: &'a Arc<Path>,
@@ -35,19 +45,13 @@ pub(super) struct Hasher<'a> {
     pack: NamedTempFile,
     pack_number: u32,
     pack_path: PathBuf,
+    /// What is claimed of the pack, and what is written.
     pack_bytes: AtomicU64,
+    stored: AtomicU64,
     progress: &'a (dyn Fn(Progress) + Sync),
     totals: Progress,
     files: AtomicU64,
     bytes: AtomicU64,
-}
-
-/// The file being hashed.
-struct Job<'a> {
-    file: File,
-    item: &'a Item,
-    tree: FileTree,
-    tree_at: u64,
 }
 
 impl<'a> Hasher<'a> {
@@ -67,6 +71,7 @@ impl<'a> Hasher<'a> {
             pack_number,
             pack_path,
             pack_bytes: AtomicU64::new(Format::BYTES as u64),
+            stored: AtomicU64::new(0),
             progress,
             totals: Progress::default(),
             files: AtomicU64::new(0),
@@ -110,22 +115,14 @@ impl<'a> Hasher<'a> {
         let size = item.status.size;
         let file = self.tree.entry(item.on_disk()).map_err(|error| self.failed(item, error))?;
         let tree = FileTree::of(size);
-        let job = Job {
-            file,
-            item,
-            tree,
-            tree_at: self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed),
+        let tree_at = self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed);
+        let failed = |error| self.failed(item, error);
+        let keep = |group, tiles: &[u8], hashed| {
+            self.advance(0, hashed);
+            self.store(tree_at + tree.offset_of(group), tiles)
         };
-        let groups = size.div_ceil(GROUP_BYTES);
-        let tasks = (0..groups.div_ceil(TASK_GROUPS)).into_par_iter();
-        let tops = tasks.map(|task| {
-            self.hash_groups(&job, task * TASK_GROUPS..groups.min((task + 1) * TASK_GROUPS))
-        });
-        let tops: Vec<Vec<Value>> = tops.collect::<Result<_, _>>()?;
-        let mut upper_tiers = Vec::new();
-        let hash = FileTree::finish(tops.concat(), &mut upper_tiers);
-        self.store(&job, groups, &upper_tiers)?;
-        if Status::of(&job.file).map_err(|error| self.failed(item, error))? != item.status {
+        let hash = hash_file(&file, size, failed, keep)?;
+        if Status::of(&file).map_err(failed)? != item.status {
             return Err(LibraryError::Changed(self.folder.join(item.on_disk())));
         }
         Ok(FileCopy {
@@ -133,41 +130,21 @@ impl<'a> Hasher<'a> {
             folder: self.folder.clone(),
             stamp: item.status.stamp,
             pack: self.pack_number,
-            tree_at: job.tree_at,
+            tree_at,
             spelling: item.spelling.clone(),
         })
     }
 
-    fn hash_groups(
-        &self,
-        job: &Job,
-        groups: std::ops::Range<u64>,
-    ) -> Result<Vec<Value>, LibraryError> {
-        let (start, end) =
-            (groups.start * GROUP_BYTES, job.item.status.size.min(groups.end * GROUP_BYTES));
-        let (mut buffer, mut leaves, mut tiles) = (Vec::new(), Vec::new(), Vec::new());
-        for offset in (start..end).step_by(BUFFER_BYTES) {
-            buffer.resize(((end - offset) as usize).min(BUFFER_BYTES), 0);
-            job.file
-                .read_exact_at(&mut buffer, offset)
-                .map_err(|error| self.failed(job.item, error))?;
-            leaves.extend(job.tree.hash_leaves(offset, &buffer));
+    fn store(&self, offset: u64, tiles: &[u8]) -> Result<(), LibraryError> {
+        let (pack, length) = (self.pack.as_file(), tiles.len() as u64);
+        pack.write_all_at(tiles, offset).map_err(LibraryError::store(&self.pack_path))?;
+        if self.stored.fetch_add(length, Relaxed) % SYNC_BYTES + length >= SYNC_BYTES {
+            pack.sync_data().map_err(LibraryError::store(&self.pack_path))?;
         }
-        let tops = job.tree.write_groups(&leaves, &mut tiles);
-        self.store(job, groups.start, &tiles)?;
-        self.advance(0, end - start);
-        Ok(tops)
+        Ok(())
     }
 
-    fn store(&self, job: &Job, group: u64, tiles: &[u8]) -> Result<(), LibraryError> {
-        let offset = job.tree_at + job.tree.offset_of(group);
-        self.pack
-            .as_file()
-            .write_all_at(tiles, offset)
-            .map_err(LibraryError::store(&self.pack_path))
-    }
-
-    fn failed(&self, item: &Item, cause: std::io::Error) -> LibraryError {
+    fn failed(&self, item: &Item, cause: io::Error) -> LibraryError {
         let path = self.folder.join(item.on_disk());
         match cause.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::NotFound => LibraryError::Changed(path),
@@ -183,4 +160,34 @@ impl<'a> Hasher<'a> {
             ..self.totals
         });
     }
+}
+
+/// Gives `keep` each part of the file's tree, in any order: the group that it starts at, its tiles,
+/// and how many bytes were hashed for it.
+fn hash_file<E: Send>(
+    file: &File,
+    size: u64,
+    failed: impl Fn(io::Error) -> E + Sync,
+    keep: impl Fn(u64, &[u8], u64) -> Result<(), E> + Sync,
+) -> Result<Hash, E> {
+    let (tree, groups) = (FileTree::of(size), size.div_ceil(GROUP_BYTES));
+    let task = |buffer: &mut Vec<u8>, number: u64| {
+        let first = number * TASK_GROUPS;
+        let (start, end) = (first * GROUP_BYTES, size.min((first + TASK_GROUPS) * GROUP_BYTES));
+        let (mut leaves, mut tiles) = (Vec::new(), Vec::new());
+        for offset in (start..end).step_by(BUFFER_BYTES) {
+            buffer.resize(((end - offset) as usize).min(BUFFER_BYTES), 0);
+            file.read_exact_at(buffer, offset).map_err(&failed)?;
+            leaves.extend(tree.hash_leaves(offset, buffer));
+        }
+        let tops = tree.write_groups(&leaves, &mut tiles);
+        keep(first, &tiles, end - start).map(|()| tops)
+    };
+    // Short runs of tasks, so that no thread is left with a long one when the others have finished.
+    let tasks = (0..groups.div_ceil(TASK_GROUPS) as usize).into_par_iter().with_max_len(2);
+    let tops = tasks.map_init(Vec::new, |buffer, number| task(buffer, number as u64));
+    let tops: Vec<Vec<Value>> = tops.collect::<Result<_, _>>()?;
+    let mut upper_tiers = Vec::new();
+    let hash = FileTree::finish(tops.concat(), &mut upper_tiers);
+    keep(groups, &upper_tiers, 0).map(|()| hash)
 }

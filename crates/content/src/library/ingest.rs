@@ -39,6 +39,8 @@ impl Library {
         let rows = copies.iter().map(|(path, copy)| (path.clone(), copy.entry));
         let manifest = Manifest::build(key.as_bytes(), rows, folders)?;
         run.finish(&manifest, &copies)?;
+        // Freeing a million paths takes a quarter of a second.
+        rayon::spawn(|| drop(copies));
         Ok(Shared { version: manifest.version(), left_out, hashed_bytes })
     }
 
