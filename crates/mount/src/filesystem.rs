@@ -87,9 +87,9 @@ impl Filesystem {
 
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let wanted = InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_DO_READDIRPLUS
-            | InitFlags::FUSE_READDIRPLUS_AUTO;
+        // Attributes always go with a listing. Left to choose, the kernel would look up each file
+        // for programs such as `du` and `cp`, which read all the names first.
+        let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DO_READDIRPLUS;
         // A kernel that lacks any of these is only slower, or more patient.
         config.add_capabilities(wanted & config.capabilities()).ok();
         config.set_max_background(MOST_BACKGROUND_READS).ok();
