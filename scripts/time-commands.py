@@ -36,6 +36,12 @@ INPUTS = {
     "rushes": {f"day{day}": (1, GIB) for day in range(4)},
     "million": {f"sq{n // 25:02}/sh{n % 25:02}": (1000, 100) for n in range(1000)},
     "stills": {f"roll{n:02}": (500, 20 * KIB) for n in range(100)},
+    "archive": {
+        "scan": (1, 700_000_001),
+        "wide": (70_000, 0),
+        "thumbs": (10_000, 300),
+        **{f"notes/é{n % 7}/{n % 11}/{n % 13}/{n}": (3, 1 + n) for n in range(3000)},
+    },
 }
 NGINX = """daemon off; master_process off; pid nginx.pid; events {{}}
 http {{
@@ -126,7 +132,9 @@ class Bench:
         finally:
             done.set()
             syncer.join()
-        self.figures[f"{label}: syncs beside it, p99 ms"].append(sorted(waits)[len(waits) * 99 // 100])
+        self.figures[f"{label}: syncs beside it, p99 ms"].append(
+            sorted(waits)[len(waits) * 99 // 100]
+        )
         self.figures[f"{label}: syncs beside it, longest ms"].append(max(waits))
 
     def memory(self, label, node):
@@ -337,7 +345,45 @@ def ledger(bench):
     assert bench.json("agent-2", "caps") == []
 
 
-SUITES = {f.__name__: f for f in [transfer, disk, tools, share, mirror, million, sparse, ledger]}
+def archive(bench):
+    """Tiny files, in one folder and in thousands, through `get` and the mount."""
+
+    @contextmanager
+    def mounted():
+        bench.run("agent-1", "mount", bench.grant("archive"), "mnt", label="mount")
+        try:
+            yield
+        finally:
+            bench.run("agent-1", "unmount", "mnt", label="unmount")
+
+    top = bench.input("archive")
+    bench.share(top, "archive: share")
+    for folder in ["thumbs", "notes"]:
+        get = bench.command("agent-1", "get", bench.grant("archive"), "out", "--path", folder)
+        bench.copied(f"{folder}: get", top / folder, *get)
+        for readers in [1, 8]:
+            copy = f"find {folder} -type f | xargs -P{readers} -n500 cp --parents -t ../out"
+            copy = f"mkdir out && cd mnt && {copy} --no-preserve=mode"
+            with mounted():
+                bench.copied(f"{folder}: mount, {readers} at once", top / folder, "sh", "-c", copy)
+    with mounted(), bench.timed("wide: du of the mount"):
+        assert run("du", "--inodes", "mnt/wide").split()[0] == b"70001"
+
+
+def library(bench):
+    """The Rust library's calls. Build the example `time-calls` first."""
+    top = bench.input("archive")
+    bench.share(top)
+    example = Path(bench.binary).parent / "examples/time-calls"
+    for line in run(example, "homes", top).decode().splitlines():
+        label, milliseconds = line.split("\t")
+        bench.figures[f"{label}, ms"].append(float(milliseconds))
+
+
+SUITES = {
+    f.__name__: f
+    for f in [transfer, disk, tools, share, mirror, million, sparse, ledger, archive, library]
+}
 
 
 def main():
