@@ -25,6 +25,7 @@ mod raft;
 mod reads;
 mod recovery;
 mod replica;
+mod shortcut;
 mod state;
 mod stats;
 

@@ -66,9 +66,17 @@ impl Replica {
         }
     }
 
-    /// On the leader: its commit position, confirmed by a majority after the call.
+    /// On the leader: a committed position that no replica had passed at the call. A follower may
+    /// have applied any entry that the leader has stored, so that is the end of the leader's log.
     pub async fn read_index(&self) -> Option<Position> {
         let option = LinearizerOption::from(ReadPolicy::ReadIndex);
-        Some(self.raft.get_read_log_id(option).await.ok()?.0.index())
+        let (mut leaders, mut applied) = (self.leader.subscribe(), self.core.position.subscribe());
+        let end = self.log.last()?.index;
+        let confirmed = self.raft.get_read_log_id(option).await.ok()?.0.index();
+        tokio::select! {
+            biased;
+            _ = applied.wait_for(|applied| *applied >= end) => Some(confirmed.max(end)),
+            _ = leaders.changed() => None,
+        }
     }
 }

@@ -28,6 +28,7 @@ use crate::raft::network::Dialer;
 use crate::raft::{self, Raft};
 use crate::reads::Rounds;
 use crate::recovery::{self, rule::Trust};
+use crate::shortcut::{Shortcut, Tickets};
 
 const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
 const CHECK_MEMBERS_EVERY: Duration = Duration::from_millis(500);
@@ -40,6 +41,7 @@ pub struct Replica {
     pub proposer: Proposer,
     pub queries: Queries,
     pub rounds: Rounds,
+    pub shortcut: Shortcut,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Mutex<Detector>,
     /// The detector may now want a campaign sooner.
@@ -77,12 +79,14 @@ impl Replica {
             counters: node.counters.clone(),
         });
         let machine = Machine { core: core.clone(), log: log.clone() };
-        let dialer = Dialer(members.clone());
+        let tickets = Tickets::default();
+        let dialer = Dialer(members.clone(), tickets.clone());
         let raft = Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
         Ok(Arc::new(Self {
             raft: raft.map_err(io::Error::other)?,
             log,
             core,
+            shortcut: Shortcut::new(members.network.random(), tickets),
             members,
             proposer: Proposer::default(),
             queries: Queries::default(),
@@ -109,6 +113,8 @@ impl Replica {
         spawn!(|this| this.core.refills.run(&this));
         spawn!(|this| this.proposer.run(&this.raft, this.leader.subscribe()));
         spawn!(|this| this.run_read_rounds());
+        spawn!(|this| this.announce_stored());
+        spawn!(|this| this.commit_early());
         let this = self.clone();
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &node.queries);
         tokio::select! {

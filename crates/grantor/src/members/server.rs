@@ -106,8 +106,8 @@ async fn serve_calls(
                 if let Some(replica) = &replica {
                     hear(replica, from, &request);
                 }
-                if matches!(request, Request::Beacon { .. }) {
-                    *beacons = true;
+                *beacons |= matches!(request, Request::Beacon { .. });
+                if matches!(request, Request::Beacon { .. } | Request::Stored { .. }) {
                     continue;
                 }
                 let mut answer = Box::pin(async move {
@@ -129,6 +129,11 @@ async fn serve_calls(
 }
 
 fn hear(replica: &Replica, from: DeviceId, request: &Request) {
+    match *request {
+        Request::Stored { ticket, id } => replica.shortcut.on_leader_stored(from, ticket, id),
+        Request::Report => replica.shortcut.on_report(),
+        _ => {}
+    }
     let (mut detector, now) = (replica.detector.lock(), Instant::now());
     detector.on_contact(now, from);
     if let Request::Beacon { term } = request {
@@ -143,12 +148,10 @@ fn hear(replica: &Replica, from: DeviceId, request: &Request) {
 /// With no `replica`, the grantor is held back: it shows its disk, and takes part in nothing.
 async fn answer(node: &Node, replica: Option<&Replica>, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping | Request::Beacon { .. } => Response::Done,
+        Request::Ping | Request::Beacon { .. } | Request::Stored { .. } => Response::Done,
         Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,
-        Request::Append(append) => {
-            Response::Appended(replica?.raft.append_entries(append).await.ok()?.map_err(Into::into))
-        }
+        Request::Append(append) => replica?.append(append).await?,
         Request::PreVote(vote) => Response::Voted(replica?.pre_vote(vote).await?),
         Request::Vote(vote) => Response::Voted(replica?.vote(vote).await?),
         Request::TakeOver(transfer) => {

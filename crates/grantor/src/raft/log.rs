@@ -15,6 +15,7 @@ use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
@@ -30,6 +31,7 @@ const SLOW_WRITE: Duration = Duration::from_millis(250);
 pub struct Log {
     pub store: Store,
     index: Arc<Mutex<Index>>,
+    stored: watch::Sender<Option<LogId>>,
 }
 
 /// What is known of the entries without reading them.
@@ -47,7 +49,7 @@ struct Index {
 impl Log {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
         let (store, condition) = Store::open(disk).await?;
-        let log = Self { store, index: Arc::default() };
+        let log = Self { store, index: Arc::default(), stored: watch::Sender::default() };
         match log.build_index(condition == Condition::Current).await {
             Ok(()) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
@@ -102,6 +104,18 @@ impl Log {
         let index = self.index.lock();
         let logged = index.memberships.range(head.applied.index..).next_back();
         Ok(Some(logged.map_or(head.membership.membership(), |(_, latest)| latest).clone()))
+    }
+
+    /// Whether it is known that no entry after `position` changes the members.
+    pub fn keeps_members_after(&self, position: Position) -> bool {
+        let index = self.index.lock();
+        index.purged.is_none_or(|purged| purged.index <= position)
+            && index.memberships.range(position + 1..).next().is_none()
+    }
+
+    /// The last entry of each append, once that is durable.
+    pub fn stored(&self) -> watch::Receiver<Option<LogId>> {
+        self.stored.subscribe()
     }
 
     /// The highest term stored.
@@ -260,8 +274,12 @@ impl RaftLogStorage<Types> for Log {
         let encoded = encoded.collect::<io::Result<Vec<_>>>()?;
         let mut index = self.index.lock();
         entries.iter().for_each(|entry| index.push(entry));
-        let started = Instant::now();
+        let (started, stored) = (Instant::now(), self.stored.clone());
+        let last = entries.last().map(|entry| entry.log_id);
         self.store.append(encoded, move |result| {
+            if result.is_ok() {
+                stored.send_replace(last);
+            }
             flushed.io_completed(result);
             if started.elapsed() > SLOW_WRITE {
                 tracing::warn!("the disk took {:.0?} to store an entry", started.elapsed());

@@ -18,15 +18,17 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use super::{Snapshot, SnapshotFile, Types, Vote};
 use crate::members::protocol::{self, Opening, Request, Response};
 use crate::members::{Channel, Link, Members};
+use crate::shortcut::Tickets;
 
 const APPENDS_IN_FLIGHT: usize = 32;
 
 type Reply<T> = Result<T, RPCError<Types>>;
 
-pub struct Dialer(pub Arc<Members>);
+pub struct Dialer(pub Arc<Members>, pub Tickets);
 
 pub struct Client {
     members: Arc<Members>,
+    tickets: Tickets,
     to: Endpoint,
     /// Where appends go. Heartbeats stay clear of entries, since queries wait for them.
     appends: Channel,
@@ -36,6 +38,7 @@ impl Dialer {
     fn client(&self, device: DeviceId, address: &str, appends: Channel) -> Client {
         Client {
             members: self.0.clone(),
+            tickets: self.1.clone(),
             to: Endpoint { device, address: address.into() },
             appends,
         }
@@ -55,6 +58,26 @@ impl RaftNetworkFactory<Types> for Dialer {
 }
 
 impl Client {
+    fn append(
+        &self,
+        link: &Link,
+        request: AppendEntriesRequest<Types>,
+    ) -> impl Future<Output = Reply<AppendResult<Types>>> + use<> {
+        let (to, tickets) = (self.to.device, self.tickets.clone());
+        let response = link.call(Request::Append(request));
+        async move {
+            let Some(Response::Appended(result, ticket)) = response.await else {
+                tickets.lock().remove(&to);
+                return Err(no_answer());
+            };
+            match ticket {
+                Some(ticket) => tickets.lock().insert(to, ticket),
+                None => tickets.lock().remove(&to),
+            };
+            Ok(result.map_err(Into::into))
+        }
+    }
+
     async fn control(&self, request: Request) -> Option<Response> {
         self.members.call(self.to.device, Channel::Control, request).await
     }
@@ -82,8 +105,8 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Reply<AppendResult<Types>> {
-        append(&self.members.link(self.to.device, self.appends).ok_or_else(no_answer)?, request)
-            .await
+        let link = self.members.link(self.to.device, self.appends).ok_or_else(no_answer)?;
+        self.append(&link, request).await
     }
 
     fn stream_append<'s, S>(
@@ -96,7 +119,10 @@ impl RaftNetworkV2<Types> for Client {
     {
         let link = self.members.link(self.to.device, self.appends);
         let results = link.ok_or_else(no_answer).map(|link| {
-            requests.map(move |request| append(&link, request)).buffered(APPENDS_IN_FLIGHT).boxed()
+            requests
+                .map(move |request| self.append(&link, request))
+                .buffered(APPENDS_IN_FLIGHT)
+                .boxed()
         });
         Box::pin(std::future::ready(results))
     }
@@ -139,19 +165,6 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Reply<TransferLeaderResponse<Types>> {
         match self.control(Request::TakeOver(request)).await {
             Some(Response::TookOver(response)) => Ok(response),
-            _ => Err(no_answer()),
-        }
-    }
-}
-
-fn append(
-    link: &Link,
-    request: AppendEntriesRequest<Types>,
-) -> impl Future<Output = Reply<AppendResult<Types>>> + use<> {
-    let response = link.call(Request::Append(request));
-    async {
-        match response.await {
-            Some(Response::Appended(result)) => Ok(result.map_err(Into::into)),
             _ => Err(no_answer()),
         }
     }

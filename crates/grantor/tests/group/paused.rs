@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use countdown_grantor::{Grantor, GrantorConfig, found};
 use countdown_model::command::{Command, Version};
-use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, ToGrantor};
+use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
@@ -16,7 +16,7 @@ use countdown_wire::{Connection, Group, Listener, Network, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::*;
 use crate::switch::{Conditions, relayed};
@@ -145,7 +145,7 @@ async fn a_ping_is_answered_while_batches_wait_for_room() {
     }
 }
 
-/// Through a follower, a refill takes three round trips if it waits for no other.
+/// Through a follower, a refill takes two round trips if it waits for no other.
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_refills_takes_little_longer_than_one() {
     const BATCHES: u32 = 2_000;
@@ -171,5 +171,35 @@ async fn a_stream_of_refills_takes_little_longer_than_one() {
     };
     let ((), mean) = tokio::join!(ask, hear);
     println!("the mean wait is {mean:?}");
-    assert!(mean <= ROUND_TRIP.mul_f64(3.75), "{mean:?}");
+    assert!(mean <= ROUND_TRIP.mul_f64(2.75), "{mean:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_grants_nothing_that_only_one_disk_has() {
+    for stuck in [[0, 2], [1, 2]] {
+        let bed = Bed::new().await;
+        let mut peer = bed.connect(1).await;
+        bed.time_refill(&mut peer, 1).await;
+        for index in stuck {
+            bed.grantors[index].1.set_latency(Duration::from_secs(1 << 20));
+        }
+        assert!(timeout(Duration::from_secs(2), bed.time_refill(&mut peer, 2)).await.is_err());
+    }
+}
+
+/// The follower's acknowledgment is held up, so the leader cannot tell that the entry is committed.
+#[tokio::test(start_paused = true)]
+async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it() {
+    let bed = Bed::new().await;
+    let near = Port { conditions: Default::default(), ..bed.admin.clone() };
+    let link_to = |index: usize| {
+        let members = vec![bed.grantors[index].0.endpoint()];
+        Group::new(Arc::new(near.clone()), Roster { members, ..bed.group.roster() })
+    };
+    bed.grantors[2].1.set_latency(Duration::from_millis(300));
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+    command(&link_to(1), Command::Revoke { cap: bed.cap }).await;
+    bed.admin.conditions.send_modify(|now| now.held = [bed.grantors[1].0.endpoint().device].into());
+    assert!(bed.grantors[0].0.status().applied < bed.grantors[1].0.status().applied);
+    assert!(!is_live(&link_to(0), bed.cap).await);
 }
