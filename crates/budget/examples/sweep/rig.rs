@@ -17,11 +17,19 @@ const STARVED: Duration = Duration::from_millis(500);
 /// From an agent to a peer, or back. Waits leave out the one round trip that every read takes.
 const HOP: Duration = Duration::from_micros(500);
 
-#[derive(Clone, Copy)]
+const STALL: Duration = Duration::from_secs(1);
+/// A read that has waited this long is part of a backlog.
+const BACKLOGGED: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Default)]
 pub struct Setting {
     pub round_trip: Duration,
     /// How long the grantors take over each batch, one at a time.
     pub batch_cost: Duration,
+    /// And over each report in it, and each push that it causes.
+    pub report_cost: Duration,
+    /// Whether they stop for a second when the warm-up ends.
+    pub stall: bool,
     pub policy: Policy,
     /// How long before each run its agent announces it.
     pub lead: Option<Duration>,
@@ -38,6 +46,8 @@ pub struct Figures {
     /// Units out for each leaf in mid-run: what a revocation's receipt would say, on average.
     pub leak: f64,
     pub starved: usize,
+    /// How long after a stall the last backlogged read ended.
+    pub backlog: Option<Duration>,
 }
 
 enum Event {
@@ -68,6 +78,7 @@ pub struct Rig {
     agents: Vec<(Leaf, Itinerary<usize>)>,
     waits: Histogram,
     starved: BTreeSet<[u8; 8]>,
+    backlogged_at: Time,
 }
 
 impl Rig {
@@ -91,9 +102,13 @@ impl Rig {
             agents: leaves.iter().map(|leaf| (*leaf, Itinerary::default())).collect(),
             waits: Histogram::default(),
             starved: BTreeSet::new(),
+            backlogged_at: Time::ZERO,
         };
         (0..).zip(&leaves).for_each(|(agent, leaf)| rig.schedule(plan, agent, *leaf));
         rig.pass_until(rig.warmup);
+        if setting.stall {
+            rig.busy_until = rig.warmup + STALL;
+        }
         let out: u64 = leaves.iter().map(|leaf| rig.grantor.units(leaf.cap).outstanding).sum();
         rig.pass_until(Time::from_micros(plan.duration) * 3);
         let mut stats = BudgetStats::default();
@@ -105,7 +120,8 @@ impl Rig {
             stats.batches += own.batches;
         }
         let leak = out as f64 / leaves.len() as f64;
-        Figures { waits: rig.waits, stats, leak, starved: rig.starved.len() }
+        let backlog = setting.stall.then(|| rig.backlogged_at.saturating_sub(rig.warmup + STALL));
+        Figures { waits: rig.waits, stats, leak, starved: rig.starved.len(), backlog }
     }
 
     fn schedule(&mut self, plan: &Plan, agent: u32, leaf: Leaf) {
@@ -174,6 +190,9 @@ impl Rig {
             Event::Batch(batch) => {
                 self.grantor.refill(peer, &batch);
                 for (to, notice) in self.grantor.notices() {
+                    if notice.answers.is_none() {
+                        self.busy_until += self.setting.report_cost * notice.updates.len() as u32;
+                    }
                     self.add(arrival, to, Event::Notice(notice));
                 }
                 return;
@@ -182,7 +201,9 @@ impl Rig {
             Event::Timer => {
                 *timer = Time::MAX;
                 if let Some(batch) = budget.poll_batch(now) {
-                    self.busy_until = self.busy_until.max(arrival) + self.setting.batch_cost;
+                    let Setting { batch_cost, report_cost, .. } = self.setting;
+                    let cost = batch_cost + report_cost * batch.reports.len() as u32;
+                    self.busy_until = self.busy_until.max(arrival) + cost;
                     self.add(self.busy_until, peer, Event::Batch(batch));
                 }
             }
@@ -220,6 +241,9 @@ impl Rig {
             taken.map(|unit| self.peers[peer].0.spend(self.now, unit)).map(|()| self.now - since);
         if since >= self.warmup + 2 * STARVED && !wait.as_ref().is_ok_and(|wait| *wait < STARVED) {
             self.starved.insert(leaf.cap.0);
+        }
+        if !wait.as_ref().is_ok_and(|wait| *wait < BACKLOGGED) {
+            self.backlogged_at = self.now;
         }
         match wait {
             _ if since < self.warmup => {}
