@@ -21,7 +21,7 @@ const RUNS: [f64; 3] = [10.0, 20.0, 400.0];
 /// Batches a second that busy grantors can take from each peer.
 const CAPACITIES: [u32; 3] = [150, 100, 70];
 /// Reports and pushes a second that stalled grantors can handle for each agent, once they are back.
-const REPORT_CAPACITIES: [u32; 3] = [1_000, 400, 250];
+const REPORT_CAPACITIES: [u32; 3] = [400, 250, 150];
 
 struct Case {
     name: String,
