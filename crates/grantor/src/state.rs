@@ -88,6 +88,7 @@ impl State {
                 return Err(unknown_format("a log entry", proposal.format));
             }
             EntryPayload::Normal(proposal) => {
+                self.ledger.follow_first_rules(proposal.format == entry::FIRST_FORMAT);
                 for bundle in &proposal.bundles {
                     self.apply_bundle(proposal.format, bundle, entry.log_id.index, &mut effects);
                 }

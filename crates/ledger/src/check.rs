@@ -7,6 +7,7 @@ use countdown_model::query::Units;
 
 use crate::Ledger;
 use crate::caps::{Cap, Subtree};
+use crate::policy::LEAST_LEFTOVER;
 use crate::ring::Moved;
 use crate::table::Slot;
 
@@ -154,7 +155,8 @@ impl Ledger {
                 None => {
                     let own =
                         cap.lines.iter().any(|other| other.run == line.run && other.held() > 0);
-                    ensure!(own || cap.window == WINDOW, "a line waits beside a free window");
+                    let room = WINDOW.saturating_sub(cap.window) * 3 / 4;
+                    ensure!(own || room < LEAST_LEFTOVER, "a line waits beside a free window");
                 }
             }
         }

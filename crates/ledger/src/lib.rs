@@ -50,6 +50,8 @@ pub struct Ledger {
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
+    #[serde(skip)]
+    first_rules: bool,
 }
 
 /// What the group makes of a key.
@@ -141,6 +143,11 @@ impl Ledger {
         members.map(powers).collect()
     }
 
+    /// Whether to grant by the rules of format 1, as its log entries must be replayed.
+    pub fn follow_first_rules(&mut self, first: bool) {
+        self.first_rules = first;
+    }
+
     /// The group that this ledger belongs to.
     pub fn group(&self) -> GroupId {
         self.group
@@ -180,6 +187,7 @@ impl Ledger {
             requests: Default::default(),
             audit: Default::default(),
             totals: Default::default(),
+            first_rules: false,
         }
     }
 }

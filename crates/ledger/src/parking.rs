@@ -34,12 +34,13 @@ pub struct Queues {
 
 impl Ledger {
     /// Gives a line what the rule allows towards the totals `need` and `want`, and parks it if that
-    /// is not enough. Returns its verdict and share. Older parked lines must have had their turn.
+    /// is not enough. Returns its verdict and share. Older parked lines must have had their turn,
+    /// and it is `leftover` if one of them got any.
     pub(crate) fn attend(
         &mut self,
         at: LineRef,
-        need: u64,
-        want: u64,
+        (need, want): (u64, u64),
+        leftover: bool,
         outbox: &mut Outbox,
     ) -> (Verdict, u8) {
         let mut supply = self.caps.supply(at.leaf);
@@ -58,6 +59,7 @@ impl Ledger {
             free: supply.free,
             surplus: supply.surplus,
             contended: supply.contended,
+            leftover: leftover && !self.first_rules,
         };
         let allowance = policy::allow(ask);
         if allowance.units > 0 {
@@ -82,12 +84,13 @@ impl Ledger {
     }
 
     /// Serves, in order, the lines that wait for `slot` or an ancestor, after units came back there.
-    pub(crate) fn wake(&mut self, slot: Slot, outbox: &mut Outbox) {
+    /// Says whether one that waited for its window got any.
+    pub(crate) fn wake(&mut self, slot: Slot, outbox: &mut Outbox) -> bool {
         let counts = self.caps.lineage(slot).filter(|count| self.caps[*count].queued > 0);
         for count in counts.collect::<Vec<_>>().into_iter().rev() {
             self.wake_count(count, outbox);
         }
-        self.wake_window(slot, outbox);
+        self.wake_window(slot, outbox)
     }
 
     pub(crate) fn unpark(&mut self, at: LineRef) {
@@ -177,30 +180,40 @@ impl Ledger {
             }
             let first = self.queues.waiting.range((count, 0)..=(count, u64::MAX)).next();
             let Some((&(_, ticket), &leaf)) = first else { return };
-            self.attend_parked(leaf, ticket, outbox);
+            self.attend_parked(leaf, ticket, false, outbox);
         }
     }
 
-    fn wake_window(&mut self, leaf: Slot, outbox: &mut Outbox) {
-        let mut last = 0;
+    fn wake_window(&mut self, leaf: Slot, outbox: &mut Outbox) -> bool {
+        let (mut last, mut granted) = (0, false);
         while self.caps[leaf].parked > 0 && self.caps[leaf].window < countdown_model::limits::WINDOW
         {
             let parked = self.caps[leaf].lines.iter().filter_map(|line| line.parked);
             let due = parked.filter(|parked| parked.on.is_none() && parked.ticket > last);
-            let Some(ticket) = due.map(|parked| parked.ticket).min() else { return };
-            self.attend_parked(leaf, ticket, outbox);
+            let Some(ticket) = due.map(|parked| parked.ticket).min() else { break };
+            granted |= self.attend_parked(leaf, ticket, granted, outbox);
             last = ticket;
         }
+        granted
     }
 
-    fn attend_parked(&mut self, leaf: Slot, ticket: u64, outbox: &mut Outbox) {
+    /// Says whether the line got any unit.
+    fn attend_parked(
+        &mut self,
+        leaf: Slot,
+        ticket: u64,
+        leftover: bool,
+        outbox: &mut Outbox,
+    ) -> bool {
         let at = self.find_line(leaf, |line| line.parked.is_some_and(|p| p.ticket == ticket));
         let at = at.expect("a ticket belongs to a line");
         let (granted, need) = (self.line(at).granted, self.line(at).parked.map_or(0, |p| p.need));
-        let (verdict, _) = self.attend(at, need, need, outbox);
-        if verdict != Verdict::Parked || self.line(at).granted > granted {
+        let (verdict, _) = self.attend(at, (need, need), leftover, outbox);
+        let got_any = self.line(at).granted > granted;
+        if verdict != Verdict::Parked || got_any {
             self.push(at, verdict, outbox);
         }
         self.close_if_settled(at);
+        got_any
     }
 }

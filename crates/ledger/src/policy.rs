@@ -7,6 +7,9 @@ use countdown_model::limits::WINDOW;
 
 /// The end of the window that only waiting reads may use.
 const RESERVE: u64 = 16;
+/// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
+/// backlogged leaf's window into single units, and the grantors would never catch up.
+pub const LEAST_LEFTOVER: u64 = 24;
 
 /// One line's request, and all that the rule may know.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,6 +30,8 @@ pub struct Ask {
     pub surplus: u64,
     /// Some line is parked for these units.
     pub contended: bool,
+    /// A parked line has just had units, whose return will bring another chance.
+    pub leftover: bool,
 }
 
 /// The answer to an [`Ask`].
@@ -41,7 +46,9 @@ pub fn allow(ask: Ask) -> Allowance {
     // If this peer falls silent, a quarter of what it could have had is left for the others.
     let left_by_others = WINDOW - (ask.window - ask.held);
     let most = (left_by_others * 3 / 4).max(left_by_others.min(1));
-    let needed = ask.need.min(most.saturating_sub(ask.held)).min(ask.free);
+    let room = most.saturating_sub(ask.held);
+    let too_small = ask.contended && ask.leftover && room < ask.need.min(LEAST_LEFTOVER);
+    let needed = if too_small { 0 } else { ask.need.min(room).min(ask.free) };
     if ask.contended || needed < ask.need {
         return Allowance { units: needed, share: 0 };
     }

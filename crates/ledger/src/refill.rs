@@ -94,13 +94,13 @@ impl Ledger {
         } else {
             (!appointed).then_some(Verdict::NotAppointed)
         };
-        let Some(at) = self.book(reporter, leaf, report) else {
+        let Some((at, leftover)) = self.book(reporter, leaf, report) else {
             let verdict = barred.unwrap_or(Verdict::Parked);
             return Update { terms, ..self.unchanged(reporter.run, leaf, report, verdict) };
         };
         let (mut verdict, share) = match barred {
             Some(verdict) => (verdict, 0),
-            None => self.attend(at, report.need, report.want, &mut reporter.outbox),
+            None => self.attend(at, (report.need, report.want), leftover, &mut reporter.outbox),
         };
         // The answer is newer than any push that this batch has caused for the line so far.
         let pushed = reporter.outbox.updates.remove(&(reporter.run, leaf, report.line));
@@ -114,12 +114,19 @@ impl Ledger {
     }
 
     /// Books the report's totals and lets parked lines have what that frees. Returns the report's
-    /// line, opened if need be, or `None` if the totals are impossible or there is no room.
-    fn book(&mut self, reporter: &mut Reporter, leaf: Slot, report: &Report) -> Option<LineRef> {
+    /// line, opened if need be, and whether they got any. `None` if the totals are impossible or
+    /// there is no room.
+    fn book(
+        &mut self,
+        reporter: &mut Reporter,
+        leaf: Slot,
+        report: &Report,
+    ) -> Option<(LineRef, bool)> {
         let run = reporter.run;
         let is_it = |line: &Line| line.run == run && line.id == report.line;
         let ring = ring_of(report);
         let settled = report.served.checked_add(report.returned)?;
+        let mut woke = false;
         if let Some(at) = self.find_line(leaf, is_it) {
             let (settlement, passed, received) = changes(self.line(at), report)?;
             if self.line(at).parked.is_some() {
@@ -130,12 +137,12 @@ impl Ledger {
                 self.line_mut(at).moved.seated = ring.seat != SeatWish::None;
             }
             if !(self.settle(at, settlement) | self.end_ring_if_empty(leaf)) {
-                return Some(at);
+                return Some((at, false));
             }
             // Waking closes the lines that it finds exhausted, which may move or close this one.
-            self.wake(leaf, &mut reporter.outbox);
+            woke = self.wake(leaf, &mut reporter.outbox);
             if let Some(at) = self.find_line(leaf, is_it) {
-                return Some(at);
+                return Some((at, woke));
             }
         } else {
             let open = self.caps[leaf].lines.iter().filter(|line| line.run == run).count();
@@ -145,7 +152,7 @@ impl Ledger {
             }
         }
         let totals = (report.served, report.returned);
-        Some(self.open_line(leaf, run, report.line, totals, Moved::at_opening(ring)))
+        Some((self.open_line(leaf, run, report.line, totals, Moved::at_opening(ring)), woke))
     }
 
     fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {

@@ -1,5 +1,6 @@
 //! The budget cache against the real ledger, one rule at a time.
 
+mod backlogs;
 mod grantor;
 mod world;
 

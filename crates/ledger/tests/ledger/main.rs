@@ -1,5 +1,6 @@
 //! Stories for each rule of the ledger, and random histories.
 
+mod backlogs;
 mod capabilities;
 mod devices;
 mod floods;

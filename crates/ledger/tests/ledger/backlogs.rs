@@ -1,0 +1,37 @@
+//! Leaves whose reads have piled up on several peers.
+
+use countdown_model::refill::Verdict::*;
+
+use crate::world::*;
+
+#[test]
+fn a_small_remainder_is_kept_for_the_next_grant_except_in_the_first_format() {
+    for first_rules in [false, true] {
+        let mut world = World::new();
+        world.ledger.follow_first_rules(first_rules);
+        let cap = world.grant("ann", 1_000);
+        world.fill_window(cap);
+        world.refill("p2", report(cap, 0, 0, 500));
+        world.refill("p3", report(cap, 0, 0, 500));
+        world.pushes();
+        world.refill("p0", report(cap, 48, 0, 48));
+        let pushes = [("p2", 38, Parked), ("p3", 10, Parked)];
+        assert_eq!(world.pushes(), pushes[..1 + usize::from(first_rules)]);
+    }
+}
+
+#[test]
+fn the_little_that_silent_peers_leave_still_goes_round() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 1_000);
+    assert_eq!(world.refill("p0", report(cap, 0, 0, 500)), (48, Parked));
+    assert_eq!(world.refill("p1", report(cap, 0, 0, 500)), (12, Parked));
+    assert_eq!(world.refill("p2", report(cap, 0, 0, 6)), (3, Parked));
+    assert_eq!(world.refill("p3", report(cap, 0, 0, 4)), (1, Parked));
+    let (mut second, mut third) = (3, 1);
+    for _ in 0..4 {
+        second = world.refill("p2", report(cap, second, 0, 6)).0;
+        third = world.refill("p3", report(cap, third, 0, 4)).0;
+    }
+    assert_eq!((second, third), (6, 4));
+}
