@@ -269,6 +269,10 @@ def share(bench):
 
 
 def mirror(bench):
+    fill(Path("note"), (1, 100))
+    bench.share(Path("note"))
+    time.sleep(0.5)  # A peer rests after each round of orders.
+    bench.run("admin", "mirror", "add", "note", "--to", "peer-1", label="1 file: mirror add")
     for name, label in [("rushes", "4 GiB"), ("stills", "50,000 files")]:
         folder = bench.input(name)
         version = bench.share(folder)["version"]

@@ -116,8 +116,13 @@ pub fn table(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> V
         }
     }
     let line = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned()
+        let mut line = String::with_capacity(widths.iter().sum::<usize>() + 2 * widths.len());
+        for (cell, width) in row.iter().zip(&widths) {
+            line.push_str(cell);
+            line.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
+        }
+        line.truncate(line.trim_end().len());
+        line
     };
     rows.iter().map(line).collect()
 }

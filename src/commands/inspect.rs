@@ -57,7 +57,7 @@ impl Caps {
             vec![id, share, state(cap), left, number(granted), paths]
         };
         let heading = ["ID", "SHARE", "STATE", "LEFT", "GRANTED", "PATHS"];
-        let described: Vec<Described> = caps.iter().map(Described::from).collect();
+        let described = context.out.json.then(|| Vec::from_iter(caps.iter().map(Described::from)));
         context.out.lines(&described, table(&heading, caps.iter().map(row)))
     }
 }
@@ -105,7 +105,7 @@ impl Tree {
             ]
         };
         let heading = ["ID", "HOLDER", "STATE", "USED", "OUTSTANDING", "WORST LEAK", "PATHS"];
-        let described: Vec<Described> = caps.iter().map(Described::from).collect();
+        let described = context.out.json.then(|| Vec::from_iter(caps.iter().map(Described::from)));
         context.out.lines(&described, table(&heading, branches(&caps).into_iter().map(row)))
     }
 }
@@ -134,7 +134,7 @@ impl<'a> From<&'a CapView> for Described<'a> {
 /// A scope in one short cell.
 pub fn brief(scope: &Scope) -> String {
     let first = scope.items().take(2).collect::<Vec<_>>().join(", ");
-    match scope.items().count().saturating_sub(2) {
+    match (scope.paths().len() + scope.frames().len()).saturating_sub(2) {
         0 => first,
         more => format!("{first} and {more} more"),
     }

@@ -20,9 +20,11 @@ use crate::output::{Output, counted, number, table};
 
 /// How long `mirror add` waits while no peer reads anything.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
-const POLL: Duration = Duration::from_millis(100);
+/// The pause between two polls grows from the first to the last, so a small copy is soon reported.
+const FIRST_POLL: Duration = Duration::from_millis(5);
+const LAST_POLL: Duration = Duration::from_millis(100);
 /// Polls between two checks that the peers are still there.
-const POLLS_PER_NUDGE: u64 = 50;
+const POLLS_PER_NUDGE: u32 = 50;
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {
@@ -94,7 +96,7 @@ pub async fn follow(client: &Client, orders: &[Order], wait: bool, out: Output) 
             try_join_all(pending.iter().map(|order| nudge(client, order))).await?;
         }
         polls += 1;
-        sleep(POLL).await;
+        sleep(LAST_POLL.min(FIRST_POLL * polls)).await;
         let mut fetched = 0;
         for order in std::mem::take(&mut pending) {
             let fulfilment = order.fulfilment(client).await;
