@@ -92,13 +92,19 @@ async fn serve_calls(
     let mut open = FuturesUnordered::new();
     let (mut checks, mut received) = (interval(SILENCE_LIMIT), None);
     checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    // A sender sees its bundles applied, so word of their commit can leave with the next pong.
+    let mut hurry = false;
     loop {
         let unsent = writer.pending();
+        hurry = unsent >= UNSENT_BYTES || (hurry && unsent > 0);
         let room = open.len() < OPEN_REQUESTS && unsent < UNSENT_BYTES;
         tokio::select! {
             biased;
-            Some(answer) = open.next(), if unsent < UNSENT_BYTES => writer.push(&answer)?,
-            flushed = writer.flush(), if unsent > 0 => flushed?,
+            Some(answer) = open.next(), if unsent < UNSENT_BYTES => {
+                hurry |= !matches!(answer, (_, Response::Done));
+                writer.push(&answer)?;
+            }
+            flushed = writer.flush(), if hurry => flushed?,
             message = reader.message::<(u64, Request)>(), if room => {
                 let (id, request) = message?;
                 admit_member(node, group, from).map_err(io::Error::other)?;
@@ -116,7 +122,10 @@ async fn serve_calls(
                 });
                 // Taking each first step here hands appends and bundles on in their order.
                 match unconstrained(&mut answer).now_or_never() {
-                    Some(answer) => writer.push(&answer)?,
+                    Some(answer) => {
+                        hurry = true;
+                        writer.push(&answer)?;
+                    }
                     None => open.push(answer),
                 }
             }

@@ -67,13 +67,10 @@ impl Client {
         let response = link.call(Request::Append(request));
         async move {
             let Some(Response::Appended(result, ticket)) = response.await else {
-                tickets.lock().remove(&to);
+                tickets.set(to, None);
                 return Err(no_answer());
             };
-            match ticket {
-                Some(ticket) => tickets.lock().insert(to, ticket),
-                None => tickets.lock().remove(&to),
-            };
+            tickets.set(to, ticket);
             Ok(result.map_err(Into::into))
         }
     }
@@ -119,7 +116,7 @@ impl RaftNetworkV2<Types> for Client {
     {
         let link = self.members.link(self.to.device, self.appends);
         let results = link.ok_or_else(no_answer).map(|link| {
-            requests
+            (self.tickets.thin(self.to.device, requests))
                 .map(move |request| self.append(&link, request))
                 .buffered(APPENDS_IN_FLIGHT)
                 .boxed()

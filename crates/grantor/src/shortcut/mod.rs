@@ -4,11 +4,14 @@ pub mod rule;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_model::DeviceId;
+use futures::stream::{self, Stream, StreamExt};
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
@@ -16,13 +19,57 @@ use crate::raft::{LogId, Types};
 use crate::replica::Replica;
 use rule::{Evidence, Ticket};
 
-/// On a leader, the ticket of each follower that takes the shortcut.
-pub type Tickets = Arc<Mutex<BTreeMap<DeviceId, Ticket>>>;
+/// How long the leader's word of a commit is kept from a follower that should not need it.
+const HOLD: Duration = Duration::from_millis(10);
+
+type Append = AppendEntriesRequest<Types>;
+
+/// On a leader, the followers that take the shortcut.
+#[derive(Clone, Default)]
+pub struct Tickets(Arc<Mutex<BTreeMap<DeviceId, Told>>>);
+
+/// A follower's ticket, and the latest entry that it was told of with that ticket.
+type Told = (Ticket, Option<LogId>);
 
 pub struct Shortcut {
     evidence: Mutex<Evidence>,
     wake: Notify,
     tickets: Tickets,
+}
+
+impl Tickets {
+    /// What `follower` said in its latest answer to an append.
+    pub fn set(&self, follower: DeviceId, ticket: Option<Ticket>) {
+        let mut all = self.0.lock();
+        match ticket {
+            Some(ticket) if all.get(&follower).is_some_and(|told| told.0 == ticket) => {}
+            Some(ticket) => drop(all.insert(follower, (ticket, None))),
+            None => drop(all.remove(&follower)),
+        }
+    }
+
+    /// Leaves out each append that only names a commit which `follower` sees for itself, if another
+    /// follows soon. Under load those are half of all appends.
+    pub fn thin<S: Stream<Item = Append> + Unpin>(
+        &self,
+        follower: DeviceId,
+        appends: S,
+    ) -> impl Stream<Item = Append> + use<S> {
+        stream::unfold((self.clone(), appends.fuse()), move |(this, mut appends)| async move {
+            let (mut append, until) = (appends.next().await?, Instant::now() + HOLD);
+            while this.is_known(follower, &append)
+                && let Ok(Some(next)) = timeout_at(until, appends.next()).await
+            {
+                append = next;
+            }
+            Some((append, (this, appends)))
+        })
+    }
+
+    fn is_known(&self, follower: DeviceId, append: &Append) -> bool {
+        let told = self.0.lock().get(&follower).and_then(|told| told.1);
+        append.entries.is_empty() && told.is_some() && told >= append.leader_commit
+    }
 }
 
 impl Shortcut {
@@ -43,7 +90,7 @@ impl Shortcut {
 
 impl Replica {
     /// Answers an append, once it is stored.
-    pub async fn append(&self, append: AppendEntriesRequest<Types>) -> Option<Response> {
+    pub async fn append(&self, append: Append) -> Option<Response> {
         let vote = append.vote;
         let result: StreamAppendResult<Types> =
             self.raft.append_entries(append).await.ok()?.map_err(Into::into);
@@ -65,7 +112,7 @@ impl Replica {
             if self.is_majority_with(vote.leader_id.voted_for) {
                 // What the leader would send, had it heard from this follower.
                 let (prev_log_id, leader_commit, entries) = (Some(id), Some(id), Vec::new());
-                let word = AppendEntriesRequest { vote, prev_log_id, leader_commit, entries };
+                let word = Append { vote, prev_log_id, leader_commit, entries };
                 let _ = self.raft.append_entries(word).await;
             }
         }
@@ -84,9 +131,10 @@ impl Replica {
             }
             let id = *stored.borrow_and_update();
             let Some(id) = id.filter(|id| Some(id.leader_id.term) == term) else { continue };
-            for (&follower, &ticket) in self.shortcut.tickets.lock().iter() {
+            for (&follower, told) in self.shortcut.tickets.0.lock().iter_mut() {
                 if let Some(link) = self.members.link(follower, Channel::Log) {
-                    link.tell(Request::Stored { ticket, id });
+                    link.tell(Request::Stored { ticket: told.0, id });
+                    told.1 = Some(id);
                 }
             }
         }
