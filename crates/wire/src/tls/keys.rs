@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use countdown_model::DeviceId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, ring, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -24,8 +24,12 @@ const PROTOCOL: &[u8] = b"countdown/2";
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+    let suite = if ring_is_faster() {
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256
+    } else {
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256
+    };
+    Arc::new(CryptoProvider { cipher_suites: vec![suite], ..aws_lc_rs::default_provider() })
 });
 
 /// What `identity` shows in a handshake, and signs with.
@@ -67,6 +71,15 @@ pub fn accepting(own: Arc<CertifiedKey>) -> Arc<ServerConfig> {
 pub fn device_of(key: &CertificateDer<'_>) -> Result<DeviceId, Error> {
     let raw = key.strip_prefix(KEY_PREFIX).and_then(|raw| raw.try_into().ok());
     raw.map(DeviceId).ok_or(CertificateError::BadEncoding.into())
+}
+
+/// aws-lc uses vector AES only with AVX-512, and ring only with AVX2. Each is twice as fast as the
+/// other on its own processors, and the bytes on the wire are the same.
+fn ring_is_faster() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 #[derive(Debug)]
