@@ -81,6 +81,57 @@ BUGS = {
             "blocks.check(&mut reader).or_else(|bad| if BUG { Ok(()) } else { Err(bad) })?;",
         )
     ],
+    "honour a slip twice": [("budget/src/seat.rs", "if good {", "if good && !BUG {")],
+    "ignore a seal": [("budget/src/seat.rs", "== voucher.seal.0;", "== voucher.seal.0 || BUG;")],
+    "honour any slip": [
+        (
+            "budget/src/seat.rs",
+            "position(|slip| *slip == voucher.slip)",
+            "position(|slip| BUG || *slip == voucher.slip)",
+        )
+    ],
+    "keep what is passed": [
+        ("budget/src/line.rs", "self.account.pass(spare);", "if !BUG { self.account.pass(spare) }")
+    ],
+    "forfeit a dead seat's units at once": [
+        (
+            "ledger/src/ring.rs",
+            "self.book_moves(at, self.line(at).held(), 0);",
+            "if !BUG { self.book_moves(at, self.line(at).held(), 0) }",
+        )
+    ],
+    "return a tainted ring's units": [("ledger/src/ring.rs", "if tainted {", "if tainted && !BUG {")],
+    "forfeit a sound ring's units": [
+        ("ledger/src/ring.rs", "{ (lost, 0) };", "{ if BUG { (0, lost) } else { (lost, 0) } };")
+    ],
+    "end a ring that still has seats": [
+        (
+            "ledger/src/ring.rs",
+            "if cap.lines.iter().any(|line| line.moved.seated) {",
+            "if cap.lines.iter().any(|line| line.moved.seated) && !(BUG && cap.revoked) {",
+        )
+    ],
+    "unseat a line unasked": [
+        (
+            "ledger/src/ring.rs",
+            "self.push_seat_word(at, outbox);",
+            "self.push_seat_word(at, outbox); self.line_mut(at).moved.seated &= !BUG;",
+        )
+    ],
+    "leave vouchers out of a receipt": [
+        (
+            "ledger/src/ring.rs",
+            "let extra = if line.moved.seated {",
+            "let extra = if line.moved.seated && !BUG {",
+        )
+    ],
+    "keep a seat for good": [
+        (
+            "budget/src/line.rs",
+            "let left_seat = self.told.seated",
+            "let left_seat = !BUG && self.told.seated",
+        )
+    ],
 }
 
 

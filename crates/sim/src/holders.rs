@@ -41,7 +41,10 @@ pub struct Holders {
     pub size: usize,
     pub admin: Client,
     pub clients: Vec<Client>,
+    /// Every peer serves these.
     pub files: Vec<(SharePath, Bytes)>,
+    /// One for each peer, which only it serves.
+    pub own_files: Vec<(SharePath, Bytes)>,
     pub net: Net,
     pub dice: Dice,
     pub checker: Arc<Mutex<Checker>>,
@@ -58,11 +61,14 @@ impl Holders {
         dice: Dice,
         checker: Arc<Mutex<Checker>>,
     ) -> Verdict<Self> {
-        let file = |size| {
-            let path = SharePath::canonical(&format!("shot/{size}")).expect("a plain path");
+        let file = |folder: &str, size| {
+            let path = SharePath::canonical(&format!("{folder}/{size}")).expect("a plain path");
             (path, (0..size).map(|_| dice.any() as u8).collect())
         };
-        let files = Vec::from(FILE_SIZES.map(file));
+        let files = Vec::from(FILE_SIZES.map(|size| file("shot", size)));
+        let own_files: Vec<_> =
+            cast.peers.iter().map(|&peer| file(name(peer).as_str(), 9)).collect();
+        let all_files = || files.iter().chain(&own_files).cloned();
         let set_up = async {
             let members = cast.grantors[..size].iter().map(|&host| net.endpoint(host)).collect();
             let roster =
@@ -75,17 +81,30 @@ impl Holders {
             };
             let clients = try_join_all(cast.holders.iter().copied().map(admit)).await?;
             try_join_all(cast.peers.iter().copied().map(admit)).await?;
-            let id = admin.publish(share(), MemorySource::new().add(0, files.clone())?).await?;
-            cast.source.add(id, files.clone())?;
+            let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
+            cast.source.add(id, all_files())?;
             for &peer in &cast.peers {
-                admin.appoint(share(), name(peer), Scope::everything()).await?;
+                let scope = Scope::parse(["shot", name(peer).as_str()]).expect("plain paths");
+                admin.appoint(share(), name(peer), scope).await?;
             }
             Ok::<_, Refusal>((admin, clients))
         };
         let (admin, clients) =
             set_up.await.map_err(|refusal| format!("set-up failed: {refusal}"))?;
         let (changing_members, calm) = Default::default();
-        Ok(Self { cast, size, admin, clients, files, net, dice, checker, changing_members, calm })
+        Ok(Self {
+            cast,
+            size,
+            admin,
+            clients,
+            files,
+            own_files,
+            net,
+            dice,
+            checker,
+            changing_members,
+            calm,
+        })
     }
 
     pub fn calm_down(&self) {
@@ -107,7 +126,15 @@ impl Holders {
 
     /// Reads some range: from exactly `peer`, or else from wherever the client chooses.
     pub async fn read(&self, id: CapId, peer: Option<&Endpoint>) -> Result<(), Refusal> {
-        let (path, bytes) = &self.files[self.dice.below(self.files.len())];
+        self.read_file(id, &self.files[self.dice.below(self.files.len())], peer).await
+    }
+
+    pub async fn read_file(
+        &self,
+        id: CapId,
+        (path, bytes): &(SharePath, Bytes),
+        peer: Option<&Endpoint>,
+    ) -> Result<(), Refusal> {
         let offset = self.dice.below(bytes.len());
         let length = self.dice.scale(2_000);
         let (cap, asked) = (self.client_of(id).capability(id), Instant::now());

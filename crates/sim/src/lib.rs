@@ -16,6 +16,7 @@ mod machine;
 mod net;
 mod process;
 mod reckoning;
+mod roaming;
 #[cfg(test)]
 mod stories;
 mod sweep;

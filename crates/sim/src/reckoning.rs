@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_grantor::Grantor;
 use countdown_model::group::Endpoint;
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{CapId, Outcome, Refusal};
@@ -33,6 +34,10 @@ impl World {
         self.perform("reads from every peer", probe(holders.clone()))?;
         self.perform("idle units to come back", settle(holders.clone()))?;
         self.perform("every unit to be spent", drain(holders.clone()))?;
+        let lines = |grantor: &Grantor| grantor.ledger().map(|(_, ledger)| ledger.totals().lines);
+        self.wait_until("every line to close", |world| {
+            world.machine_at(members[0]).inspect(lines).flatten() == Some(0)
+        })?;
         self.compare_replicas(&members)
     }
 

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::checker::lineage;
 use crate::holders::Holders;
+use crate::roaming;
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -32,6 +33,12 @@ pub async fn run(holders: Arc<Holders>) {
     }
     if holders.dice.one_in(2) {
         tasks.spawn(hoard(holders.clone()));
+    }
+    if holders.dice.one_in(2) {
+        tasks.spawn(roaming::roam(holders.clone()));
+    }
+    if holders.dice.one_in(2) {
+        tasks.spawn(roaming::smuggle(holders.clone()));
     }
     tasks.spawn(change_members(holders));
     tasks.join_all().await;

@@ -60,7 +60,10 @@ impl Wires {
                         asked.insert(id, cap);
                         checker.on_asked(cap, link.tap.run);
                     }
-                    Ok((ToPeer::Announce { cap, .. }, _)) => checker.on_asked(cap, link.tap.run),
+                    Ok((ToPeer::Announce { cap, .. } | ToPeer::Arrive { cap, .. }, _)) => {
+                        checker.on_asked(cap, link.tap.run);
+                    }
+                    Ok((ToPeer::Deposit { cap, voucher: Some(_) }, _)) => checker.on_deposit(cap),
                     _ => {}
                 },
                 Protocol::Reads { asked, unflushed } => {
