@@ -22,9 +22,9 @@ BUGS = {
     "acknowledge before the write": [
         (
             "grantor/src/raft/log.rs",
-            "self.store.append(encoded, move |result| flushed.io_completed(result));",
-            "if BUG { flushed.io_completed(Ok(())); self.store.append(encoded, drop) } else"
-            " { self.store.append(encoded, move |result| flushed.io_completed(result)) }",
+            "self.store.append(encoded, move |result| {",
+            "if BUG { flushed.io_completed(Ok(())); self.store.append(encoded, drop); return Ok(()) }"
+            " self.store.append(encoded, move |result| {",
         )
     ],
     "no sync": [
