@@ -81,6 +81,8 @@ pub struct Supply {
     pub exhausted: bool,
     /// A line is parked on the leaf's window or on one of the counts.
     pub contended: bool,
+    /// A line is parked on one of the counts.
+    pub queued: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -247,12 +249,14 @@ impl Caps {
             dry: None,
             exhausted: false,
             contended: cap.parked > 0,
+            queued: false,
         };
         loop {
             let Units { free, outstanding, .. } = cap.units;
             supply.free = supply.free.min(free);
             supply.surplus = supply.surplus.min(free.saturating_sub(outstanding));
-            supply.contended |= cap.queued > 0;
+            supply.queued |= cap.queued > 0;
+            supply.contended |= supply.queued;
             if free == 0 {
                 supply.dry.get_or_insert(slot);
                 supply.exhausted |= outstanding == 0;

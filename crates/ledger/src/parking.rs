@@ -64,6 +64,10 @@ impl Ledger {
         let allowance = policy::allow(ask);
         if allowance.units > 0 {
             self.hand_out(at, allowance.units);
+            // No recall reaches a unit that has gone into a voucher.
+            if supply.queued {
+                self.dissolve_ring(at.leaf, outbox);
+            }
         }
         if allowance.units >= ask.need {
             if supply.contended {

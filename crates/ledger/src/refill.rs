@@ -136,7 +136,11 @@ impl Ledger {
                 self.book_moves(at, passed, received);
                 self.line_mut(at).moved.seated = ring.seat != SeatWish::None;
             }
-            if !(self.settle(at, settlement) | self.end_ring_if_empty(leaf)) {
+            // What a run holds may be all that keeps another of its lines waiting.
+            let waits =
+                |line: &Line| line.run == run && line.id != report.line && line.parked.is_some();
+            let unblocks = passed > 0 && self.find_line(leaf, waits).is_some();
+            if !(self.settle(at, settlement) | self.end_ring_if_empty(leaf) | unblocks) {
                 return Some((at, false));
             }
             // Waking closes the lines that it finds exhausted, which may move or close this one.
