@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Plants bugs in a copy of the source, and fails unless the simulation catches each of them.
+"""Plants bugs in a copy of the source, and fails unless each of them is caught: by the simulation,
+or by the random histories of rings in crates/budget.
 
 Usage: crates/sim/plant.py [SEEDS] [BUG...]
 """
@@ -9,6 +10,8 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+
+HISTORIES = "cargo test --target-dir target -p countdown-budget --test stories histories"
 
 # For each bug: a file under crates/, a text in it, and its replacement. BUG is true if planted.
 BUGS = {
@@ -136,7 +139,7 @@ BUGS = {
 
 
 def build(root: Path) -> Path:
-    """Builds a simulator that has the bug named by $PLANTED."""
+    """Builds a copy that has the bug named by $PLANTED."""
     copy = root / "target/planted"
     copy.mkdir(parents=True, exist_ok=True)
     archive = subprocess.check_output(["git", "archive", "HEAD"], cwd=root)
@@ -151,12 +154,14 @@ def build(root: Path) -> Path:
             file.write_text(source.replace(old, new.replace("BUG", planted)), encoding="utf-8")
     command = "cargo build -q --target-dir target -p countdown-sim --example simulate"
     subprocess.run(command.split(), cwd=copy, check=True)
-    return copy / "target/debug/examples/simulate"
+    subprocess.run(HISTORIES.split(), cwd=copy, check=True, capture_output=True)
+    return copy
 
 
 def main() -> int:
     seeds = sys.argv[1] if len(sys.argv) > 1 else "100"
-    simulate = build(Path(__file__).resolve().parents[2])
+    copy = build(Path(__file__).resolve().parents[2])
+    simulate = copy / "target/debug/examples/simulate"
     missed = 0
     for bug in sys.argv[2:] or BUGS:
         environment = {**os.environ, "PLANTED": bug}
@@ -164,10 +169,12 @@ def main() -> int:
             [simulate, "0", seeds], env=environment, capture_output=True, text=True
         )
         failures = re.findall(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
-        print(f"{bug}: caught by {len(failures)} of {seeds} seeds", flush=True)
+        histories = subprocess.run(HISTORIES.split(), cwd=copy, env=environment, capture_output=True)
+        also = ", and by the histories" if histories.returncode else ""
+        print(f"{bug}: caught by {len(failures)} of {seeds} seeds{also}", flush=True)
         for failure in failures[:3]:
             print("   ", re.sub(r"CapView \{.*\}", "a capability", failure)[:160], flush=True)
-        missed += not failures
+        missed += not (failures or also)
     return min(missed, 1)
 
 

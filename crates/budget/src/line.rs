@@ -151,6 +151,9 @@ impl<W> Line<W> {
     /// Returns whether there was a good voucher.
     pub fn on_deposit(&mut self, now: Time, voucher: Option<&Voucher>) -> bool {
         self.expecting = None;
+        // Only a forged voucher overfills a window. The ledger would refuse the line's reports.
+        let room = (self.account.settled() + limits::WINDOW).saturating_sub(self.account.granted());
+        let voucher = voucher.filter(|voucher| u64::from(voucher.units) <= room);
         let Some(voucher) = voucher.filter(|voucher| self.seat.honour(voucher)) else {
             return false;
         };
@@ -200,6 +203,8 @@ impl<W> Line<W> {
                 self.demand.end();
                 // A recall that answers a report may stand for a parked need as well.
                 self.parked = (self.parked || answers.is_some()) && self.told.need > granted;
+                // Only a line that may serve gets this answer.
+                self.barred &= answers.is_none();
                 return None;
             }
             Verdict::Open | Verdict::Parked => None,

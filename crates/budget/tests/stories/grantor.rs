@@ -10,7 +10,7 @@ use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
 const OWNER: DeviceId = DeviceId([255; 32]);
 
 pub struct Grantor {
-    ledger: Ledger,
+    pub ledger: Ledger,
     position: u64,
     notices: Vec<(DeviceId, Notice)>,
 }
@@ -29,12 +29,28 @@ impl Grantor {
         let secret_hash = Hash(blake3::hash(&secret).into());
         self.by_owner(Command::Invite { name: peer.clone(), secret_hash, admin: false });
         self.command(DeviceId(secret), Command::Join { secret });
-        self.by_owner(Command::Appoint { share: name("reel"), peer, scope: Scope::everything() });
-        let whereabouts =
-            Whereabouts { machine: Hash(secret), boot: secret_hash, lock: secret_hash };
-        let start = Command::StartRun { previous: None, whereabouts, address: "peer:1".into() };
-        let Done::Started(run) = self.command(DeviceId(secret), start) else { panic!("no run") };
-        run
+        self.appoint(index, true);
+        self.start(index, None, 0)
+    }
+
+    /// Appoints or dismisses a peer.
+    pub fn appoint(&mut self, index: u8, serves: bool) {
+        let (share, peer) = (name("reel"), name(&format!("peer-{index}")));
+        self.by_owner(match serves {
+            true => Command::Appoint { share, peer, scope: Scope::everything() },
+            false => Command::Dismiss { share, peer },
+        });
+    }
+
+    /// Starts a run, which proves dead the peer's earlier ones on the same `machine`.
+    pub fn start(&mut self, index: u8, previous: Option<RunId>, machine: u8) -> RunId {
+        let machine = Hash([machine; 32]);
+        let whereabouts = Whereabouts { machine, boot: machine, lock: machine };
+        let start = Command::StartRun { previous, whereabouts, address: "peer:1".into() };
+        match self.command(DeviceId([index; 32]), start) {
+            Done::Started(run) => run,
+            other => panic!("{other:?}"),
+        }
     }
 
     pub fn grant(&mut self, reads: u64) -> Leaf {

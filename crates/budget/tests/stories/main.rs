@@ -1,7 +1,11 @@
 //! The budget cache against the real ledger, one rule at a time.
 
 mod backlogs;
+mod cluster;
 mod grantor;
+mod histories;
+mod itinerary;
+mod rings;
 mod world;
 
 use countdown_budget::Policy;
