@@ -1,7 +1,7 @@
 //! The refill protocol: the production ledger, and the production budget of two serving peers.
 //!
 //! Every message that was ever sent may arrive at any later time, any number of times or never.
-//! A peer that takes no step is paused, cut off or crashed.
+//! A peer that takes no step is paused, cut off or crashed. The same goes for vouchers.
 //!
 //! Left out: Raft (a commit is atomic and stays), sockets and content. Reads come 36 at a time,
 //! their replies leave together, and time moves only in pauses that outlast every timer.
@@ -9,11 +9,13 @@
 mod group;
 mod known;
 mod peer;
+mod ring;
 
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done, Whereabouts};
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Notice, Verdict};
+use countdown_model::ring::{Slip, Voucher};
 use countdown_model::{CapId, Hash, RunId};
 use stateright::{Model, Property};
 
@@ -42,6 +44,8 @@ pub struct Bounds {
     /// Restarts after a crash, and copies started beside a run that lives on.
     pub starts: u8,
     pub revocations: u8,
+    /// Moves of the reader between peers. With any, both peers start in one ring.
+    pub moves: u8,
 }
 
 /// A mistake to plant around the production code.
@@ -75,6 +79,9 @@ pub struct State {
     /// All that were ever sent, sorted by print.
     batches: Vec<Known<Entry>>,
     notices: Vec<Known<Notice>>,
+    vouchers: Vec<Known<Voucher>>,
+    /// The newest from each device.
+    slips: [Option<Slip>; 2],
     left: Bounds,
     served: u64,
     /// Once revoked: the receipt's figure, and `served` at that moment.
@@ -100,6 +107,9 @@ pub enum Action {
     Hear(usize, Known<Notice>),
     Commit(Known<Entry>),
     Revoke,
+    /// The reader leaves this run for the other device.
+    Move(usize),
+    Deposit(usize, Voucher),
     AnswerUncommitted(Known<Entry>),
     WriteOff(usize),
 }
@@ -133,6 +143,7 @@ impl Refill {
             Event::Pause => 2,
             Event::Reconnect => 3,
             Event::Notice(notice) => notice.print,
+            Event::Arrive | Event::Leave(_) | Event::Deposit(_) => Known::plain(&event).print,
         };
         let (peer, batch) = self.events.get(run.peer.print, input, || run.peer.after(&event));
         run.peer = peer;
@@ -209,19 +220,24 @@ impl Model for Refill {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let (runs, batches, notices) = Default::default();
+        let (runs, batches, notices, vouchers, slips, served, revoked) = Default::default();
         let (group, left) = (self.founded.clone(), self.bounds);
-        let mut state = State { group, runs, batches, notices, left, served: 0, revoked: None };
+        let mut state =
+            State { group, runs, batches, notices, vouchers, slips, left, served, revoked };
         for device in 0..PEERS.len() {
             self.start(&mut state, device, None, false).expect("a first run starts");
+        }
+        if self.bounds.moves > 0 {
+            self.form_ring(&mut state);
         }
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for run in 0..state.runs.len() {
-            use Action::{Burst, Copy, Pause, Reply, Restart};
-            actions.extend([Burst, Reply, Pause, Restart, Copy].map(|action| action(run)));
+            use Action::{Burst, Copy, Deposit, Move, Pause, Reply, Restart};
+            actions.extend([Burst, Reply, Pause, Restart, Copy, Move].map(|action| action(run)));
+            actions.extend(state.vouchers.iter().map(|voucher| Deposit(run, **voucher)));
             actions
                 .extend((self.bug == Some(Bug::ReclaimOnTimeout)).then_some(Action::WriteOff(run)));
         }
@@ -249,6 +265,11 @@ impl Model for Refill {
                 self.happen(&mut state, run, Event::Pause);
             }
             Action::Hear(run, notice) => self.happen(&mut state, run, Event::Notice(notice)),
+            Action::Move(run) => {
+                spend(&mut state.left.moves)?;
+                self.leave(&mut state, run);
+            }
+            Action::Deposit(run, voucher) => self.happen(&mut state, run, Event::Deposit(voucher)),
             Action::Restart(run) => {
                 spend(&mut state.left.starts)?;
                 let old = state.runs.remove(run);
@@ -286,7 +307,7 @@ impl Model for Refill {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::<Self>::always(PROMISE_2, |model, state| {
                 let most = WINDOW * if model.bounds.pooled { 2 } else { 1 };
                 state.revoked.is_none_or(|(receipt, then)| state.served - then <= receipt.min(most))
@@ -299,12 +320,19 @@ impl Model for Refill {
                     runs.fold(state.served.into(), |all: u128, run| all.rotate_left(7) ^ run);
                 model.healings.get(state.group.print, runs, || model.heals(state))
             }),
+        ];
+        if self.bounds.moves > 0 {
+            properties.extend(ring::properties());
+            return properties;
+        }
+        properties.extend([
             Property::<Self>::sometimes("a line is parked", |_, s| s.has_said(Verdict::Parked)),
             Property::<Self>::sometimes("a line is recalled", |_, s| s.has_said(Verdict::Recall)),
             Property::<Self>::sometimes("all lines close after a read", |_, state| {
                 state.served > 0 && state.group.ledger.totals().lines == 0
             }),
-        ]
+        ]);
+        properties
     }
 }
 
