@@ -9,6 +9,7 @@ use countdown_model::group::{Call, FromGrantor, Hello, Reply, Roster, ToGrantor}
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
 use countdown_model::query::Query;
 use countdown_model::refill::{Batch, Report};
+use countdown_model::ring::{RingReport, SeatWish};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
 
 use crate::{encode, take};
@@ -20,28 +21,32 @@ const HOLDER: u8 = 2;
 /// The magic and the version, which the snapshot's hash does not cover.
 const SNAPSHOT_HEAD: usize = 12;
 
-/// An owner, a running mirror, and a holder with a capability.
+/// An owner, a running mirror, and a holder with two capabilities.
 #[derive(Clone)]
 struct World {
     ledger: Ledger,
     position: u64,
     cap: CapId,
+    /// One with enough units for a ring.
+    ample: CapId,
     run: RunId,
 }
 
 static WORLD: LazyLock<World> = LazyLock::new(|| {
     let ledger = Ledger::found(GROUP, key(OWNER), name(OWNER));
-    let mut world = World { ledger, position: 0, cap: CapId::default(), run: 0 };
+    let (cap, ample) = Default::default();
+    let mut world = World { ledger, position: 0, cap, ample, run: 0 };
     let setup = [PEER, HOLDER].into_iter().flat_map(admission).chain([
         (OWNER, publish()),
         (OWNER, Command::Appoint { share: name(9), peer: name(PEER), scope: Scope::everything() }),
+        (OWNER, Command::Grant { share: name(9), issue: issue(200), for_mirror: false }),
         (OWNER, Command::Grant { share: name(9), issue: issue(70), for_mirror: false }),
         (PEER, start(None)),
     ]);
     for (nonce, (by, command)) in (1_000..).zip(setup) {
         let request = RequestId { floor: 0, nonce };
         match world.ledger.command(0, 0, key(by), request, &command, &mut Vec::new()) {
-            Ok(Done::Issued(caps)) => world.cap = caps[0],
+            Ok(Done::Issued(caps)) => (world.ample, world.cap) = (world.cap, caps[0]),
             Ok(Done::Started(run)) => world.run = run,
             other => drop(other.expect("the setup is accepted")),
         }
@@ -67,14 +72,26 @@ pub fn to_grantor_seeds() -> Vec<Vec<u8>> {
     conversations().map(|frames| frames.iter().flat_map(encode).collect()).collect()
 }
 
-/// A greeting, then frames for a peer that has a read waiting. It never holds more than a window.
-pub fn from_grantor(mut input: &[u8]) -> bool {
-    let mut budget = Budget::new(WORLD.run, Policy::default(), countdown_model::Hash([7; 32]));
-    let (mut now, mut accepted) = (Time::ZERO, false);
+/// A greeting, then frames for a peer that has a read waiting. It never holds more than a window,
+/// nor does one whose reader brings it its own units.
+pub fn from_grantor(input: &[u8]) -> bool {
+    hear(input, WORLD.cap, false) & hear(input, WORLD.ample, true)
+}
+
+fn hear(mut input: &[u8], cap: CapId, roams: bool) -> bool {
+    let mut budget = Budget::new(WORLD.run, Policy::default(), Hash([7; 32]));
+    let (leaf, mut now, mut accepted) = (Leaf { cap, reader: key(HOLDER) }, Time::ZERO, false);
+    let mut slip = None;
     take::<Hello>(&mut input);
     while let Some(message) = take(&mut input) {
         accepted = true;
-        let at_once = budget.take(now, Leaf { cap: WORLD.cap, reader: key(HOLDER) }, || ());
+        if roams {
+            let voucher;
+            (voucher, slip) = budget.leave(now, leaf, slip);
+            budget.arrive(now, leaf, false);
+            budget.deposit(now, leaf, voucher.as_ref());
+        }
+        let at_once = budget.take(now, leaf, || ());
         budget.poll_batch(now);
         if let FromGrantor::Notice { notice, .. } = message {
             budget.handle_notice(now, notice);
@@ -143,14 +160,20 @@ impl World {
     }
 }
 
-/// Each kind of call, between a refill that parks and one that settles.
+/// Each kind of call, between a refill that parks and one that settles. Beside those, a line takes a
+/// seat and then reports vouchers.
 fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
-    let World { cap, run, .. } = *WORLD;
+    let World { cap, ample, run, .. } = *WORLD;
     let refill = move |sequence, served, need| {
         let claim = Some(Box::new(key(HOLDER)));
         let report =
             Report { cap, line: 1, served, returned: 0, need, want: need, claim, ring: None };
-        (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report] }))
+        let seat = if served == 0 { SeatWish::Ask(Hash([3; 32])) } else { SeatWish::Keep };
+        let (passed, received) = (served / 2, served / 4);
+        let ring = Some(Box::new(RingReport { passed, received, seat }));
+        let seated =
+            Report { cap: ample, served: received, returned: passed, ring, ..report.clone() };
+        (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report, seated] }))
     };
     let commands = admission(3).into_iter().chain([
         (OWNER, publish()),
