@@ -163,7 +163,8 @@ impl Ledger {
         let seated = cap.lines.iter().any(|line| line.moved.seated);
         ensure!(cap.ring.is_some() || !seated, "a seat outlived its ring");
         ensure!(cap.ring.is_some() || cap.in_transit() == Some(0), "its window is miscounted");
-        ensure!(cap.ring.is_none() || seated || cap.in_transit().is_none(), "its ring is empty");
+        let may_be_empty = cap.ring.as_ref().is_none_or(|ring| ring.forged);
+        ensure!(may_be_empty || seated || cap.in_transit().is_none(), "its ring is empty");
         ensure!(cap.window <= WINDOW, "its window is overfull");
         let parked = cap.lines.iter().filter(|line| line.parked.is_some()).count();
         ensure!(parked == cap.parked as usize, "its parked lines are miscounted");

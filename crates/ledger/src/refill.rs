@@ -136,6 +136,9 @@ impl Ledger {
                 self.book_moves(at, passed, received);
                 self.line_mut(at).moved.seated = ring.seat != SeatWish::None;
             }
+            if settlement.total() > self.caps[leaf].window {
+                self.condemn_ring(leaf, &mut reporter.outbox);
+            }
             // What a run holds may be all that keeps another of its lines waiting.
             let waits =
                 |line: &Line| line.run == run && line.id != report.line && line.parked.is_some();

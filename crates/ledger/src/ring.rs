@@ -30,6 +30,8 @@ pub struct Ring {
     /// A seated run has died, so units that no line has may have been served.
     tainted: bool,
     missed: u64,
+    /// Lines have settled more than was out. The ring stays for good, empty, so that no other forms.
+    pub forged: bool,
 }
 
 /// A line's part in the ring, as last reported.
@@ -84,7 +86,7 @@ impl Ledger {
     pub(crate) fn offer_seat(&mut self, at: LineRef, wish: SeatWish, may_sit: bool) -> SeatWord {
         let SeatWish::Ask(key) = wish else { return self.seat_word(at) };
         if may_sit && !self.line(at).moved.seated && self.has_seat_for(at) {
-            let ring = Ring { key, dissolving: false, tainted: false, missed: 0 };
+            let ring = Ring { key, dissolving: false, tainted: false, missed: 0, forged: false };
             self.caps[at.leaf].ring.get_or_insert_with(|| Box::new(ring));
             self.line_mut(at).moved.seated = true;
         }
@@ -133,6 +135,12 @@ impl Ledger {
         }
     }
 
+    /// Some seat has written vouchers for units that it did not have.
+    pub(crate) fn condemn_ring(&mut self, leaf: Slot, outbox: &mut Outbox) {
+        self.dissolve_ring(leaf, outbox);
+        self.caps[leaf].ring.iter_mut().for_each(|ring| ring.forged = true);
+    }
+
     /// Empties the seat of a dead run. It may have passed on what it held, so that stays in the window.
     pub(crate) fn bury_seat(&mut self, at: LineRef) {
         self.book_moves(at, self.line(at).held(), 0);
@@ -152,7 +160,7 @@ impl Ledger {
             self.caps[leaf].ring.iter_mut().for_each(|ring| ring.dissolving = true);
             return false;
         };
-        self.caps[leaf].ring = None;
+        self.caps[leaf].ring.take_if(|ring| !ring.forged);
         let (returned, forfeited) = if tainted { (0, lost) } else { (lost, 0) };
         self.release(leaf, Settlement { served: 0, returned, forfeited })
     }

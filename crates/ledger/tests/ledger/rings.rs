@@ -153,6 +153,18 @@ fn forged_vouchers_take_no_more_from_a_count_than_was_out() {
 }
 
 #[test]
+fn a_leaf_whose_vouchers_were_forged_never_has_a_ring_again() {
+    let (mut world, cap) = ring_of_two();
+    world.update("p1", in_ring(report(cap, 41, 0, 0), 0, 41, KEEP));
+    assert_eq!(asked_to_leave(&mut world), ["p0"]);
+    world.update("p1", in_ring(report(cap, 41, 0, 0), 0, 41, LEFT));
+    world.update("p0", report(cap, 0, 40, 0));
+    assert_eq!(world.ledger.totals().lines, 0);
+    assert_eq!(sit(&mut world, "p2", cap, 3), SeatWord::None);
+    assert_eq!(world.refill("p3", report(cap, 0, 0, 5)), (5, Open));
+}
+
+#[test]
 fn a_line_that_waits_behind_its_own_run_wakes_when_that_passes_its_units_on() {
     let (mut world, cap) = ring_of_two();
     world.update("p0", in_ring(report(cap, 0, 0, 48), 0, 0, KEEP));
