@@ -89,7 +89,7 @@ impl Door {
         tcp: TcpStream,
         handshake: impl FnOnce(TcpStream) -> F,
     ) -> io::Result<T> {
-        let rank = tcp.async_io(Interest::READABLE, || peek_rank(&tcp)).await?;
+        let rank = rank_of(&tcp).await?;
         if rank == Rank::Member
             && let Ok(_place) = self.members.try_acquire()
         {
@@ -141,6 +141,17 @@ async fn next_socket(listener: &TcpListener) -> TcpStream {
     }
 }
 
+async fn rank_of(tcp: &TcpStream) -> io::Result<Rank> {
+    loop {
+        // A closed socket stays ready, so waiting there for the rest of a hello would spin.
+        let closed = tcp.ready(Interest::READABLE).await?.is_read_closed();
+        match tcp.try_io(Interest::READABLE, || peek_rank(tcp)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && !closed => {}
+            rank => return rank,
+        }
+    }
+}
+
 /// Leaves the ClientHello in the socket. Whatever is wrong with it is for the handshake to say.
 fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
     let (mut bytes, mut acceptor) = ([0; HELLO_BYTES], Acceptor::default());
@@ -161,6 +172,7 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
 #[cfg(test)]
 mod tests {
     use countdown_model::group::Endpoint;
+    use tokio::io::AsyncWriteExt;
 
     use super::*;
     use crate::{Identity, Network, Tls};
@@ -180,6 +192,15 @@ mod tests {
             outcomes.push(admitted.is_ok());
         }
         outcomes
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_hangs_up_inside_its_hello_is_dropped() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        caller.write_all(b"\x16\x03\x01\x01\x00\x01").await.unwrap();
+        drop(caller);
+        assert!(rank_of(&listener.accept().await.unwrap().0).await.is_err());
     }
 
     #[tokio::test]
