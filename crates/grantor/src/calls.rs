@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_ledger::Standing;
+use countdown_ledger::{Ledger, Standing};
 use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query};
@@ -42,7 +42,7 @@ impl Replica {
         if result == Err(Refusal::NoMajority) {
             self.core.counters.no_majority.add(1);
         }
-        (self.core.state.read().position(), result)
+        (*self.core.position.borrow(), result)
     }
 
     /// Awaits `work` for as long as there is hope for it.
@@ -75,19 +75,7 @@ impl Replica {
     }
 
     fn judge(&self, by: DeviceId, need: Need) -> Result<(), Refusal> {
-        let ledger = &self.core.state.read().ledger;
-        let why = match (ledger.standing(by), need) {
-            (_, Need::Invited(secret)) => return ledger.may_join(by, &secret),
-            (Standing::Stranger, _) => {
-                "the group does not know this device; ask for an invitation and run `countdown join`"
-            }
-            (Standing::Removed, Need::Member | Need::Admin) => {
-                "this device was removed from the group; ask an administrator"
-            }
-            (Standing::Member, Need::Admin) => "only an administrator may change the grantors",
-            _ => return Ok(()),
-        };
-        Err(Refusal::Denied(why.into()))
+        judge(&self.core.state.read().ledger, by, need)
     }
 
     async fn work_on(&self, by: DeviceId, call: Call, frame: Bytes) -> Result<Reply, Refusal> {
@@ -117,14 +105,7 @@ impl Replica {
     }
 
     async fn query(&self, by: DeviceId, query: &Query) -> Result<Answer, Refusal> {
-        let ask = async || {
-            self.judge(by, Need::Member)?;
-            match query {
-                // One lookup, which is less than handing it over would take.
-                Query::Myself => self.core.state.read().ledger.query(by, query),
-                _ => self.queries.ask(by, query.clone()).await,
-            }
-        };
+        let ask = || self.queries.ask(by, query.clone());
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
             && let Ok(Answer::Routes(routes)) = ask().await
@@ -145,4 +126,20 @@ impl Replica {
         self.catch_up().await;
         Ok(Reply::Done(Done::Ok))
     }
+}
+
+/// Whether `ledger` gives a device the standing that it needs.
+pub fn judge(ledger: &Ledger, by: DeviceId, need: Need) -> Result<(), Refusal> {
+    let why = match (ledger.standing(by), need) {
+        (_, Need::Invited(secret)) => return ledger.may_join(by, &secret),
+        (Standing::Stranger, _) => {
+            "the group does not know this device; ask for an invitation and run `countdown join`"
+        }
+        (Standing::Removed, Need::Member | Need::Admin) => {
+            "this device was removed from the group; ask an administrator"
+        }
+        (Standing::Member, Need::Admin) => "only an administrator may change the grantors",
+        _ => return Ok(()),
+    };
+    Err(Refusal::Denied(why.into()))
 }

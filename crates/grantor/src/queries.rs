@@ -1,25 +1,32 @@
-//! Answers queries one at a time, away from the threads that carry refills, and within a budget.
+//! Answers queries away from the threads that carry refills, and within a budget.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::from_fn;
 use std::time::Duration;
 
+use countdown_ledger::Atlas;
 use countdown_model::query::{Answer, Query};
-use countdown_model::{DeviceId, Refusal};
+use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
+use crate::calls::{Need, judge};
 use crate::state::State;
 
-/// Routes hold up no entry, and may take half of one core.
-const REST_AFTER_ROUTES: u32 = 1;
-/// Other queries keep entries from being applied, and may do so for a tenth of the time.
-const REST_AFTER_OTHERS: u32 = 9;
+/// Holding the state keeps entries from being applied, and may take a tenth of the time.
+const REST_AFTER_HOLDING: u32 = 9;
+/// Searching for routes holds up nothing, and may take half of one core.
+const REST_AFTER_SEARCHING: u32 = 1;
+const QUERIES_IN_A_VISIT: usize = 16;
+/// A visit to the state takes on no further query after this.
+const LONG_VISIT: Duration = Duration::from_micros(100);
 /// Timers are no finer than this.
 const LEAST_REST: Duration = Duration::from_millis(1);
 
-type Asked = (Query, oneshot::Sender<Result<Answer, Refusal>>);
+type Replier = oneshot::Sender<Result<Answer, Refusal>>;
+type Asked = (Query, Replier);
 
 /// The queries that wait. Each connection bounds its own.
 #[derive(Default)]
@@ -48,26 +55,42 @@ impl Queries {
     pub async fn run(&self, state: &RwLock<State>) {
         let mut rest = Duration::ZERO;
         loop {
-            let Some((by, (query, reply))) = self.waiting.lock().pop() else {
+            if self.waiting.lock().turns.is_empty() {
                 self.wake.notified().await;
-                continue;
-            };
+            }
+            let (searches, held) = self.look_up(state);
             let started = Instant::now();
-            let (answer, factor) = match &query {
-                Query::Routes { cap, path } => {
-                    let atlas = state.read().ledger.atlas(by, *cap);
-                    (atlas.map(|atlas| Answer::Routes(atlas.routes(path))), REST_AFTER_ROUTES)
-                }
-                _ => (state.read().ledger.query(by, &query), REST_AFTER_OTHERS),
-            };
-            rest += started.elapsed() * factor;
-            let _ = reply.send(answer);
+            for (atlas, path, reply) in searches {
+                let _ = reply.send(Ok(Answer::Routes(atlas.routes(&path))));
+            }
+            rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
             if rest < LEAST_REST {
                 yield_now().await;
                 continue;
             }
             sleep(std::mem::take(&mut rest)).await;
         }
+    }
+
+    /// Does what needs the state, and says how long it held that. A busy ledger lets go of it only
+    /// between entries, so one visit serves several queries.
+    fn look_up(&self, state: &RwLock<State>) -> (Vec<(Atlas, SharePath, Replier)>, Duration) {
+        let ledger = &state.read().ledger;
+        let (started, mut searches) = (Instant::now(), Vec::new());
+        for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
+            match (judge(ledger, by, Need::Member), query) {
+                (Err(refusal), _) => drop(reply.send(Err(refusal))),
+                (_, Query::Routes { cap, path }) => match ledger.atlas(by, cap) {
+                    Ok(atlas) => searches.push((atlas, path, reply)),
+                    Err(refusal) => drop(reply.send(Err(refusal))),
+                },
+                (_, query) => drop(reply.send(ledger.query(by, &query))),
+            }
+            if started.elapsed() > LONG_VISIT {
+                break;
+            }
+        }
+        (searches, started.elapsed())
     }
 }
 
@@ -85,7 +108,7 @@ impl Waiting {
         loop {
             let by = self.turns.pop_front()?;
             let own = self.by_device.get_mut(&by).expect("a device with a turn has a query");
-            let next = std::iter::from_fn(|| own.pop_front()).find(|(_, to)| !to.is_closed());
+            let next = from_fn(|| own.pop_front()).find(|(_, to)| !to.is_closed());
             if own.is_empty() {
                 self.by_device.remove(&by);
             } else {
@@ -111,7 +134,7 @@ mod tests {
             askers.push(replied);
         }
         askers.remove(4);
-        let order: Vec<_> = std::iter::from_fn(|| waiting.pop()).map(|(by, _)| by.0[0]).collect();
+        let order: Vec<_> = from_fn(|| waiting.pop()).map(|(by, _)| by.0[0]).collect();
         assert_eq!(order, [1, 2, 3, 1, 1]);
         assert!(waiting.by_device.is_empty());
     }

@@ -25,6 +25,7 @@ const ENTRY_BYTES: usize = 64;
 /// This replica's copy of the state, and all that applying an entry touches.
 pub struct Core {
     pub state: RwLock<State>,
+    /// Changed under the lock of `state`, so it is never behind what a reader saw there.
     pub position: watch::Sender<Position>,
     pub roster: watch::Sender<Roster>,
     /// Bytes of log applied since the last snapshot.
@@ -48,7 +49,10 @@ pub struct Builder {
 impl Core {
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let position = entry.log_id.index;
-        let mut effects = self.state.write().apply(entry)?;
+        let mut state = self.state.write();
+        let mut effects = state.apply(entry)?;
+        self.position.send_replace(position);
+        drop(state);
         let mut bytes = ENTRY_BYTES;
         match &entry.payload {
             EntryPayload::Normal(proposal) => {
@@ -63,20 +67,20 @@ impl Core {
             self.commands.on_applied(bundle);
             self.refills.on_applied(bundle);
         }
-        self.position.send_replace(position);
         self.backlog.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
 
     /// Jumps to `state`. Nobody here learns what the entries in between did, so all start over.
     fn skip_to(&self, state: State) {
-        let position = state.position();
-        *self.state.write() = state;
+        let mut current = self.state.write();
+        *current = state;
+        self.position.send_replace(current.position());
+        drop(current);
         self.commands.reset();
         self.refills.reset();
         self.attached.break_all();
         self.publish_roster();
-        self.position.send_replace(position);
         self.backlog.store(0, Relaxed);
         self.counters.snapshots_received.add(1);
     }
