@@ -69,11 +69,10 @@ mimalloc was tried in place of the system's allocator. Side by side on a busy ma
 a second against 57,466 and 63,357, and showed no clear gain at 64 KiB. It also took an idle peer from 14 to 26 MiB, where
 the target is 20, so only the lab uses it.
 
-## Threading
+## Later
 
-One tokio runtime, and one lock around the budget, taken twice for each round of pipelined reads. Four cores served 513,000
-and 517,000 reads of 4 KiB a second where one served 129,000 and 121,000, with the load generator as busy as the server. A runtime for
-each core with a sharded budget was not built: there is no gap for it to close at this size.
+[serving-speed.md](serving-speed.md) has what came next: another kind of print, and a way round the limit at 1 MiB after all.
+[threading.md](threading.md) compares the shared runtime with a thread for each core.
 
 ## A tail at saturation, and a wrong guess about it
 
