@@ -50,6 +50,8 @@ pub struct Cap {
     pub doomed: bool,
     /// Once its revocation is acknowledged: how many more operations the receipt allows under it.
     pub allowance: Option<u64>,
+    /// The units out under it by its latest receipt.
+    pub receipt: Option<u64>,
     /// Operations served under it, its descendants and their replacements.
     pub charged: u64,
     /// Operations served under it and its pooled descendants.
@@ -99,7 +101,8 @@ impl Checker {
 
     pub fn on_revoked(&mut self, id: CapId, outstanding: u64) {
         self.tally.count("revocations", 1);
-        let allowance = &mut self.cap(id).allowance;
+        let Cap { allowance, receipt, .. } = self.cap(id);
+        *receipt = Some(outstanding);
         *allowance = Some(allowance.unwrap_or(u64::MAX).min(outstanding));
     }
 
@@ -197,6 +200,8 @@ impl Checker {
             let Units { granted, outstanding, served, forfeited, .. } = row.units;
             let undone = is_revoked(before, id) && row.state != CapState::Revoked;
             ensure!(!undone, "promise 1: the revocation of {row:?} was undone");
+            let understated = cap.receipt.is_some_and(|receipt| receipt < row.subtree_outstanding);
+            ensure!(!understated, "promise 2: {row:?} has more out than its receipt said");
             ensure!(granted >= cap.least, "{row:?} has lost some of its count of {}", cap.least);
             let drawn = cap.drawn;
             ensure!(served + outstanding + forfeited >= drawn, "promise 3: {row:?} served {drawn}");

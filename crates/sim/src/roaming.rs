@@ -12,6 +12,7 @@ use countdown_model::ring::{Slip, Voucher};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::checker::lineage;
 use crate::holders::Holders;
 
 /// Only a count with two windows to spare gets a ring.
@@ -58,6 +59,8 @@ pub async fn smuggle(holders: Arc<Holders>) {
             }
             if dice.one_in(60) {
                 holders.revoke(cap).await;
+                let root = lineage(&holders.checker.lock().caps, cap).last().unwrap_or(cap);
+                drop(holders.audit(root).await);
             }
             if has_had_enough(&holders, cap) {
                 break;
