@@ -26,11 +26,15 @@ impl Refill {
     }
 }
 
-pub fn properties() -> [Property<Refill>; 2] {
+pub fn properties() -> [Property<Refill>; 3] {
     [
         Property::<Refill>::always("peers hold no more than the window", |_, state| {
             let held: u64 = state.runs.iter().map(|run| run.peer.holding).sum();
             held <= state.group.ledger.totals().outstanding
+        }),
+        Property::<Refill>::always("a receipt leaves no voucher out", |_, state| {
+            let outstanding = state.group.ledger.totals().outstanding;
+            state.revoked.is_none_or(|(receipt, _)| outstanding <= receipt)
         }),
         Property::<Refill>::sometimes("a voucher pays for reads", |_, state| {
             state.served > 0 && state.runs.iter().any(|run| run.peer.honoured > 0)
