@@ -61,6 +61,35 @@ when no majority is trusted is reached only in the rows with reboots, so only fo
 Those are planted around the production code. One was also tried inside it, by hand: with the ledger's check of a
 batch's sequence number removed, the searches with a pause and with a restart both failed.
 
+## Rings
+
+The same model, starting with both peers seated, and with a holder that may show any voucher to any run
+at any time. No search found a fault.
+
+| One burst, count 1,000 | Moves | Batches | States |
+|---|---|---|---|
+| A revocation | 1 | 3 | 62,265 |
+| There and back | 2 | 4 | 34,336 |
+| A pause | 1 | 3 | 3,440 |
+| A restart or a copy | 1 | 3 | 108,501 |
+| The same, and a revocation (ignored) | 1 | 3 | 4,747,521 |
+
+Four bugs of `plant.py` were tried on it. It caught a slip honoured twice, an early forfeit and a tainted
+ring returned. It missed a receipt without vouchers until it checked the receipt itself.
+
+What was wrong came from reading and from random histories. None of it spent a unit twice.
+
+| Found by | Fault |
+|---|---|
+| Reading; then the forgers, in case 240 | A line that waited behind another of its own run slept on when that passed its units away. The ledger failed its own check, so its snapshot would not load |
+| Reading | A ring that held nothing when its pool ran dry was not dissolved, so a voucher could hide the pool's last units |
+| Reading | A forged voucher could overfill an honest line, which then ignored the ledger's updates as damaged |
+| The histories, seed 165 of their first draft | A peer that was appointed again stayed barred if its answer was a recall, and asked for a unit and returned it without end. The code is older than rings |
+
+After the fixes, 50,000 histories (363,631 vouchers honoured) and 20,000 cases of forgers passed, as did
+30 s each of `to-grantor`, `from-grantor` and `snapshot` with rings in their seeds. The first draft of the
+histories honoured 1.5 vouchers a seed, as faults kept dissolving its rings; the test now demands 5.
+
 ## Fuzzing
 
 One core each. `cargo install cargo-fuzz` wanted a newer compiler, and all that is needed of it is a few flags, so

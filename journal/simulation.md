@@ -73,3 +73,38 @@ the moment is a millisecond wide; a slow disk widens it.
 | 1,000 seeds, after the first | 91,027 | 1 |
 | 5,000 seeds, at fc9f645 | 459,334 | 12 |
 | 12,000 seeds, at 505a4b0 (66 core-minutes) | 1,104,464 | 0 |
+
+## Rings
+
+The first traffic had no reader that moves in runs, and counts mostly too small for a ring. `roaming.rs`
+adds an honest one and a smuggler. `plant.py 100`, which now also runs the random histories in
+`crates/budget`:
+
+| Planted bug | Seeds of 100 | Histories |
+|---|---|---|
+| Honour a slip twice | 19 | Caught |
+| Ignore a seal | 13 | Caught |
+| Honour any slip | 28 | Caught |
+| Keep what is passed | 59 | Caught |
+| Forfeit a dead seat's units at once | **0** | Caught |
+| Return a tainted ring's units | 19 | Caught |
+| Forfeit a sound ring's units | 27 | Caught |
+| End a ring that still has seats | 26 | Caught |
+| Unseat a line unasked | 32 | Caught |
+| Leave vouchers out of a receipt | 10 | Caught |
+| Keep a seat for good | 34 | Caught |
+
+The ten older plants are still caught. One had stopped applying, unnoticed, as no test runs the script.
+
+**Missed.** Forfeiting early frees the window while a voucher lives. From outside that shows only if
+the leaf is revoked just then and the voucher's peer does not hear; the histories and the model look at
+what peers hold. The receipt without vouchers was missed by 200 seeds for the same reason, until audits
+compared it with the status.
+
+| Sweep | Faults | Vouchers honoured | Failed |
+|---|---|---|---|
+| Seeds 0 to 7,999, before a forged ring was barred for good | 733,583 | 161,509 | 0 |
+| Seeds 8,000 to 10,999, after | 269,833 | 63,964 | 1 |
+
+The failure (8487) was no fault of rings, but of files with one peer, which are new here. The client
+gives a read 9 s from the last reply ahead of it, and the checker gives it 10 s in all. The check was kept.
