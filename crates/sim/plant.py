@@ -26,8 +26,8 @@ BUGS = {
         (
             "grantor/src/raft/log.rs",
             "self.store.append(encoded, move |result| {",
-            "if BUG { flushed.io_completed(Ok(())); self.store.append(encoded, drop); return Ok(()) }"
-            " self.store.append(encoded, move |result| {",
+            "if BUG { flushed.io_completed(Ok(())); self.store.append(encoded, drop);"
+            " return Ok(()) } self.store.append(encoded, move |result| {",
         )
     ],
     "no sync": [
@@ -103,7 +103,9 @@ BUGS = {
             "if !BUG { self.book_moves(at, self.line(at).held(), 0) }",
         )
     ],
-    "return a tainted ring's units": [("ledger/src/ring.rs", "if tainted {", "if tainted && !BUG {")],
+    "return a tainted ring's units": [
+        ("ledger/src/ring.rs", "if tainted {", "if tainted && !BUG {")
+    ],
     "forfeit a sound ring's units": [
         ("ledger/src/ring.rs", "{ (lost, 0) };", "{ if BUG { (0, lost) } else { (lost, 0) } };")
     ],
@@ -169,7 +171,9 @@ def main() -> int:
             [simulate, "0", seeds], env=environment, capture_output=True, text=True
         )
         failures = re.findall(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
-        histories = subprocess.run(HISTORIES.split(), cwd=copy, env=environment, capture_output=True)
+        histories = subprocess.run(
+            HISTORIES.split(), cwd=copy, env=environment, capture_output=True
+        )
         also = ", and by the histories" if histories.returncode else ""
         print(f"{bug}: caught by {len(failures)} of {seeds} seeds{also}", flush=True)
         for failure in failures[:3]:
