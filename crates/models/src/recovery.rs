@@ -4,6 +4,9 @@
 //! log, and a candidate or leader goes on counting a vote or an acknowledgment that its sender has
 //! since forgotten. Members are asked one at a time, with anything happening in between.
 //!
+//! With the shortcut, one append and the leader's word that it has stored the same may arrive at
+//! any later time, and the follower then acknowledges by itself.
+//!
 //! An old disk is empty, as founded, or short of its last entry. Left out: snapshots, changes of
 //! members, vouching, and the witness, whose restart changes nothing that is modelled.
 
@@ -29,6 +32,16 @@ pub struct Recovery {
     pub bounds: Bounds,
     /// The planted bug: a disk is trusted without a witness, as in plain Raft.
     pub trusts_old_disks: bool,
+    pub shortcut: Shortcut,
+}
+
+/// Whether a follower of three may see a commit for itself.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shortcut {
+    Off,
+    On,
+    /// The planted bug: the leader's word holds whatever the follower has reported since.
+    WithoutTickets,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -37,6 +50,15 @@ pub struct State {
     left: Bounds,
     acknowledged: Vec<Entry>,
     lost: bool,
+    late: Late,
+}
+
+/// The one append that is delayed.
+#[derive(Clone, Debug, PartialEq, Hash)]
+enum Late {
+    Unsent,
+    Sent { to: usize, log: Vec<Entry>, ticket_holds: bool },
+    Arrived,
 }
 
 /// The term and the leader that made an entry.
@@ -89,6 +111,8 @@ pub enum Disk {
 pub enum Action {
     Write(usize),
     Replicate(usize, usize),
+    SendLate(usize, usize),
+    ReceiveLate,
     Campaign(usize),
     AskForVote(usize, usize),
     ComeBack(usize, Disk),
@@ -156,13 +180,39 @@ impl State {
         follower.merge(&from.log);
         matched[to] = from.log.len() as u8;
         if let Some(committed) = self.committed(leader).map(<[Entry]>::to_vec) {
-            if committed.starts_with(&self.acknowledged) {
-                self.acknowledged = committed;
-            } else {
-                self.lost |= !self.acknowledged.starts_with(&committed);
-            }
+            self.acknowledge(committed);
         }
         Some(())
+    }
+
+    fn acknowledge(&mut self, committed: Vec<Entry>) {
+        if committed.starts_with(&self.acknowledged) {
+            self.acknowledged = committed;
+        } else {
+            self.lost |= !self.acknowledged.starts_with(&committed);
+        }
+    }
+
+    fn receive_late(&mut self, shortcut: Shortcut) -> Option<()> {
+        let Late::Sent { to, log, ticket_holds } = std::mem::replace(&mut self.late, Late::Arrived)
+        else {
+            return None;
+        };
+        // A leader's log ends in its own term.
+        let (follower, term) = (&mut self.replicas[to], log.last()?.0);
+        (follower.is_trusted() && follower.term <= term).then_some(())?;
+        (follower.term, follower.role) = (term, Role::Follower);
+        follower.merge(&log);
+        if ticket_holds || shortcut == Shortcut::WithoutTickets {
+            self.acknowledge(log);
+        }
+        Some(())
+    }
+
+    fn change_ticket(&mut self, of: usize) {
+        if let Late::Sent { to, ticket_holds, .. } = &mut self.late {
+            *ticket_holds &= *to != of;
+        }
     }
 
     fn ask_for_vote(&mut self, candidate: usize, of: usize) -> Option<()> {
@@ -217,6 +267,7 @@ impl State {
     fn ask_next(&mut self, me: usize) -> Option<()> {
         let size = self.replicas.len();
         let Role::Asking(mut answers) = self.replicas[me].role.clone() else { return None };
+        self.change_ticket(answers.len() % size);
         answers.push(self.replicas[answers.len() % size].answer());
         if answers.len() % size != 0 {
             self.replicas[me].role = Role::Asking(answers);
@@ -256,10 +307,12 @@ impl Model for Recovery {
         let founded = Replica { term: 1, log: vec![FOUNDING], role: Role::Follower };
         let mut replicas = vec![founded; self.replicas];
         replicas[0].role = Role::Leader(vec![1; self.replicas]);
-        vec![State { replicas, left: self.bounds, acknowledged: vec![FOUNDING], lost: false }]
+        let (left, acknowledged) = (self.bounds, vec![FOUNDING]);
+        vec![State { replicas, left, acknowledged, lost: false, late: Late::Unsent }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.push(Action::ReceiveLate);
         for (me, replica) in state.replicas.iter().enumerate() {
             let others = (0..self.replicas).filter(|other| *other != me);
             match replica.role {
@@ -270,6 +323,9 @@ impl Model for Recovery {
                 }
                 Role::Leader(_) => {
                     actions.push(Action::Write(me));
+                    if self.shortcut != Shortcut::Off && state.late == Late::Unsent {
+                        actions.extend(others.clone().map(|to| Action::SendLate(me, to)));
+                    }
                     actions.extend(others.map(|to| Action::Replicate(me, to)));
                 }
                 Role::Asking(_) => {
@@ -289,6 +345,11 @@ impl Model for Recovery {
         match action {
             Action::Write(me) => spend(&mut state.left.writes).and_then(|()| state.append(me))?,
             Action::Replicate(me, to) => state.replicate(me, to)?,
+            Action::SendLate(me, to) => {
+                let log = state.replicas[me].log.clone();
+                state.late = Late::Sent { to, log, ticket_holds: true };
+            }
+            Action::ReceiveLate => state.receive_late(self.shortcut)?,
             Action::Campaign(me) => {
                 spend(&mut state.left.elections)?;
                 state.replicas[me].term += 1;
@@ -296,6 +357,7 @@ impl Model for Recovery {
             }
             Action::AskForVote(me, of) => state.ask_for_vote(me, of)?,
             Action::ComeBack(me, disk) => {
+                state.change_ticket(me);
                 let (left, replica) = (&mut state.left, &mut state.replicas[me]);
                 spend(if disk == Disk::Current { &mut left.reboots } else { &mut left.old_disks })?;
                 match disk {
@@ -309,6 +371,7 @@ impl Model for Recovery {
                 replica.role = if recovers { Role::Asking(Vec::new()) } else { Role::Follower };
             }
             Action::HearOnly(me, other) => {
+                state.change_ticket(other);
                 let round = state.round([me, other].map(|at| (at, state.replicas[at].answer())));
                 state.obey(me, rule::next_step(None, &round), &[]);
             }
