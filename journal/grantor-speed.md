@@ -71,3 +71,34 @@ profile was ext4 walking what I took to be the large folios left by zeroing a se
 rest is led by first touches of records and lines, so a revocation now reads 32 records ahead, as a refill does. That too
 was not measured apart. Marking only the top and walking the tree afterwards would avoid the wait, at the price of a receipt
 that could not yet say who holds what.
+
+## The targets again, on two machines
+
+At `69eeaa0`, alternately with `582f176`, on an undisturbed 32-core virtual machine, with two cores for each grantor. Waits are in ms.
+
+| Options | Figure | `582f176` | `69eeaa0` |
+|---|---|---|---|
+| `--seconds 3` | M refills a second | 2.08, 1.76, 2.06 | 1.91, 1.55, 1.65 |
+| | p99 | 20.5, 35.0, 18.3 | 24.6, 24.0, 35.8 |
+| `--seconds 3 --rate 100000` | p99 | 10.9, 12.4, 11.0 | 11.0, 10.9, 11.1 |
+| `--seconds 3 --leaves 100000` | M a second | 1.76, 1.35, 1.60 | 1.26, 1.45, 1.33 |
+| The same with `--rate 9000000 --in-flight 16` | M a second | 1.71, 1.27, 1.50 | 1.34, 1.34, 1.39 |
+| `--seconds 4 --rate 100000 --revocations 40` | Median | 11.0, 12.3, 11.8 | 11.5, 11.6, 10.4 |
+| | Worst | 18.5, 25.2, 23.7 | 37.3, 28.6, 22.0 |
+| `--seconds 2 --fault kill`; `--fault pause` | Longest wait | 85, 68, 76; 95, 85, 89 | 81, 99, 86; 91, 94, 91 |
+
+**The 78% in overload was a wrong comparison.** The overload runs on 100,000 leaves, and was set against the peak on 5,000, which fit the
+processor's cache. Against the peak on the same leaves, the group keeps 93 to 107%. With 100,000 leaves, four of those twelve runs had a needless election,
+two at each commit.
+
+**The peak fell by about a fifth between the two commits**, which also bring rings to the ledger. On a faster but shared machine, the medians of seven runs
+were 3.75 M at `582f176`, 3.27 with the queries' thread and the door, and 2.72 at `1e7b8b4`, which has rings and no shortcut. Single runs range over a
+third, so that points at the causes without separating them.
+
+That faster machine meets the peak's p99 (12.4, 13.7, 14.7) and mostly the storm's (3.3, 4.1, 4.5, and up to 5.3 at the commit before). **Revoking 10,000 misses
+on both.** On the faster one the median is 5.4 to 7.6 ms. The worst of a run was 6.8 to 7.9 in three storms with no snapshot, and 12 to 21 in each with one: while a
+snapshot is written, the revocation copies every page that it touches, with an allocation for each record's lines. The ledger alone takes 2.2 ms
+with a warm cache, spread over the walk, the pushes and the receipt, none of which is worth a millisecond. Nothing was changed.
+
+One profile with a million held lines showed about 100 ms of glibc's `malloc_consolidate` on the consensus thread, in a run with a snapshot. It is the likely cause of that
+run's longest wait, 278 ms. mimalloc is [ruled out for the peer's sake](serving.md), and was not measured here.

@@ -35,7 +35,7 @@ two to three times as long. It misses the 150 ms for a paused leader in two roun
 peer has to find the new one. And 30,000 devices do not fit the 16,384 connections of one grantor.
 
 The price is the third round trip, which loopback hides. For a few peers far from the grantors the leader
-would be a third quicker. Preferring it while it has room is the obvious next step, and was not built.
+would be a third quicker. A group of three [no longer pays it](early-commit.md); a group of five still does.
 
 I expected forwarding to be nearly free. It is not: with small batches the leader alone used about a
 third less CPU for each.
