@@ -250,7 +250,8 @@ def tools(bench):
             work("mount", open, os.listdir, "mnt", folder)
         finally:
             bench.run("agent-1", "unmount", "mnt")
-        fs = CountdownFileSystem("homes/agent-1", bench.binary)
+        # fsspec reuses an instance that has the same arguments, such as an earlier run's.
+        fs = CountdownFileSystem(os.path.abspath("homes/agent-1"), bench.binary)
         work("python", fs.open, lambda path, fs=fs: fs.ls(path, False), bench.grant("reel"), folder)
         fs.close()
 
@@ -366,8 +367,10 @@ def archive(bench):
         get = bench.command("agent-1", "get", bench.grant("archive"), "out", "--path", folder)
         bench.copied(f"{folder}: get", top / folder, *get)
         for readers in [1, 8]:
+            # The folders come first, as copies that run at once would race to make them.
+            make = f"find {folder} -type d | (cd ../out && xargs mkdir -p)"
             copy = f"find {folder} -type f | xargs -P{readers} -n500 cp --parents -t ../out"
-            copy = f"mkdir out && cd mnt && {copy} --no-preserve=mode"
+            copy = f"mkdir out && cd mnt && {make} && {copy}"
             with mounted():
                 bench.copied(f"{folder}: mount, {readers} at once", top / folder, "sh", "-c", copy)
     with mounted(), bench.timed("wide: du of the mount"):
