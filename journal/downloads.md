@@ -3,6 +3,8 @@
 A killed download must pay only for what is missing, and a crash must never leave wrong bytes under a
 final name. Both seem to call for many syncs, and the target is the speed of curl, which makes none.
 
+A download now syncs as it goes, for the sake of others on the disk: see [shared-disk.md](shared-disk.md).
+
 ## Checking instead of syncing
 
 Blocks arrive out of order from several peers. A bitmap of finished blocks is right after a kill, but

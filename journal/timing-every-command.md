@@ -1,8 +1,8 @@
 # Timing every command
 
 The benchmarks cover reads and refills. A user meets the commands, on inputs that nobody tuned for, so
-`scripts/time-commands.py` runs them on small and large ones and checks each answer. Library calls are
-timed only through the commands that wrap them. [downloads.md](downloads.md) has the work on `get`.
+`scripts/time-commands.py` runs them on small and large ones and checks each answer. Its suite `library`
+times the Rust calls directly. [downloads.md](downloads.md) has the work on `get`.
 
 ## What stood out
 
@@ -21,12 +21,42 @@ the scope needs, as a serving peer does. Measuring the whole share still takes a
 We expected trouble from delegating to 10,000 devices (about 100 ms) and from the first read of a file
 of 100 GB (26 ms, with the command's start, and 18 MiB in the peer). There was none.
 
+## A second round
+
+New inputs: a file of 700,000,001 bytes, 70,000 empty files in one folder, 10,000 of 300 bytes, and 9,000 small ones in 4,086
+folders. Milliseconds on five shared cores.
+
+| Gap | Before | After | Cause |
+|---|---|---|---|
+| `du` of 70,000 files in the mount | 3,626; 4,145; 4,025 | 453; 479; 460 | The kernel chose plain listings, and then looked up each file |
+| `get` of the 700 MB file when it is already there, and cached | 113; 111; 122 | 44; 40; 38 | One thread hashed it, as it did a resumed file |
+| `get` of 2 GiB over curl's time, on 32 cores | 1.82; 1.23; 1.07; 1.00 | 0.93; 0.66; 0.75; 1.30 | [shared-disk.md](shared-disk.md). The peer got faster between those commits too |
+
+We took up the second because one run needed 1,298 to check a file that it had fetched in 462. That was not the hashing: the
+next run of the same code took 214, and from an empty cache the change gains little (136, 133, 151 before; 137, 120, 122 after).
+
+Attributes in every listing have a price: plain `ls` of that folder went from 125, 115, 148 to 341, 363, 342. That is 3 µs a file,
+against the 50 µs that a look-up costs.
+
+What did not help:
+
+- **`share`.** Syncing the trees while hashing takes a sync of 9 ms off the end, and keeps a large share's writes steady. But on
+  32 cores it ran at 0.87 to 1.02 of `b3sum` 1.2's speed, and before at 0.90 to 1.01. Of its processor time 64% is BLAKE3's wide
+  path, 20% is copying from the kernel, and 6% is parents hashed one at a time.
+- **Tiny files in `get`.** 10,000 took about 1,750. Preparing 2 or 4 at once, or 16 waiting for the disk, changed nothing, and 8 was
+  slower. With no sync at all it was 1,145 to 2,442, and onto tmpfs 812 to 1,171. So hand-offs between threads cost as much as the disk.
+- **Tiny files through the mount.** The profile is mostly wake-ups. One reader makes one round trip for each file, and a read of the
+  library's alone takes 0.15 ms. A guess would cost a whole unit, so nothing is read ahead. Eight readers copied the
+  10,000 files in 925, where one took 2,337 and `get` 1,568. In 4,086 folders they took 3,395, still three times `get`'s 1,104, as the
+  folders were listed one by one.
+
+The suite `tools` failed in its second run because a gateway found no majority. We suspected the disk, and then the grantors, but
+4,347 starts in a row were clean. The fault was the script's: fsspec reuses an instance with the same arguments, and the relative home
+still meant the last run's cluster. That probably also explains one such failure in the first round.
+
 ## Still open
 
-- `get` syncs and curl does not. On a disk that others were using, 2 GiB took 6,762 against curl's
-  4,675, and 2,000 small files 1,193 against 776 (medians of three).
-- `mirror add` of 50,000 files of 20 KiB takes 19 s on that disk: a sync for each file, and then a second
-  hashing to build the trees.
-- Sharing 1 M unchanged files again takes 3 s.
-- Once, on that disk, a gateway did not start because the grantors had no majority. They share the disk
-  with the copies, but we did not find the cause.
+- Small files: `get` took 0.78, 1.28, 1.30 and 1.26 of curl's time. It syncs each, and curl does not.
+- Sharing 1 M unchanged files again takes 3 s. Half of that is on one thread, building the manifest and finding each file in it.
+- `mirror add` hashes what it fetched a second time, to build the trees.
+- `Capability::read` of a whole large file takes twice as long as `stream`, as it holds the pieces and then copies them.
