@@ -107,4 +107,5 @@ compared it with the status.
 | Seeds 8,000 to 10,999, after | 269,833 | 63,964 | 1 |
 
 The failure (8487) was no fault of rings, but of files with one peer, which are new here. The client
-gives a read 9 s from the last reply ahead of it, and the checker gives it 10 s in all. The check was kept.
+gave a read 9 s from the last reply ahead of it, and the checker gives it 10 s in all. The client now
+gives it 4 s from there, or 9 s from its start.

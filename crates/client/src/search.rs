@@ -22,6 +22,8 @@ use crate::{Capability, PROGRESS_LIMIT};
 const RESTART_WAIT: Duration = Duration::from_secs(3);
 /// How long a refusal is held back for a second opinion or fresher routes.
 const SECOND_OPINION: Duration = Duration::from_secs(1);
+/// How long a read that is past its own limit outlasts the last reply ahead of it.
+const QUEUED_LIMIT: Duration = Duration::from_secs(4);
 const SHUN_FOR_BAD_PROOF: Duration = Duration::from_secs(60);
 /// Each lost connection may have cost a unit.
 const MOST_LOSSES: usize = 4;
@@ -67,7 +69,7 @@ struct Attempt {
 impl Attempt {
     /// Time spent behind replies that are arriving does not count against a read.
     fn extend(&self, deadline: Instant) -> Instant {
-        self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + PROGRESS_LIMIT))
+        self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + QUEUED_LIMIT))
     }
 }
 

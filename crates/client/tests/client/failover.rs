@@ -265,3 +265,18 @@ async fn a_revocation_is_reported_even_with_no_peer_to_tell_of_it() {
     world.state().revoked = true;
     assert_eq!(read(&world.capability()).await, Err(Refusal::Revoked));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_queue_does_not_put_off_the_refusal_when_the_only_peer_falls_silent() {
+    let world = World::new(1, &[("f", MIB)]);
+    world.state().peers[0].speed = Some(512);
+    let (capability, file, started) = (world.capability(), path("f"), Instant::now());
+    let behind = async {
+        sleep(ms(100)).await;
+        world.set(0, Mood::Paused);
+        capability.read(&file, 0, 1).await
+    };
+    let (ahead, behind) = tokio::join!(capability.read(&file, 0, MIB), behind);
+    assert_eq!((ahead.map(drop), behind), (Ok(()), Err(Refusal::NoPeer)));
+    assert!(started.elapsed() < ms(10_000), "{:?}", started.elapsed());
+}
