@@ -49,10 +49,11 @@ impl Courier {
         Arc::new(Self { cap, epoch: Instant::now(), itinerary: Mutex::default() })
     }
 
-    /// Queues a request on `link`, and sends for the units if the reads were elsewhere.
+    /// Queues a request on `bulk` or else `link`, and sends for the units if the reads were elsewhere.
     pub fn submit(
         self: &Arc<Self>,
         link: Arc<Link>,
+        bulk: Option<Arc<Link>>,
         request: Request,
         now: Instant,
     ) -> Result<Ticket, Refusal> {
@@ -63,7 +64,7 @@ impl Courier {
         {
             link.hint(ToPeer::Arrive { cap, bringing }, now);
         }
-        let ticket = link.submit(request, now);
+        let ticket = bulk.unwrap_or(link).submit(request, now);
         self.proceed(&mut itinerary, now);
         ticket
     }

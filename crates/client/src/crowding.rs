@@ -9,7 +9,7 @@ use countdown_model::DeviceId;
 use tokio::time::Instant;
 
 /// Queueing below this is not worth a new connection and a cold window.
-const TOLERATED: Duration = Duration::from_millis(25);
+const TOLERATED: Duration = Duration::from_millis(4);
 /// An older sample says nothing about our own link now.
 const FRESH: Duration = Duration::from_secs(2);
 /// Only one reader in this many leaves for each slow ping, or all would leave, and return, together.
@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn nobody_leaves_for_a_short_queue_or_one_that_may_be_their_own() {
-        assert_eq!(absences(Some(MS), MS, 20 * MS), []);
+        assert_eq!(absences(Some(MS), MS, 5 * MS), []);
         assert_eq!(absences(Some(300 * MS), MS, 400 * MS), []);
         assert_eq!(absences(None, MS, 400 * MS), []);
         assert_eq!(absences(Some(MS), FRESH, 400 * MS), []);

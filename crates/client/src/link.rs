@@ -22,6 +22,11 @@ const MOST_REQUESTS: usize = 8 * limits::READS_IN_FLIGHT;
 /// Hints that find this many frames ahead of them are dropped.
 const MOST_HINTS: usize = 256;
 
+/// A longer reply holds up the short ones behind it for milliseconds.
+const LONGEST_SHORT: u32 = 256 << 10;
+/// Where a long reply takes more than this, a second connection's bytes would make the first seem silent.
+const QUICK: Duration = Duration::from_millis(40);
+
 /// The requests that wait on one connection, and how it fares.
 pub(crate) struct Link {
     state: Mutex<State>,
@@ -115,6 +120,14 @@ struct State {
     /// When the oldest request was last served, or a long reply last grew. Requests behind those
     /// are only queued, however long they take.
     progress_at: Option<Instant>,
+    served_short: bool,
+    served_long_quickly: bool,
+}
+
+impl Request {
+    pub fn is_long(&self) -> bool {
+        matches!(self.operation, Operation::Read { length, .. } if length > LONGEST_SHORT)
+    }
 }
 
 impl Phase {
@@ -137,6 +150,8 @@ impl Link {
             on_wire: 0,
             used_at: now,
             progress_at: None,
+            served_short: false,
+            served_long_quickly: false,
         };
         Self { state: Mutex::new(state), work: Notify::new(), crowded_until: Mutex::default() }
     }
@@ -199,6 +214,12 @@ impl Link {
 
     pub fn phase(&self) -> Phase {
         self.state.lock().phase
+    }
+
+    /// Whether its short reads would gain if the long ones had a connection of their own.
+    pub fn is_mixed(&self) -> bool {
+        let state = self.state.lock();
+        state.served_short && state.served_long_quickly
     }
 
     /// When the link was last used, if no reader waits on it.
@@ -277,7 +298,13 @@ impl Link {
         }
         state.on_wire -= 1;
         state.used_at = now;
-        state.pending.remove(&id)
+        let pending = state.pending.remove(&id)?;
+        if served && pending.request.is_long() {
+            state.served_long_quickly = now - pending.since < QUICK;
+        } else {
+            state.served_short |= served;
+        }
+        Some(pending)
     }
 
     /// A reply that has not all arrived has grown.

@@ -1,4 +1,5 @@
-//! The peers that a client knows, with one connection to each, opened on demand.
+//! The peers that a client knows, with one connection to each, opened on demand. A peer that serves
+//! both short and long reads gets a second for the long ones.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub(crate) enum Fitness {
 #[derive(Default)]
 struct PeerState {
     link: Option<Arc<Link>>,
+    bulk: Option<Arc<Link>>,
     /// Connections that failed since one last worked.
     failures: u32,
     shunned_until: Option<Instant>,
@@ -94,6 +96,12 @@ impl Pool {
     /// Judges `peer`, and probes it in the background if it is bad and a probe is due.
     pub fn fitness(&self, peer: &Peer, now: Instant) -> Fitness {
         let mut state = peer.state.lock();
+        if let Some(Phase::Silent { since }) = state.bulk.as_ref().map(|bulk| bulk.phase()) {
+            if now < since + REDIAL_SILENT {
+                return Fitness::Silent;
+            }
+            state.bulk.take().inspect(|bulk| bulk.retire());
+        }
         let (fitness, probe_at) = match state.link.as_ref().map(|link| link.phase()) {
             None | Some(Phase::Closed | Phase::Dialing | Phase::Up) => {
                 let until = state.shunned_until.filter(|until| now < *until);
@@ -143,11 +151,35 @@ impl Pool {
         }
     }
 
+    /// The connection for long reads beside `link`, if that is worth having and is up.
+    pub fn bulk_link(&self, peer: &Peer, link: &Link, now: Instant) -> Option<Arc<Link>> {
+        let mut state = peer.state.lock();
+        if state.bulk.as_ref().is_none_or(|bulk| bulk.phase().has_ended()) && link.is_mixed() {
+            // Its pings queue behind its own replies, and say nothing of a crowd.
+            state.bulk = self.dial(peer, Phase::Probing, Arc::default(), now).ok();
+        }
+        state.bulk.clone().filter(|bulk| bulk.phase() == Phase::Up)
+    }
+
     fn open(
         &self,
         peer: &Peer,
         state: &mut PeerState,
         phase: Phase,
+        now: Instant,
+    ) -> Result<Arc<Link>, Refusal> {
+        let link = self.dial(peer, phase, self.crowding.clone(), now)?;
+        // The old connections live on for the replies that they are still owed.
+        let old = [state.link.replace(link.clone()), state.bulk.take()];
+        old.into_iter().flatten().for_each(|old| old.retire());
+        Ok(link)
+    }
+
+    fn dial(
+        &self,
+        peer: &Peer,
+        phase: Phase,
+        crowding: Arc<Mutex<Crowding>>,
         now: Instant,
     ) -> Result<Arc<Link>, Refusal> {
         let mut links = self.links.lock();
@@ -162,13 +194,8 @@ impl Pool {
         }
         let link = Arc::new(Link::new(phase, now));
         links.push(link.clone());
-        // The old connection lives on for the replies that it is still owed.
-        if let Some(old) = state.link.replace(link.clone()) {
-            old.retire();
-        }
         let (network, observer) = (self.network.clone(), self.observer.clone());
-        let (endpoint, crowding) = (peer.endpoint.clone(), self.crowding.clone());
-        tokio::spawn(driver::run(link.clone(), network, endpoint, observer, crowding));
+        tokio::spawn(driver::run(link.clone(), network, peer.endpoint.clone(), observer, crowding));
         Ok(link)
     }
 }
@@ -204,8 +231,7 @@ impl Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        if let Some(link) = &self.state.get_mut().link {
-            link.retire();
-        }
+        let PeerState { link, bulk, .. } = self.state.get_mut();
+        link.iter().chain(&*bulk).for_each(|link| link.retire());
     }
 }

@@ -164,7 +164,13 @@ impl<'a> Search<'a> {
         let Some(peer) = self.choose(now) else { return Ok(false) };
         let link = self.capability.pool().link(&peer, now)?;
         let ticket = match self.capability.courier() {
-            Some(courier) => courier.submit(link, self.request.clone(), now),
+            Some(courier) => {
+                let bulk = self
+                    .request
+                    .is_long()
+                    .then(|| self.capability.pool().bulk_link(&peer, &link, now));
+                courier.submit(link, bulk.flatten(), self.request.clone(), now)
+            }
             None => link.submit(self.request.clone(), now),
         }?;
         let attempt = Attempt { peer, ticket, overdue: false, recalled: false };

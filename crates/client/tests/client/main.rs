@@ -6,5 +6,6 @@ mod courier;
 mod downloads;
 mod failover;
 mod listings;
+mod mixed;
 mod reads;
 mod world;
