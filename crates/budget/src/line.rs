@@ -22,7 +22,8 @@ const CUT_OFF_WAIT_LIMIT: Duration = Duration::from_millis(50);
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
 /// A parked line asks again after this long. It is owed no answer, so it could not otherwise learn
 /// that its push was lost, or that its grantor has died without a word.
-const PARKED_RECHECK: Duration = Duration::from_millis(250);
+/// The longer it has waited the less often it asks, or a backlog would feed itself.
+const PARKED_RECHECK: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
 const FIRST_BACK_OFF: Duration = Duration::from_millis(10);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
 /// A settled line is kept for its terms.
@@ -351,7 +352,9 @@ impl<W> Line<W> {
     }
 
     fn recheck_at(&self) -> Option<Time> {
-        (self.parked && self.told.unanswered.is_none()).then_some(self.heard + PARKED_RECHECK)
+        let waited = self.waiters.front().map(|(since, _)| self.heard.saturating_sub(*since));
+        let pause = (2 * waited.unwrap_or_default()).clamp(PARKED_RECHECK.0, PARKED_RECHECK.1);
+        (self.parked && self.told.unanswered.is_none()).then_some(self.heard + pause)
     }
 
     fn overdue_at(&self, pacer: &Pacer) -> Option<Time> {

@@ -45,6 +45,11 @@ impl Line {
         self.granted - self.moved.received
     }
 
+    /// A parked line has no unit to spare.
+    pub fn is_due_a_recall(&self) -> bool {
+        self.held() > 0 && self.parked.is_none() && !self.recalled
+    }
+
     /// Whether it has units or waits for some.
     pub fn is_active(&self) -> bool {
         self.held() > 0 || self.parked.is_some()

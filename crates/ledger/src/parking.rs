@@ -8,7 +8,8 @@ use countdown_model::refill::Verdict;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::lines::LineRef;
+use crate::caps::Cap;
+use crate::lines::{Line, LineRef};
 use crate::outbox::Outbox;
 use crate::policy::{self, Ask};
 use crate::table::Slot;
@@ -137,7 +138,7 @@ impl Ledger {
         self.queues.waiting.insert((count, ticket), leaf);
         self.caps[count].queued += 1;
         if self.caps[count].queued == 1 {
-            let drawing = |cap: &crate::caps::Cap| cap.pooled && cap.units.outstanding > 0;
+            let drawing = |cap: &Cap| cap.pooled && cap.units.outstanding > 0;
             for leaf in self.caps.subtree(count, drawing) {
                 self.recall(leaf, outbox);
                 self.dissolve_ring(leaf, outbox);
@@ -157,18 +158,15 @@ impl Ledger {
         if self.caps[leaf].revoked {
             return;
         }
-        for index in 0..self.caps[leaf].lines.len() {
-            let at = LineRef { leaf, index };
-            if self.mark_recalled(at) {
-                self.push(at, Verdict::Recall, outbox);
-            }
+        while let Some(at) = self.find_line(leaf, Line::is_due_a_recall) {
+            self.line_mut(at).recalled = true;
+            self.push(at, Verdict::Recall, outbox);
         }
     }
 
-    /// Says whether the line is due a recall. A parked line has no unit to spare.
+    /// Says whether the line is due a recall.
     fn mark_recalled(&mut self, at: LineRef) -> bool {
-        let line = self.line(at);
-        let due = line.held() > 0 && line.parked.is_none() && !line.recalled;
+        let due = self.line(at).is_due_a_recall();
         if due {
             self.line_mut(at).recalled = true;
         }
@@ -192,9 +190,16 @@ impl Ledger {
         let (mut last, mut granted) = (0, false);
         while self.caps[leaf].parked > 0 && self.caps[leaf].window < countdown_model::limits::WINDOW
         {
-            let parked = self.caps[leaf].lines.iter().filter_map(|line| line.parked);
-            let due = parked.filter(|parked| parked.on.is_none() && parked.ticket > last);
-            let Some(ticket) = due.map(|parked| parked.ticket).min() else { break };
+            let Cap { lines, window, .. } = &self.caps[leaf];
+            // Attending a line takes a pass over all, so those that would get nothing are left out.
+            let due = lines.iter().filter_map(|line| {
+                let parked = line.parked.filter(|it| it.on.is_none() && it.ticket > last)?;
+                let (held, need) =
+                    (line.held().min(*window), parked.need.saturating_sub(line.granted));
+                let gains = need == 0 || policy::room(*window, held, need, granted) > 0;
+                (gains || self.first_rules).then_some(parked.ticket)
+            });
+            let Some(ticket) = due.min() else { break };
             granted |= self.attend_parked(leaf, ticket, granted, outbox);
             last = ticket;
         }

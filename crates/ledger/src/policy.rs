@@ -42,13 +42,20 @@ pub struct Allowance {
     pub share: u8,
 }
 
+/// The most that one run may hold. If it falls silent, a quarter of what it could have had is left.
+fn most_held(window: u64, held: u64) -> u64 {
+    let left_by_others = WINDOW - (window - held);
+    (left_by_others * 3 / 4).max(left_by_others.min(1))
+}
+
+/// How much of a `need` the window allows.
+pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
+    let room = most_held(window, held).saturating_sub(held);
+    if leftover && room < need.min(LEAST_LEFTOVER) { 0 } else { room.min(need) }
+}
+
 pub fn allow(ask: Ask) -> Allowance {
-    // If this peer falls silent, a quarter of what it could have had is left for the others.
-    let left_by_others = WINDOW - (ask.window - ask.held);
-    let most = (left_by_others * 3 / 4).max(left_by_others.min(1));
-    let room = most.saturating_sub(ask.held);
-    let too_small = ask.contended && ask.leftover && room < ask.need.min(LEAST_LEFTOVER);
-    let needed = if too_small { 0 } else { ask.need.min(room).min(ask.free) };
+    let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
     if ask.contended || needed < ask.need {
         return Allowance { units: needed, share: 0 };
     }
@@ -58,7 +65,7 @@ pub fn allow(ask: Ask) -> Allowance {
     let by_count = (ask.surplus / 2).saturating_sub(needed);
     let held = ask.held + needed;
     let fair = ((WINDOW - RESERVE) / ask.lines.max(1)).max(1);
-    let share = fair.min(most).min(held + by_window.min(by_count));
+    let share = fair.min(most_held(ask.window, ask.held)).min(held + by_window.min(by_count));
     let spare = ask.want.saturating_sub(needed).min(share.saturating_sub(held));
     Allowance { units: needed + spare, share: share as u8 }
 }
