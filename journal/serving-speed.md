@@ -3,7 +3,7 @@
 ## The problem
 
 One core served 1.1 times nginx's rate at 64 KiB and 1 MiB, against a target of 1.5, and [serving.md](serving.md) had found no way
-round it. The hosts turned out to be of two kinds, and that explains much of what we had called noise. The *new* one is an EPYC of
+round it. The hosts turned out to be of two kinds, which may explain much of what we had called noise. The *new* one is an EPYC of
 family 26, with AVX-512. The *old* one is of family 25, without it, and about half as fast. Profiles of `bench serve` on the new one, at 582f176:
 
 | Share of the core | 4 KiB | 64 KiB | 1 MiB |
@@ -30,8 +30,8 @@ segments with a timer. Median MB/s:
 | Again | | | 2,779 | 2,066 | 2,600 | | 2,260 |
 | Old host | | 1,294 | 1,316 | | 1,305 | 1,206 | 1,122 |
 
-A power of two is the worst choice. With TLS's 22 bytes a record it spills a sliver into one more 64 KiB segment, and the sliver costs
-as much as a full one. We write 130,000 bytes. Reads of 64 KiB would do 3 to 4% better with 260,000, but those of 1 MiB lose 8%.
+A power of two is the worst choice. With TLS's 22 bytes a record it spills a sliver into one more 64 KiB segment, and 131,072
+bytes a write were a quarter slower than 130,000. We write 130,000 bytes. Reads of 64 KiB would do 3 to 4% better with 260,000, but those of 1 MiB lose 8%.
 All of this is on loopback; a real network card was not measured.
 
 Every flush also ends in a short segment. On the old host at 64 KiB:
@@ -88,7 +88,7 @@ rustls has the same cipher suite from both, so a process picks by its processor.
 
 ## Result
 
-`countdown-lab bench serve --size BYTES --server-cores 0 --cores 1-10` on the new host, while others kept about half of its cores busy. Old,
+`countdown-lab bench serve --size BYTES --server-cores 0 --cores 1-10` on the new host, beside other work (load average about 20). Old,
 new and nginx ran in turn; nginx's figure is the better of wrk and h2load. The new code is 2a2237f, which also has changes to refills.
 
 | Size | Before (5705e05) | After | nginx | Over nginx |
@@ -97,16 +97,27 @@ new and nginx ran in turn; nginx's figure is the better of wrk and h2load. The n
 | 64 KiB | 33,564; 32,557; 34,749 | 39,149; 38,554; 38,815 | 26,083; 26,115; 26,775 | 1.50; 1.48; 1.45 |
 | 1 MiB | 2,197; 2,362; 2,335 | 3,204; 3,348; 3,388 | 1,693; 1,692; 1,709 | 1.89; 1.98; 1.98 |
 
-64 KiB just misses. Of what is left there, the kernel is 55%, AES-GCM 12%, rustls's copy and the zeroing 5%, and the refills' thread 4.5%.
+The same with `--cores 1-13` on the old host, otherwise idle. nginx's figures are those taken beside the new code.
 
-Four cores at 4 KiB, in alternate runs of 3 s, made 3.62, 3.69 and 3.86 times one core's rate. Three other runs, set against the table above, make only 3.1 to 3.4.
+| Size | Before (582f176) | After | nginx | Over nginx |
+|---|---|---|---|---|
+| 4 KiB | 81,458; 94,045; 90,342 | 96,745; 123,674; 111,878 | 55,859; 57,323; 48,218 | 1.73; 2.16; 2.32 |
+| 64 KiB | 11,315; 11,991; 12,054 | 15,747; 16,548; 16,533 | 11,627; 11,298; 11,594 | 1.35; 1.46; 1.43 |
+| 1 MiB | 934; 982; 925 | 1,372; 1,490; 1,334 | 775; 787; 746 | 1.77; 1.89; 1.79 |
+| 4 KiB on 4 cores | 365,376; 399,981; 382,537 | 507,762; 509,470; 465,510 | | |
+| 64 KiB on 4 cores | 45,829; 46,673; 41,618 | 71,199; 64,793; 69,082 | | |
+
+4 KiB is borderline on the old host: the median of ours over the median of all six runs of nginx is 1.96.
+64 KiB misses on both. Of what is left there on the new host, the kernel is 55%, AES-GCM 12%, rustls's copy and the zeroing 5%, and the refills' thread 4.5%.
+
+On the new host, four cores at 4 KiB, in alternate runs of 3 s, made 3.62, 3.69 and 3.86 times one core's rate. Three other runs, set against the first table, make only 3.1 to 3.4.
 
 Typical bursts (`--rate 20000`) gained little. A read took 25.4, 25.5 and 26.6 µs of the peer before, and 23.4, 25.1 and 25.7 after. The
 reader takes about 31 either way: a quarter is BLAKE3, and an eighth is the three copies that rustls's interface needs.
 
 ## Wrong guesses
 
-- **That the kernel's half at 1 MiB could not be moved.** The earlier trials all wrote sizes that end in a sliver, and were too noisy to show a fifth.
+- **That the kernel's half at 1 MiB could not be moved.** The earlier trials made writes larger, and none made them fit the segments.
 - **That building the proof right after the first lookup would overlap their misses.** The walk down the tree between them is too long for
   the processor to see past: the two still took 6% each.
 - **That a lone burst would be dominated by wake-ups and system calls.** A typical read averages about 35 KB, so bytes dominate there too:

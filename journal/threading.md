@@ -38,5 +38,5 @@ the first waits behind them.
 - **That a thread for each core would at least win on rate.** What four cores lose against one is not in the scheduler. It is in
   counters that both designs share: our cache of open files goes from 1.4% of the profile to 4.8%, and the kernel's references to
   files and pages from 3.1% to 6.8%.
-- **That the tail would show the difference anywhere.** On a faster machine at a third of capacity or less, two runs of each with three
-  bulk readers gave a p99 of 5.4 and 5.7 ms shared, against 5.3 and 5.0. Only the bulk rate told them apart there: 7,400 MiB/s against 5,000.
+- **That the tail would show the difference anywhere.** On a faster machine that had a core to spare, two runs of each at `--rate 20000
+  --bulk 3` gave a p99 of 5.4 and 5.7 ms shared, against 5.3 and 5.0. Only the bulk rate told them apart there: 7,400 MiB/s against 5,000.
