@@ -10,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-NAMES = ["studio", "refill-storm", "deep-tree", "fan-out", "hostile", "laptops"]
+NAMES = ["studio", "refill-storm", "deep-tree", "fan-out", "hostile", "laptops", "hopping"]
 ROOT = Path(__file__).resolve().parent.parent
 
 
