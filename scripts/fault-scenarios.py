@@ -5,9 +5,13 @@ Usage: scripts/fault-scenarios.py SEED [NAME...], after `cargo build --release`.
 target/scenarios. It wants an otherwise idle machine with 32 cores, and exits 0 if all passed.
 """
 
+import contextlib
 import json
+import os
 import subprocess
 import sys
+import tempfile
+import time
 from pathlib import Path
 
 NAMES = ["studio", "refill-storm", "deep-tree", "fan-out", "hostile", "laptops", "hopping"]
@@ -26,14 +30,36 @@ def figures(report):
     )
 
 
+def run_lab(command):
+    """Returns the lab's exit code and errors, and the vouchers that its peer processes honoured.
+
+    The report lacks those, and the lab removes the peers' figures as it ends, so they are held open.
+    """
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as errors:
+        command = [*command, "--scratch", scratch]
+        lab, held = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=errors), {}
+        while lab.poll() is None:
+            with contextlib.suppress(FileNotFoundError):
+                for path in set(Path(scratch).glob("*/*.stats")) - held.keys():
+                    held[path] = path.open()
+            time.sleep(0.5)
+        vouchers = 0
+        for file in held.values():
+            with file:
+                whole = [line for line in file if line.endswith("\n")]
+            vouchers += json.loads(whole[-1])["stats"]["budget"]["vouchers"] if whole else 0
+        errors.seek(0)
+        return lab.returncode, errors.read()[-200:], vouchers
+
+
 def play(name, seed):
     out = ROOT / f"target/scenarios/{name}-{seed}"
     (out / "report.json").unlink(missing_ok=True)
     lab, scenario = ROOT / "target/release/countdown-lab", ROOT / f"scenarios/{name}.toml"
-    command = [lab, "run", scenario, "--seed", seed, "--out", out]
-    run = subprocess.run(command, capture_output=True, text=True, check=False)
+    load = os.getloadavg()[0]
+    code, errors, vouchers = run_lab([lab, "run", scenario, "--seed", seed, "--out", out])
     if not (out / "report.json").exists():
-        print(f"{name} {seed}: no report: {run.stderr[-200:]}", flush=True)
+        print(f"{name} {seed}: no report: {errors}", flush=True)
         return False
     report = json.loads((out / "report.json").read_text())
     others = [
@@ -41,9 +67,10 @@ def play(name, seed):
         for check in report["checks"]
         if report["checks"][check] != "pass"
     ]
-    verdict = "pass" if run.returncode == 0 else ", ".join(others[:3]) or run.stderr[-200:]
-    print(f"{name} {seed}: {verdict}\n  {figures(report)}", flush=True)
-    return run.returncode == 0
+    verdict = "pass" if code == 0 else ", ".join(others[:3]) or errors
+    print(f"{name} {seed}: {verdict}")
+    print(f"  {figures(report)}; vouchers {vouchers}; load before {load:.0f}", flush=True)
+    return code == 0
 
 
 if __name__ == "__main__":
