@@ -25,6 +25,10 @@ use crate::{Connection, Rank, decode};
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
 const FIRST_HEAD_START: Duration = Duration::from_millis(30);
+/// After one or two times this many batches, a peer moves to another grantor if that is about as
+/// near. Otherwise one that has been away would stay idle, and the others carry its share for good.
+const STINT: u64 = 4_096;
+const AS_NEAR: Duration = Duration::from_millis(2);
 
 /// What the handles ask of the driver.
 pub enum Work {
@@ -54,6 +58,10 @@ struct Link {
     received: u64,
     /// The latest batch, until it is answered.
     unanswered: Option<u64>,
+    /// How long its welcome took.
+    round_trip: Duration,
+    /// Batches until it is time to try another grantor.
+    stint: u64,
 }
 
 impl Driver {
@@ -121,6 +129,7 @@ impl Driver {
                 self.refilling = true;
                 let Some(link) = &mut self.link else { return };
                 link.unanswered = Some(batch.sequence);
+                link.stint = link.stint.saturating_sub(1);
                 link.watch.on_request(self.last_work);
                 if let Err(error) = link.connection.writer.push(&ToGrantor::Refill(batch)) {
                     tracing::error!(%error, "cannot send a refill batch");
@@ -204,7 +213,8 @@ impl Driver {
             Advice::Stay(until) => until.unwrap_or(idle_at),
             _ => now + link.watch.patience(),
         };
-        self.steer(advice);
+        let restless = link.stint == 0 && matches!(advice, Advice::Stay(_));
+        self.steer(if restless { Advice::Roam } else { advice });
         Some(self.calls.next_due(true).map_or(look_again, |due| due.min(look_again)))
     }
 
@@ -238,7 +248,7 @@ impl Driver {
             seen: self.seen,
             leaving: self.link.as_ref().map(|link| link.connection.remote),
             rank: if self.refilling { Rank::Peer } else { Rank::Device },
-            needs_majority: advice == Advice::LeaveForMajority,
+            needs_majority: advice != Advice::Leave,
             head_start: self.link.as_ref().map_or(FIRST_HEAD_START, |link| link.watch.patience()),
             on_refusal: Box::new(move |refusal| *turned_away.lock() = Some(refusal)),
         };
@@ -247,9 +257,16 @@ impl Driver {
 
     fn attach(&mut self, Welcomed { connection, roster, position, round_trip }: Welcomed) {
         let now = Instant::now();
+        let stint = STINT + self.shared.network.random() % STINT;
+        if let (Some((Advice::Roam, _)), Some(link)) = (self.search.take(), &mut self.link)
+            && round_trip > 2 * link.round_trip + AS_NEAR
+        {
+            link.stint = stint;
+            return;
+        }
         let watch = Watch::new(now, round_trip);
-        self.link = Some(Link { connection, watch, received: 0, unanswered: None });
-        self.search = None;
+        self.link =
+            Some(Link { connection, watch, received: 0, unanswered: None, round_trip, stint });
         *self.turned_away.lock() = None;
         self.learn(roster, position);
         self.calls.resend_all(now);

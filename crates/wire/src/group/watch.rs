@@ -33,6 +33,8 @@ pub enum Advice {
     Leave,
     /// It answers pings but gets nothing done: look for one that has a majority.
     LeaveForMajority,
+    /// Nothing is wrong, but it is another grantor's turn. Only the driver says this.
+    Roam,
 }
 
 impl Watch {
