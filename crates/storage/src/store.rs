@@ -93,6 +93,8 @@ impl Store {
     /// The entries held within `range`, in order, up to the one that reaches `max_bytes`.
     /// Recent entries come from memory, without waiting.
     pub async fn read(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<Bytes>> {
+        // A stopped store has dropped changes, so it may hold entries that were replaced.
+        self.check()?;
         let found = self.0.state.lock().entries.locate(range, max_bytes);
         let in_memory = found.iter().all(Location::in_memory);
         let load = move || found.into_iter().map(Location::load).collect();

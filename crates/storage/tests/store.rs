@@ -186,6 +186,16 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stopped_store_never_gives_an_entry_that_it_was_told_to_replace() {
+    let (drive, store) = filled(3).await;
+    drive.set_full(true);
+    append(&store, 3).await.unwrap_err();
+    store.truncate(2);
+    store.append([(2, entry(7))], drop);
+    assert_eq!(store.read(2..3, usize::MAX).await.unwrap_err().kind(), ErrorKind::StorageFull);
+}
+
+#[tokio::test(start_paused = true)]
 async fn purged_segments_and_replaced_snapshots_are_removed() {
     let (drive, store) = filled(200).await;
     for index in [150, 199, 100] {
