@@ -13,7 +13,7 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::entry::{Bundle, Traffic};
@@ -101,7 +101,7 @@ pub enum Response {
     Declined,
     Done,
     /// With a ticket, the follower asks for [`Request::Stored`].
-    Appended(StreamAppendResult<Types>, #[serde(deserialize_with = "if_sent")] Option<Ticket>),
+    Appended(StreamAppendResult<Types>, Option<Ticket>),
     Voted(VoteResponse<Types>),
     TookOver(TransferLeaderResponse<Types>),
     Position(Position),
@@ -113,11 +113,6 @@ pub enum Response {
         entries: Vec<Entry>,
     },
     Compacted,
-}
-
-/// A frame's last field, which an earlier release neither sends nor reads.
-fn if_sent<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Ticket>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 /// Connects to a grantor. If it refuses, the error holds its [`Refusal`].
@@ -170,19 +165,4 @@ pub async fn send_chunk(connection: &mut Connection, chunk: Bytes) -> io::Result
 pub async fn receive_chunk(connection: &mut Connection) -> io::Result<Option<Bytes>> {
     let chunk: Bytes = timeout(CHUNK_LIMIT, connection.reader.message()).await??;
     Ok(Some(chunk).filter(|chunk| !chunk.is_empty()))
-}
-
-#[cfg(test)]
-mod tests {
-    use countdown_wire::decode;
-
-    use super::*;
-
-    #[test]
-    fn an_answer_to_an_append_may_end_before_its_ticket() {
-        let frame = postcard::to_stdvec(&Response::Appended(Ok(None), Some(7))).unwrap();
-        assert!(matches!(decode(&frame).unwrap().0, Response::Appended(Ok(None), Some(7))));
-        let older = &frame[..frame.len() - 2];
-        assert!(matches!(decode(older).unwrap().0, Response::Appended(Ok(None), None)));
-    }
 }
