@@ -8,7 +8,7 @@ use countdown_model::refill::{Report, Terms, Update, Verdict};
 use countdown_model::ring::{RingReport, SeatWish, Slip, Voucher};
 use countdown_model::{LineId, Refusal, limits};
 
-use crate::pacer::Pacer;
+use crate::pacer::{BATCHES_IN_FLIGHT, Pacer};
 use crate::policy::{Demand, Stock};
 use crate::seat::{Mint, Seat};
 use crate::{Account, Leaf, Policy, Time};
@@ -62,6 +62,9 @@ pub struct Line<W> {
     pub seat: Seat,
     /// Until then a voucher is expected, and the ledger is not asked.
     expecting: Option<Time>,
+    /// The served total that the ledger has answered, and those that it has yet to, by batch.
+    confirmed: u64,
+    unconfirmed: VecDeque<(u64, u64)>,
     share: u8,
     told: Told,
     parked: bool,
@@ -108,6 +111,8 @@ impl<W> Line<W> {
             timer: None,
             seat: Seat::None,
             expecting: None,
+            confirmed: 0,
+            unconfirmed: VecDeque::new(),
             share: FIRST_SHARE,
             told: Told::default(),
             parked: false,
@@ -152,8 +157,9 @@ impl<W> Line<W> {
     /// Returns whether there was a good voucher.
     pub fn on_deposit(&mut self, now: Time, voucher: Option<&Voucher>) -> bool {
         self.expecting = None;
-        // Only a forged voucher overfills a window. The ledger would refuse the line's reports.
-        let room = (self.account.settled() + limits::WINDOW).saturating_sub(self.account.granted());
+        // Forged vouchers must not take the line more than a window past what the ledger has seen.
+        let seen = self.confirmed + self.account.returned();
+        let room = (seen + limits::WINDOW).saturating_sub(self.account.granted());
         let voucher = voucher.filter(|voucher| u64::from(voucher.units) <= room);
         let Some(voucher) = voucher.filter(|voucher| self.seat.honour(voucher)) else {
             return false;
@@ -193,6 +199,11 @@ impl<W> Line<W> {
         let current = self.told.unanswered.is_none() || self.told.unanswered == answers;
         if current {
             self.told.unanswered = None;
+        }
+        while let Some((_, served)) =
+            self.unconfirmed.pop_front_if(|(batch, _)| Some(*batch) <= answers)
+        {
+            self.confirmed = served;
         }
         if self.seat.on_word(update.seat, answers) && current {
             self.told.seated = false;
@@ -310,6 +321,10 @@ impl<W> Line<W> {
         let (unanswered, seated) = (Some(sequence), ring.seat != SeatWish::None);
         self.told = Told { unanswered, in_doubt: false, settled, need, want, seated };
         self.recalled &= self.account.taken() > 0;
+        if self.unconfirmed.len() == BATCHES_IN_FLIGHT {
+            self.unconfirmed.pop_front();
+        }
+        self.unconfirmed.push_back((sequence, self.account.served()));
         Report {
             cap: self.leaf.cap,
             line: id,

@@ -7,7 +7,7 @@ use countdown_model::LineId;
 
 use crate::Time;
 
-const BATCHES_IN_FLIGHT: usize = 16;
+pub const BATCHES_IN_FLIGHT: usize = 16;
 /// This many may be in flight with no gap between them, if the gap is too short for a timer.
 const UNSPACED: usize = 2;
 const TIMER_STEP: Duration = Duration::from_millis(1);

@@ -162,3 +162,27 @@ fn a_peer_that_is_appointed_again_serves_though_its_first_answer_is_a_recall() {
     cluster.exchange();
     assert_eq!(cluster.runs[0].taken.len(), 2);
 }
+
+#[test]
+fn forged_vouchers_get_one_window_out_of_a_peer_that_is_cut_off() {
+    let (mut cluster, [slip, _]) = seated(200);
+    let keyed = |key: [u8; 32], words: &[u64]| -> [u8; 32] {
+        let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        blake3::keyed_hash(&key, &bytes).into()
+    };
+    // The key that the first seat proposed, and that every seat is told.
+    let key = keyed(blake3::hash(&slip.run.to_le_bytes()).into(), &[1]);
+    cluster.revoke(0);
+    let (before, mut honoured) = (cluster.leaves[0].served, 0);
+    for _ in 0..50 {
+        let slip = cluster.leave(2, 0, None).1.unwrap();
+        let seal = countdown_model::Hash(keyed(key, &[slip.run, slip.serial, 16]));
+        cluster.arrive(2, 0, true);
+        if cluster.deposit(2, 0, Some(Voucher { slip, units: 16, seal })) {
+            honoured += 1;
+            cluster.read(2, 0, 16);
+            cluster.reply(2);
+        }
+    }
+    assert!(honoured > 0 && cluster.leaves[0].served - before <= 64);
+}
