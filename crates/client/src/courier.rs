@@ -1,8 +1,10 @@
 //! Carries a leaf's spare units from the peer that it last read from to the next, so that the first
 //! reads there wait for one more round trip between peers, and not for the grantors.
 //!
-//! It is only ever a short cut: a peer that gets no units this way asks the grantors.
+//! It is only ever a short cut: a peer that gets no units this way asks the grantors. It is taken
+//! only between near peers. Others gain nothing from it, and are the ones that sleep with units in hand.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use countdown_budget::{Itinerary, Leg};
@@ -57,6 +59,9 @@ impl Courier {
         request: Request,
         now: Instant,
     ) -> Result<Ticket, Refusal> {
+        if !link.near.load(Relaxed) {
+            return bulk.unwrap_or(link).submit(request, now);
+        }
         let (cap, mut itinerary) = (self.cap, self.itinerary.lock());
         let way = Way(Arc::downgrade(&link));
         if let Some(bringing) =

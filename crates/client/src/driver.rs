@@ -4,6 +4,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -169,6 +170,7 @@ impl Driver<'_> {
             }
             next = self.connection.reader.buffered()?;
         }
+        self.link.near.store(self.health.is_near(), Relaxed);
         // A peer that talks without pause would keep the timer from its turn.
         if self.watching && now >= self.check_at {
             self.check(now)?;

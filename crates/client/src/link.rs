@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(crate) struct Link {
     pub work: Notify,
     /// Until when its peer is passed over for having a queue.
     pub crowded_until: Mutex<Option<Instant>>,
+    /// Whether its peer is known to be on this site.
+    pub near: AtomicBool,
 }
 
 /// How a link fares.
@@ -153,7 +156,12 @@ impl Link {
             served_short: false,
             served_long_quickly: false,
         };
-        Self { state: Mutex::new(state), work: Notify::new(), crowded_until: Mutex::default() }
+        Self {
+            state: Mutex::new(state),
+            work: Notify::new(),
+            crowded_until: Mutex::default(),
+            near: AtomicBool::new(false),
+        }
     }
 
     /// Queues a request. Fails only if too many are waiting.

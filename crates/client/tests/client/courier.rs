@@ -47,3 +47,12 @@ async fn no_read_waits_for_the_peer_that_it_has_left() {
     capability.read(&path("0"), 0, 1).await.unwrap();
     assert!(asked.elapsed() < Duration::from_millis(5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_units_are_carried_to_or_from_a_distant_peer() {
+    let (world, capability) = apart();
+    world.state().peers[1].distance = Duration::from_millis(30);
+    read_in_turn(&capability, &["0", "1", "0", "1", "0"]).await;
+    let state = world.state();
+    assert_eq!((state.peers[1].served, &state.peers[1].moves), (2, &Vec::new()));
+}

@@ -55,6 +55,8 @@ pub struct Peer {
     pub appointed: Option<Scope>,
     /// Bytes a millisecond toward the client, if limited.
     pub speed: Option<usize>,
+    /// Added to each handshake and each message toward it.
+    pub distance: Duration,
     pub dials: u64,
     pub open: u64,
     pub requests: Vec<Operation>,
@@ -205,6 +207,9 @@ impl World {
         let mut waiting: Vec<(Instant, u64, Operation)> = Vec::new();
         loop {
             let message = timeout(TICK, connection.reader.message()).await.ok().transpose()?;
+            if message.is_some() {
+                self.travel(peer).await;
+            }
             self.stay_paused(peer).await;
             let delay = match self.mood(peer) {
                 Mood::Dead => return Ok(()),
@@ -269,6 +274,13 @@ impl World {
         }
     }
 
+    async fn travel(&self, peer: usize) {
+        let distance = self.state().peers[peer].distance;
+        if !distance.is_zero() {
+            sleep(distance).await;
+        }
+    }
+
     async fn stay_paused(&self, peer: usize) {
         while self.mood(peer) == Mood::Paused {
             sleep(TICK).await;
@@ -294,6 +306,7 @@ impl Network for World {
             return Ok(Connection::new(to.device, near));
         }
         self.state().peers[peer].dials += 1;
+        self.travel(peer).await;
         self.stay_paused(peer).await;
         if self.mood(peer) == Mood::Dead {
             return Err(io::ErrorKind::ConnectionRefused.into());
