@@ -45,4 +45,16 @@ every peer says no, and a client stops after three.
 We changed that first and took it for the cure. With slow disks and a pause of a second, on 51 machines, the backlog looked just
 the same afterwards: 318,000 grants a second at its start, and six seconds to clear.
 
-The quadratic wake-up was left alone. Its loop ends when the window is full, and the old rule filled it in four or five turns.
+## The cure made the other suspect real
+
+I first left the quadratic wake-up alone: its loop ends when the window is full, and the old rule filled it in four or five turns.
+But keeping a remainder means that the window never fills, so each wake-up attended every line, each in a pass over all. Nothing
+smaller than the full load showed it. At 1.6 M reads a second on 200 machines it filled the ledger's thread for ten seconds after a pause of one.
+`5e930fb` passes over lines that would get nothing, and a parked line asks less often the longer it waits.
+
+The same 200 machines, 1.1 M reads of 1 KiB a second, and all grantors paused for a second in the surge. One run each:
+
+| | Median read before the pause | Refills a second | After the pause | Reads missed |
+|---|---|---|---|---|
+| `582f176` | 7 ms | 173,000 | Never recovers: 1.1 reads to a grant | 17.8 M |
+| Rings and the remainder | 1.5 ms | 76,000 | Clears in about 12 s | 6.3 M |

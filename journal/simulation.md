@@ -109,3 +109,13 @@ compared it with the status.
 The failure (8487) was no fault of rings, but of files with one peer, which are new here. The client
 gave a read 9 s from the last reply ahead of it, and the checker gives it 10 s in all. The client now
 gives it 4 s from there, or 9 s from its start.
+
+## A full disk, and an entry that was never replaced
+
+After an unrelated change to the client, seed 1290 tripped an assertion inside the Raft library: asked for committed entries, our log
+gave none. 11,000 seeds had passed just before. I suspected the follower's new shortcut, and was wrong. The bug was as old as the store.
+
+A store that has met a full disk drops every later change, and Raft learns of that a moment later. Meanwhile it could append, commit and
+read. Getting nothing back was the lucky case. Had the dropped changes been a truncation and a new leader's entries, the replica would have
+applied the *old* entries at those positions, and answered from them until it stopped. A stopped store now refuses reads too, and a test plays that
+second case. Release builds lack the assertion, which is a reason to sweep with debug builds as well.

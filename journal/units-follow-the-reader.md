@@ -88,5 +88,15 @@ The first version still left 2.1% of reads waiting for the grantors at 6 ms, whi
 - A voucher for a peer that has just frozen is stuck there, where an idle peer used to hold nothing. The client forgets all its slips
   when any peer falls silent, which usually makes it one voucher.
 - A dishonest peer can now make honest ones serve. It was already trusted to count for the share, but a mirror of one folder lacks
-  the others' bytes. The ledger sees the overdraft within a window and gives that leaf no ring again.
+  the others' bytes. The ledger sees the overdraft and gives that leaf no ring again. I wrote that it would see it within a window;
+  a checker showed that a peer that is slow to hear kept honouring forgeries for many. A peer now honours at most 64 beyond what the ledger has confirmed.
 - An independent review found two gaps in the first version, both in liveness (567488f).
+
+## Only between near peers
+
+Every measurement above had servers on one network. The `laptops` scenario then failed `refill_wait`, at 573 ms: in 3 runs of 4, and
+in none of 4 with rings turned off. Laptops sleep, and one that sleeps with a seat holds up its ring's end and whatever was sent to it. And
+on a home link the trip to the last peer is as long as a refill, so the voucher had bought nothing. A client now carries units only between peers
+within 5 ms of it (`238ee08`). [The second audit](second-audit.md) has the runs.
+
+A server that freezes with a seat does the same harm. That is the price that stays.

@@ -145,3 +145,5 @@ cipher, hash, copies and waking threads.
 Two other changes went in together (384a030), and were not timed apart. A connection now sends the short replies of a
 burst before its long ones. And a client believes its first pong over a slow handshake, which probably set its patience too
 high. The longest wait with a frozen peer went from 115 ms (one run, at a fifth more load) to 76 and 84.
+
+The way out was not a policy: [units now follow their reader](units-follow-the-reader.md).
