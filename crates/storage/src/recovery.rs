@@ -48,9 +48,11 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         Err(error) => return Err(error),
     };
     let current = condition == Condition::Current;
-    // After a crash of the process, the last frame may be in the page cache and nowhere else.
-    if let Some((file, end)) = &replay.tail {
-        file.truncate(*end)?;
+    // The last frame may be in the page cache and nowhere else. If its sync failed, Linux takes it
+    // for written, so it must be written again.
+    if let Some((file, start, frame)) = &replay.tail {
+        file.truncate(start + frame.len() as u64)?;
+        file.write_at(*start, frame)?;
         file.sync()?;
         disk.sync_folder()?;
     }
@@ -71,8 +73,8 @@ struct Replay {
     entries: Entries,
     snapshot: Option<Snapshot>,
     before_last: Option<Mark>,
-    /// The newest segment, and where its last whole frame ends.
-    tail: Option<(Arc<dyn DiskFile>, u64)>,
+    /// The newest segment, and the offset and bytes of its last whole frame.
+    tail: Option<(Arc<dyn DiskFile>, u64, Vec<u8>)>,
 }
 
 impl Replay {
@@ -109,7 +111,7 @@ impl Replay {
         format::check_file_header(&name, SEGMENT_MAGIC, &bytes)?;
         let bad = |offset| damage(format!("{name} is damaged at byte {offset}"));
 
-        let mut offset = FILE_HEADER;
+        let (mut start, mut offset) = (FILE_HEADER, FILE_HEADER);
         let first = Frame::parse(&bytes[offset..]).ok_or_else(|| bad(offset))?;
         if self.tail.is_none() {
             self.history.mark = first.previous;
@@ -121,7 +123,7 @@ impl Replay {
             if frame.previous != self.history.mark {
                 return Err(bad(offset));
             }
-            offset += FRAME_HEADER + frame.records.len();
+            (start, offset) = (offset, offset + FRAME_HEADER + frame.records.len());
             self.records(&file, offset as u64, frame.records)?;
             (self.before_last, self.history.mark) = (Some(frame.previous), frame.mark);
             self.entries.evict(disk.sizes().cache);
@@ -130,7 +132,7 @@ impl Replay {
         if memchr::memmem::find(beyond, &first.salt.to_le_bytes()).is_some() {
             return Err(bad(offset));
         }
-        self.tail = Some((file, offset as u64));
+        self.tail = Some((file, start as u64, bytes[start..offset].to_vec()));
         Ok(())
     }
 

@@ -52,6 +52,8 @@ struct Contents {
     durable_length: usize,
     /// For each write since then, its offset and the bytes that it replaced.
     undo: Vec<(usize, Vec<u8>)>,
+    /// The same for writes whose sync failed. As on Linux, they can be read, but no later sync stores them.
+    forgotten: Vec<(usize, Vec<u8>)>,
 }
 
 impl SimDrive {
@@ -126,7 +128,8 @@ impl SimDrive {
         drive.names = image.0.keys().cloned().zip(0..).collect();
         drive.durable_names = drive.names.clone();
         drive.renames.clear();
-        let synced = |bytes: Vec<u8>| Contents { durable_length: bytes.len(), bytes, undo: vec![] };
+        let synced =
+            |bytes: Vec<u8>| Contents { durable_length: bytes.len(), bytes, ..Contents::default() };
         drive.files = image.0.into_values().map(synced).collect();
     }
 
@@ -146,7 +149,7 @@ impl SimDrive {
         }
     }
 
-    /// While the drive is full, every write fails after some part of it.
+    /// While the drive is full, every write fails: after some part of it, or at its sync.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
     }
@@ -160,7 +163,7 @@ impl SimDrive {
 impl Contents {
     fn tear(&mut self, random: &mut Xoshiro256PlusPlus) {
         let lost = [0.0, 0.3, 1.0][random.random_range(..3usize)];
-        for (offset, old) in self.undo.drain(..).rev() {
+        for (offset, old) in self.forgotten.drain(..).chain(self.undo.drain(..)).rev() {
             for (sector, old) in old.chunks(SECTOR).enumerate() {
                 if random.random_bool(lost) {
                     self.bytes[offset + sector * SECTOR..][..old.len()].copy_from_slice(old);
@@ -317,14 +320,17 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let drive = &mut *self.mount.call()?;
-        let length =
-            if drive.full { drive.random.random_range(..=bytes.len()) } else { bytes.len() };
+        let fails = drive.full && drive.random.random();
+        let length = if fails { drive.random.random_range(..=bytes.len()) } else { bytes.len() };
         let range = offset as usize..offset as usize + length;
         let file = &mut drive.files[self.file];
         file.bytes.resize(file.bytes.len().max(range.end), 0);
+        let rewritten =
+            |(at, old): &mut (usize, Vec<u8>)| range.start <= *at && *at + old.len() <= range.end;
+        file.undo.extend(file.forgotten.extract_if(.., rewritten));
         file.undo.push((range.start, file.bytes[range.clone()].to_vec()));
         file.bytes[range].copy_from_slice(&bytes[..length]);
-        if drive.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if fails { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -332,15 +338,22 @@ impl DiskFile for OpenFile {
         let size = size as usize;
         file.bytes.truncate(size);
         file.durable_length = file.durable_length.min(size);
-        file.undo.retain_mut(|(offset, old)| {
-            old.truncate(size.saturating_sub(*offset));
-            !old.is_empty()
-        });
+        for writes in [&mut file.undo, &mut file.forgotten] {
+            writes.retain_mut(|(offset, old)| {
+                old.truncate(size.saturating_sub(*offset));
+                !old.is_empty()
+            });
+        }
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        let file = &mut self.mount.call()?.files[self.file];
+        let drive = &mut *self.mount.call()?;
+        let file = &mut drive.files[self.file];
+        if drive.full && !file.undo.is_empty() {
+            file.forgotten.append(&mut file.undo);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         file.durable_length = file.bytes.len();
         file.undo.clear();
         Ok(())

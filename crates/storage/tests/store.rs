@@ -186,6 +186,22 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_entry_that_is_found_after_its_sync_failed_is_made_durable() {
+    let mut found = 0;
+    for count in 1..40 {
+        let (drive, store) = filled(count).await;
+        drive.set_full(true);
+        append(&store, count).await.unwrap_err();
+        drive.set_full(false);
+        let held = open(&drive).await.0.range();
+        found += held.end - count;
+        drive.power_loss();
+        assert_eq!(open(&drive).await.0.range(), held);
+    }
+    assert!(found > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stopped_store_never_gives_an_entry_that_it_was_told_to_replace() {
     let (drive, store) = filled(3).await;
     drive.set_full(true);
