@@ -30,7 +30,8 @@ pub struct Ring {
     /// A seated run has died, so units that no line has may have been served.
     tainted: bool,
     missed: u64,
-    /// Lines have settled more than was out. The ring stays for good, empty, so that no other forms.
+    /// On a grant: lines of its tree have settled more than was out. The ring stays for good, empty,
+    /// and no other forms in that tree.
     pub forged: bool,
 }
 
@@ -42,6 +43,12 @@ pub struct Moved {
     pub passed: u64,
     /// Included in the line's `granted`.
     pub received: u64,
+}
+
+impl Ring {
+    fn new(key: Hash) -> Box<Self> {
+        Box::new(Self { key, dissolving: false, tainted: false, missed: 0, forged: false })
+    }
 }
 
 impl Moved {
@@ -86,8 +93,7 @@ impl Ledger {
     pub(crate) fn offer_seat(&mut self, at: LineRef, wish: SeatWish, may_sit: bool) -> SeatWord {
         let SeatWish::Ask(key) = wish else { return self.seat_word(at) };
         if may_sit && !self.line(at).moved.seated && self.has_seat_for(at) {
-            let ring = Ring { key, dissolving: false, tainted: false, missed: 0, forged: false };
-            self.caps[at.leaf].ring.get_or_insert_with(|| Box::new(ring));
+            self.caps[at.leaf].ring.get_or_insert_with(|| Ring::new(key));
             self.line_mut(at).moved.seated = true;
         }
         match &self.caps[at.leaf].ring {
@@ -135,10 +141,14 @@ impl Ledger {
         }
     }
 
-    /// Some seat has written vouchers for units that it did not have.
+    /// Some seat has written vouchers for units that it did not have. The whole tree is barred, or
+    /// the holder could delegate a new leaf and do it again.
     pub(crate) fn condemn_ring(&mut self, leaf: Slot, outbox: &mut Outbox) {
         self.dissolve_ring(leaf, outbox);
-        self.caps[leaf].ring.iter_mut().for_each(|ring| ring.forged = true);
+        let grant = self.grant_of(leaf);
+        self.dissolve_ring(grant, outbox);
+        let ring = self.caps[grant].ring.get_or_insert_with(|| Ring::new(Hash::default()));
+        (ring.dissolving, ring.forged) = (true, true);
     }
 
     /// Empties the seat of a dead run. It may have passed on what it held, so that stays in the window.
@@ -169,9 +179,14 @@ impl Ledger {
     fn has_seat_for(&self, at: LineRef) -> bool {
         let (cap, supply) = (&self.caps[at.leaf], self.caps.supply(at.leaf));
         cap.ring.as_ref().is_none_or(|ring| !ring.dissolving)
+            && self.caps[self.grant_of(at.leaf)].ring.as_ref().is_none_or(|ring| !ring.forged)
             && self.runs[self.line(at).run].device != cap.holder
             && supply.surplus >= LEAST_SURPLUS
             && cap.lines.iter().filter(|line| line.moved.seated).count() < MOST_SEATS
+    }
+
+    fn grant_of(&self, leaf: Slot) -> Slot {
+        self.caps.lineage(leaf).last().unwrap_or(leaf)
     }
 
     /// Adds the word to a push that is due anyway, or else repeats the line's standing.

@@ -165,6 +165,20 @@ fn a_leaf_whose_vouchers_were_forged_never_has_a_ring_again() {
 }
 
 #[test]
+fn after_a_forgery_no_new_leaf_of_that_grant_has_a_ring() {
+    let mut world = World::new();
+    let (grant, other) = (world.grant("ann", 1_000), world.grant("ann", 1_000));
+    let first = world.delegate(grant, "ann", 1_000, true);
+    assert_eq!(sit(&mut world, "p0", first, 1), key_word(1));
+    world.update("p0", in_ring(report(first, 64, 0, 0), 0, 64, LEFT));
+    let second = world.delegate(grant, "ann", 1_000, true);
+    for (cap, word) in [(second, SeatWord::None), (grant, SeatWord::None), (other, key_word(2))] {
+        assert_eq!(sit(&mut world, "p1", cap, 2), word);
+    }
+    assert_eq!(world.refill("p2", report(second, 0, 0, 5)), (5, Open));
+}
+
+#[test]
 fn a_line_that_waits_behind_its_own_run_wakes_when_that_passes_its_units_on() {
     let (mut world, cap) = ring_of_two();
     world.update("p0", in_ring(report(cap, 0, 0, 48), 0, 0, KEEP));
