@@ -1,21 +1,38 @@
 # The baseline
 
-Commit `c4b587a`, tagged `baseline`, is the first with the main job end to end. It hashes on every read, sizes spare units by
+Commit `c4b587a`, called `baseline` in this journal, is the first with the main job end to end. It hashes on every read, sizes spare units by
 a count of recent reads, and runs each process on one shared runtime. Later versions are measured against it.
 
-Three runs each, on a 32-core AMD EPYC virtual machine with a shared host, alternating with `7a25f43`:
+## Against `238ee08`
 
-| Command | Figure, in the order run | `p99_ms` |
+Three runs each, taking turns, on an otherwise idle 32-core virtual machine of the slow kind (AMD EPYC, family 25). Each commit ran its own
+`countdown-lab`, with the commands in [docs/performance.md](../docs/performance.md). The gain is the ratio of the medians.
+
+| A second | `baseline` | `238ee08` | Gain |
+|---|---|---|---|
+| Reads of 4 KiB, one core | 43,611; 44,859; 46,018 | 111,620; 121,372; 113,418 | 2.53 |
+| 64 KiB | 10,162; 9,322; 9,433 | 16,797; 16,248; 14,595 | 1.72 |
+| 1 MiB | 811; 827; 854 | 1,225; 1,234; 1,299 | 1.49 |
+| 4 KiB, four cores | 148,862; 153,056; 150,464 | 374,920; 439,954; 439,758 | 2.92 |
+| Refills at peak, millions | 1.75; 2.45; 1.95 | 1.34; 1.44; 1.49 | **0.74** |
+
+| p99, ms | `baseline` | `238ee08` |
 |---|---|---|
-| `bench serve --size 4096 --server-cores 0 --cores 1-13` | 44,729; 45,703; 44,130 | 360; 317; 369 |
-| The same with `--size 65536` | 11,247; 11,069; 9,881 | 580; 566; 633 |
-| The same with `--size 1048576` | 950; 977; 818 | 1,272; 1,311; 1,522 |
-| `bench serve --size 4096 --server-cores 0-3 --cores 4-13 --seconds 3` | 152,786; 155,705; 153,301 | 107; 109; 113 |
-| `bench refill --grantor-cores 0-5 --cores 6-21 --seconds 3` | 2,129,367; 1,988,700; 1,649,067 | 20.5; 23.5; 24.2 |
+| Reads of 4 KiB, one core | 333; 345; 342 | 159; 119; 146 |
+| 64 KiB | 624; 782; 728 | 192; 156; 186 |
+| 1 MiB | 1,439; 1,464; 1,573 | 1,447; 1,297; 1,281 |
+| 4 KiB, four cores | 114; 113; 107 | 56; 47; 47 |
+| Refills at peak | 20.7; 17.4; 27.4 | 28.3; 25.5; 23.5 |
+| The storm of 100,000 refills a second | 11.8; 11.5; 11.4 | 11.9; 13.7; 12.0 |
 
-Both benchmarks are closed loops at saturation, so their waits are queues, not what a reader sees at peak.
+All but the storm are closed loops at saturation, so their waits are queues, not what a reader sees at peak.
 
-The scenario of 64 agents on 16 peers, `studio.toml`, passed every check at `01b54f9`, just before the tag, on an overloaded machine.
-At the tag it ran three times with only the leak, count and bytes checks: 29,983 reads a second, no miss, and a p99 of 6.7, 6.8 and
-6.8 ms. `7a25f43` gave 6.0, 6.5 and 6.5 ms, with 40% fewer refills. So the work since has bought capacity, and little of the tail:
-that is the grantors' commit time ([grantor-speed.md](grantor-speed.md)).
+Every run of reads is clear of `baseline`'s range. **The grantors got slower**: their peak is below it in every run, and the storm's tail is no
+better ([grantor-speed.md](grantor-speed.md)).
+
+## Against `7a25f43`
+
+The scenario of 64 agents on 16 peers, `studio.toml`, ran three times at `baseline` with only the leak, count and bytes checks: 29,983 reads a
+second, no miss, and a p99 of 6.7, 6.8 and 6.8 ms. `7a25f43` gave 6.0, 6.5 and 6.5 ms, with 40% fewer refills. So the work up to there bought
+capacity, and little of the tail, which was the grantors' commit time. The scenario had passed every check at `01b54f9`, just before `baseline`, on an
+overloaded machine.
