@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_model::group::Endpoint;
@@ -34,6 +35,7 @@ pub(crate) struct Pool {
     links: Mutex<Vec<Arc<Link>>>,
     /// Peers that reads have left as cut off, since one was last served.
     left: Mutex<Vec<DeviceId>>,
+    served: AtomicU64,
 }
 
 /// One serving peer.
@@ -77,6 +79,7 @@ impl Pool {
             peers: Mutex::default(),
             links: Mutex::default(),
             left: Mutex::default(),
+            served: AtomicU64::new(0),
         }
     }
 
@@ -133,6 +136,12 @@ impl Pool {
 
     pub fn on_served(&self) {
         self.left.lock().clear();
+        self.served.fetch_add(1, Relaxed);
+    }
+
+    /// How many reads any peer has served.
+    pub fn served(&self) -> u64 {
+        self.served.load(Relaxed)
     }
 
     /// The connection to `peer`, whatever its fitness.

@@ -29,7 +29,7 @@ const SHUN_FOR_BAD_PROOF: Duration = Duration::from_secs(60);
 const MOST_LOSSES: usize = 4;
 /// Each adds a line for the grantors to serve, perhaps when they are already behind.
 const MOST_RECALLS: usize = 3;
-/// This many peers without a majority are taken to speak for the rest.
+/// This many peers without a majority are taken to speak for the rest, unless others serve meanwhile.
 const MOST_WITHOUT_MAJORITY: usize = 3;
 /// More peers would split a leaf's window too finely.
 pub(crate) const MOST_LANE_PEERS: usize = 4;
@@ -52,6 +52,9 @@ pub(crate) struct Search<'a> {
     refusals: Vec<(Arc<Peer>, Refusal)>,
     losses: usize,
     recalls: usize,
+    /// Peers that have refused for want of a majority, since the client was served its latest read.
+    without_majority: usize,
+    latest_served: u64,
     refreshed: bool,
     started: Instant,
     deadline: Instant,
@@ -91,6 +94,8 @@ impl<'a> Search<'a> {
             refusals: Vec::new(),
             losses: 0,
             recalls: 0,
+            without_majority: 0,
+            latest_served: 0,
             refreshed: false,
             started,
             deadline: started + PROGRESS_LIMIT,
@@ -337,9 +342,13 @@ impl<'a> Search<'a> {
         if matches!(refusal, Refusal::NotHere | Refusal::Corrupt(_)) {
             self.capability.demote(self.path, &peer);
         }
+        let served = self.capability.pool().served();
+        if std::mem::replace(&mut self.latest_served, served) != served {
+            self.without_majority = 0;
+        }
+        self.without_majority += usize::from(refusal == Refusal::NoMajority);
         self.refusals.push((peer, refusal));
-        let without_majority = self.refusals.iter().filter(|(_, r)| *r == Refusal::NoMajority);
-        if without_majority.count() >= MOST_WITHOUT_MAJORITY {
+        if self.without_majority >= MOST_WITHOUT_MAJORITY {
             return Err(Refusal::NoMajority);
         }
         Ok(())

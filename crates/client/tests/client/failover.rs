@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{Capability, Exchange, Options};
-use countdown_model::{Outcome, Refusal};
+use countdown_model::{Outcome, Refusal, Scope};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -106,6 +106,26 @@ async fn a_stream_of_reads_keeps_to_three_of_many_mirrors_while_the_grantors_are
         sleep(ms(10)).await;
     }
     assert_eq!(world.state().peers.iter().filter(|peer| peer.open > 0).count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_peers_without_a_majority_speak_for_the_rest_only_if_none_serves_meanwhile() {
+    for (busy, refusal) in [(false, Some(Refusal::NoMajority)), (true, None)] {
+        let world = World::new(6, &[("f", 10), ("g", 10)]);
+        let ranking = world.ranking().await;
+        for &peer in &ranking[..4] {
+            world.set(peer, Mood::Dark);
+            world.state().peers[peer].appointed = Some(Scope::parse(["f"]).unwrap());
+        }
+        let capability = world.capability();
+        let other = async {
+            for _ in 0..if busy { 10 } else { 1 } {
+                capability.read(&path("g"), 0, 1).await.unwrap();
+                sleep(ms(500)).await;
+            }
+        };
+        assert_eq!(tokio::join!(read(&capability), other).0.err(), refusal);
+    }
 }
 
 #[tokio::test(start_paused = true)]
