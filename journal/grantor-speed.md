@@ -102,3 +102,33 @@ with a warm cache, spread over the walk, the pushes and the receipt, none of whi
 
 One profile with a million held lines showed about 100 ms of glibc's `malloc_consolidate` on the consensus thread, in a run with a snapshot. It is the likely cause of that
 run's longest wait, 278 ms. mimalloc is [ruled out for the peer's sake](serving.md), and was not measured here.
+
+## The peak is below the baseline's
+
+On the slow kind of host (EPYC family 25), `238ee08` commits [0.74 of `baseline`'s peak](baseline.md). **Rings are probably not the cause**, as
+was suspected above. `582f176` has none, and taking turns with it on an idle host of that kind showed no difference beyond the noise:
+
+| M refills a second | `582f176` | `238ee08` |
+|---|---|---|
+| `--seconds 3` | 1.61, 1.38, 1.40 | 1.78, 1.22, 1.38 |
+| With `--leaves 100000` | 1.55, 1.28, 1.33 | 1.43, 1.18, 1.24 |
+
+With 100,000 leaves it is 6 to 8% behind in each pair. One profile of each, on the fast kind (family 26), with `perf record -g -C 0-5` for 2 s:
+
+| | `baseline` | `238ee08` | The same with 100,000 leaves |
+|---|---|---|---|
+| M refills a second in that run | 4.5 | 2.9 | 2.0 |
+| Cores busy, of each grantor's two | 1.30 | 1.03 | 1.11 |
+| Of that, the consensus thread | It has none | 0.78 | 0.91 |
+| Share of the busy time: `Arc::make_mut` | 25% | 27% | 15% |
+| `refill` and `report` | 12% | 15% | 26% |
+| `attend` | 4% | 6% | 23% |
+
+The same functions lead in both commits. But one thread now decodes and applies every entry, and the second core mostly idles. That thread is
+the likely cause: its own trial, above, had the peak on two cores lower in all three rounds, and it was kept for the crowd's sake. Nothing was changed.
+The peak's p99 is the queue of a closed loop, so it passes 20 ms when the rate falls to about 2 M a second, as on the slow kind.
+
+**Needless elections remain on the slow kind**, in saturated runs with 100,000 leaves: one in six at `238ee08`, and one in three at `582f176`. The fast kind had none in
+seven. The third column is that load's profile. The thread, which also sends the beacons, is nearly full even on the fast kind. That would explain a late one, but no election was caught in a profile.
+
+**Revoking 10,000** took 13 to 15 ms at the median on the slow kind, and 24 to 34 at worst. On the fast kind it took 4.9 to 6.6, and 9.6 to 10.7. Each run had a snapshot.

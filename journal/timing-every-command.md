@@ -54,9 +54,25 @@ The suite `tools` failed in its second run because a gateway found no majority. 
 4,347 starts in a row were clean. The fault was the script's: fsspec reuses an instance with the same arguments, and the relative home
 still meant the last run's cluster. That probably also explains one such failure in the first round.
 
+## Small files in one folder
+
+`get` of 2,000 files of 32 KiB took 0.78, 1.28, 1.30 and 1.26 of curl's time in the second round. At `238ee08`, on 32 cores of an EPYC of family 26, it took
+1.97, 2.11 and 1.39. We had blamed the sync for each file, which curl does not make. A profile of one run (`perf record -g`) points elsewhere:
+
+| Share of `get`'s processor time | |
+|---|---|
+| The kernel | 98% |
+| Spinning for the folder's lock | 77%, about half to create files and half to rename them |
+| `fdatasync` | 6% |
+| Creating inodes, with the lock held | 5% |
+
+Another run used 10.7 s of processor time in 0.74 s. Time asleep in a sync does not show in such a profile. Files had lately been deleted on that
+disk, which [makes ext4 hold the lock longer](downloads.md#small-files-and-syncing-again). That entry has what was tried, and letting fewer threads
+rename at once is not among it.
+
 ## Still open
 
-- Small files: `get` took 0.78, 1.28, 1.30 and 1.26 of curl's time. It syncs each, and curl does not.
+- Small files in `get`, above.
 - Sharing 1 M unchanged files again takes 3 s. Half of that is on one thread, building the manifest and finding each file in it.
 - `mirror add` hashes what it fetched a second time, to build the trees.
 - `Capability::read` of a whole large file takes twice as long as `stream`, as it holds the pieces and then copies them.
