@@ -1,0 +1,120 @@
+# The second audit
+
+It covers what came after 582f176. Two models that did not write the code checked it, one after the other. The first found a
+missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record.
+No safety check failed in any run.
+
+## What is promised, and what presses it
+
+| Promise | Pressed by |
+|---|---|
+| The [five promises](../docs/promises.md) | Every scenario's checks, and the simulation |
+| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 458,886 were honoured. Only the simulation replays, alters and hoards them |
+| Forged vouchers go only so far | Reading, and the trial below. No scenario or seed has a peer that forges |
+| A follower of three applies only what is committed | Every run has three grantors. `hopping` kills the leader just after a revocation, and brings back an old disk |
+| A busy peer's move to another grantor loses and repeats nothing | Reading, and `count_bound` and `not_stranded` wherever peers were busy. Reports do not count the moves |
+| Long reads on a second connection are counted and verified like others | `count_bound` and `bytes_match` with mixed sizes. Reports do not count those connections |
+| A restored backup gives nobody access | Nothing here. No scenario or seed restores one |
+
+## The first pass, at 32b4725
+
+These are the first checker's results, on seed 1. `studio`, `refill-storm`, `deep-tree`, `fan-out` (leak 16), `hostile` and
+`hopping` passed. **`laptops` failed `refill_wait`, with 573 ms.** In 19 diagnostic runs, the unchanged build failed 3 of 4, and a
+build without rings 0 of 4. No safety check failed. 238ee08 is the fix: units are carried only between near peers.
+
+It also found that forged vouchers could go many windows far, which c0b9139 caps, and that three checks are looser than at 582f176:
+
+| Check | How it is looser |
+|---|---|
+| `Ledger::check` | A line may wait beside a remainder of up to 31 units, and holdings are summed over a ring |
+| The crowding unit test | The queue that nobody may leave went from 20 ms to 5 ms, with the threshold |
+| `plant.py` | A bug also counts as caught if only the ring histories catch it |
+
+## Runs at 238ee08
+
+`scripts/fault-scenarios.py SEED NAME`, once each and one at a time, on a release build and a virtual machine with 32 AMD EPYC
+cores. Other work used the machine between runs: "Load" is the load average just before. The generator was at most 1.6 ms late at p99.
+Times are in ms. "Missed" excuses no settling time, and nor does the p99 in brackets. "Most with no majority" is the most reads
+that one leaf got from such peers.
+
+| Scenario | Seed | Result | Reads/s | Missed | Refills/s | Refill p99 | Leak: a leaf, all | Most with no majority | Units lost | Vouchers | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| studio | 1 | pass | 29,981 | 0 | 1,623 | 2.5 (2.5) | 0, 0 | - | 0 | 48,247 | 36 |
+| studio | 2 | pass | 28,194 | 0 | 1,506 | 2.6 (2.6) | 0, 0 | - | 0 | 43,670 | 11 |
+| refill-storm | 1 | pass | 130,274 | 0 | 124,380 | 3.5 (3.5) | 0, 0 | - | 0 | 5,371 | 20 |
+| refill-storm | 2 | pass | 138,413 | 0 | 132,169 | 3.6 (3.6) | 0, 0 | - | 0 | 4,753 | 10 |
+| deep-tree | 1 | pass | 15,169 | 9 | 3,306 | 2.5 (3.4) | 0, 0 | 41 | 825 | 18,258 | 8 |
+| deep-tree | 2 | pass | 14,152 | 10 | 3,220 | 2.6 (4.0) | 0, 0 | 44 | 527 | 16,724 | 12 |
+| fan-out | 1 | pass | 22,425 | 0 | 6,135 | 3.3 (3.4) | 14, 152 | 26 | 0 | 16,939 | 11 |
+| fan-out | 2 | pass | 23,377 | 0 | 6,656 | 3.0 (3.3) | 10, 79 | 22 | 0 | 19,459 | 11 |
+| hostile | 1 | pass | 7,542 | 0 | 2,431 | 2.6 (2.6) | 8, 14 | 32 | 0 | 4,940 | 12 |
+| hostile | 2 | pass | 7,038 | 0 | 2,509 | 2.6 (2.8) | 11, 15 | 37 | 0 | 5,850 | 17 |
+| laptops | 1 | pass | 723 | 35 | 175 | 113 (319) | 0, 0 | - | 0 | 0 | 7 |
+| laptops | 2 | pass | 722 | 113 | 176 | 193 (401) | 0, 0 | - | 0 | 0 | 6 |
+| laptops | 3 | pass | 749 | 48 | 180 | 117 (401) | 0, 0 | - | 0 | 0 | 6 |
+| hopping | 1 | pass | 17,061 | 2,824 | 1,839 | 3.0 (24.1) | 4, 10 | 45 | 135 | 49,425 | 9 |
+| hopping | 2 | pass | 16,285 | 88 | 1,786 | 2.9 (15.1) | 16, 43 | 40 | 156 | 44,388 | 9 |
+| hopping | 3 | pass | 16,786 | 66 | 1,875 | 2.8 (17.9) | 16, 83 | 43 | 109 | 47,095 | 16 |
+
+## Runs after the fixes
+
+The columns are as above. ac2c711 has the first two fixes below, and 0ec9f82 the third.
+
+| Commit | Scenario | Seed | Result | Reads/s | Missed | Refills/s | Refill p99 | Leak: a leaf, all | Most with no majority | Units lost | Vouchers | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| ac2c711 | deep-tree | 1 | pass | 15,174 | 10 | 3,323 | 2.6 (3.5) | 0, 0 | 43 | 688 | 18,111 | 11 |
+| ac2c711 | fan-out | 1 | pass | 22,435 | 0 | 6,359 | 3.1 (3.6) | 14, 129 | 20 | 0 | 17,049 | 8 |
+| ac2c711 | laptops | 1 | pass | 720 | 503 | 186 | 100 (418) | 0, 0 | - | 0 | 0 | 23 |
+| ac2c711 | hopping | 1 | pass | 17,076 | 2,528 | 1,863 | 3.1 (25.1) | 20, 37 | 45 | 188 | 49,338 | 23 |
+| 0ec9f82 | hopping | 1 | pass | 17,168 | 49 | 1,850 | 3.1 (23.0) | 20, 37 | 43 | 142 | 49,269 | 11 |
+
+The simulation's seeds 0 to 11,999 ran in a release build at 238ee08 (1,104,383 faults) and at ac2c711 (1,103,859). None failed,
+and both times the most that a leaf got after a revocation was 63.
+
+## Findings
+
+**A failed sync was forgotten.** Found by reading. After a failed `fdatasync`, Linux keeps the pages readable and takes them for
+written. The grantor opened its log again, found the frame, synced to no effect, and could then acknowledge entries that were not on
+its disk. The simulated drive's syncs did not fail. 14f0dae writes the last frame again, and makes them fail. No real disk was made to fail.
+
+**Forged vouchers could be repeated on each new leaf.** The cap in `line.rs` is as documented: a seat honours at most 64 units beyond
+the reads that the ledger has answered. But the ledger books no more than the window, so the excess is never charged or shown, and it barred
+only the one leaf. A trial used the real `Budget` and `Ledger`, a count of 1,000, 12 pooled leaves, and two honest seats that were handed
+forged vouchers of 64:
+
+| Ledger | The leaves get their seats | Served | Booked |
+|---|---|---|---|
+| 238ee08 | One after another | 1,536 | 576 |
+| f033dbc, which bars the grant's tree | One after another | 128 | 48 |
+| f033dbc | All before the first forgery | 1,536 | 576 |
+
+So rings that already stand can each still be used once. [The promises](../docs/promises.md#what-they-do-not-cover) say so.
+
+**A read gave up after three peers without a majority, though another copy could serve.** In `hopping` on seed 1, 2,787 entitled
+reads were refused so while 8 of 32 peers were cut off, and 2,462 at ac2c711. Both runs pass, as `entitled_served` allows 1%. At
+0ec9f82, which tries further mirrors, there were none.
+
+**Not changed:**
+
+- 5e930fb changes what a log entry of format 2 does, and 2b1d0fe a frame between grantors, with no new version. No build of format 2 had been released.
+- Since 5e930fb a parked line asks again after about 250 ms, 750 ms and 1.75 s. If a push to it is lost after the second, its read is refused at 1.5 s.
+- A peer roams to any grantor within twice its present round trip plus 2 ms, so it may go from 20 ms to 42.
+- A stopped store's `Log` still indexes the appends that it drops, so its report to a recovering member may name entries that it never
+  stored. The copy is then declined and starts over, and its own recovery fails at the witness. Reading found no way from there to a wrong vote, acknowledgment or apply.
+
+Of the tests changed in 5e930fb, db1b65f and aff587f to 238ee08, only the crowding test is looser. 2b1d0fe removes one test, with the code that it tested.
+
+## What a pass does not show
+
+- **Promise 4's 200 ms holds on home links only outside settling time**, which there is about three fifths of the refills. With it, all four runs of
+  `laptops` miss the bound, at 319 to 418 ms. Without it, seed 2 was within 8 ms of failing. Four passes do not show that it never fails.
+- **`laptops` judges under a third of its reads.** At ac2c711 it missed 503, or 2% of the entitled reads, and 4 of them counted. 430 were late, and the cause was not traced.
+  The same seed missed 35 at 238ee08.
+- **`laptops` passes with no voucher**, so it shows nothing of rings on slow links. Its count leaves out peers that run inside the lab. A peer that is near and sleeps is not played.
+- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99. Only the studio and the storm gave `refill_wait` any first reads to judge.
+- **Real runs stay below 64**: 20 after a revocation, and 45 with no majority. Only the simulation comes near the bound.
+- **`no_reuse` sees a reuse only where no refill was possible.** That was so for 5,087 revoked leaves, and never for want of a majority.
+- **`not_stranded` is loose.** It allowed 241,920 lost units, and 2,770 were lost.
+- **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce.
+- **All runs were on one machine**, where a crash keeps unsynced writes. No scenario fills a disk, lists a folder or jumps a clock.
+- **Only `hopping` was played at 0ec9f82.**
