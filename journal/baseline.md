@@ -30,6 +30,19 @@ All but the storm are closed loops at saturation, so their waits are queues, not
 Every run of reads is clear of `baseline`'s range. **The grantors got slower**: their peak is below it in every run, and the storm's tail is no
 better ([grantor-speed.md](grantor-speed.md)).
 
+The same on the fast kind (family 26), on a machine where other work ran between the runs:
+
+| A second | `baseline` | `238ee08` | Gain |
+|---|---|---|---|
+| Reads of 4 KiB, one core | 72,166; 77,078; 72,781 | 253,155; 270,811; 223,975 | 3.48 |
+| 64 KiB | 22,456; 23,320; 21,695 | 38,946; 39,213; 42,457 | 1.75 |
+| 1 MiB | 2,222; 2,070; 2,220 | 3,354; 3,497; 3,214 | 1.51 |
+| 4 KiB, four cores | 247,857; 245,409; 232,563 | 915,510; 939,318; 935,306 | 3.81 |
+| Refills at peak, millions | 3.31; 3.13; 3.51 | 3.57; 3.77; 2.92 | 1.08 |
+
+There the peaks overlap, and one more pair, taken for a profile, had `baseline` ahead by 4.5 to 2.9. `baseline`'s storm did not start in these
+rounds, as its port was still in use. A run by itself had a p99 of 3.7 ms, against 2.4 to 3.0 at `238ee08`.
+
 ## Against `7a25f43`
 
 The scenario of 64 agents on 16 peers, `studio.toml`, ran three times at `baseline` with only the leak, count and bytes checks: 29,983 reads a

@@ -122,3 +122,22 @@ reader takes about 31 either way: a quarter is BLAKE3, and an eighth is the thre
   the processor to see past: the two still took 6% each.
 - **That a lone burst would be dominated by wake-ups and system calls.** A typical read averages about 35 KB, so bytes dominate there too:
   `writev` is 36%, and polling and receiving together 7%.
+
+## At `238ee08`
+
+[The current runs](../docs/performance.md#reads-from-one-server) call the new host fast and the old one slow. They leave 4 KiB, 64 KiB and four cores each
+within the noise of its target, except that 64 KiB is short on the old host. The sections above have what was tried. One profile of each at 4 KiB
+on the new host (`perf record -g`, 2 s):
+
+| Share of the server's cores | One core | Four |
+|---|---|---|
+| The kernel, without idling | 55% | 49% |
+| Idle | | 5% |
+| Copying from the page cache | 13% | 9% |
+| Fetching the proof's hashes | 8% | 7% |
+| TLS's AES-GCM | 5% | 4% |
+| `get` in the shared caches | 1.6% | 4.8% |
+| The kernel's lookups of files and pages | 4.3% | 6.5% |
+
+In those two runs a read cost 3.7 µs on one core and 4.4 on four, which made only 3.2 times the rate. A trial run without the profiler made 3.35 times.
+The last two rows are what [threading.md](threading.md) found too.

@@ -66,13 +66,14 @@ still meant the last run's cluster. That probably also explains one such failure
 | `fdatasync` | 6% |
 | Creating inodes, with the lock held | 5% |
 
-Another run used 10.7 s of processor time in 0.74 s. Time asleep in a sync does not show in such a profile. Files had lately been deleted on that
+Another run used 10.7 s of processor time in 0.74 s. And 10,000 tiny files in one folder took 3.2 to 4.1 s here, but 1.6 to 1.8 on five cores, above.
+Time asleep in a sync does not show in such a profile. Files had lately been deleted on that
 disk, which [makes ext4 hold the lock longer](downloads.md#small-files-and-syncing-again). That entry has what was tried, and letting fewer threads
 rename at once is not among it.
 
 ## Still open
 
 - Small files in `get`, above.
-- Sharing 1 M unchanged files again takes 3 s. Half of that is on one thread, building the manifest and finding each file in it.
+- Sharing 1 M unchanged files again takes 1.5 to 3 s. Half of that was on one thread, building the manifest and finding each file in it.
 - `mirror add` hashes what it fetched a second time, to build the trees.
-- `Capability::read` of a whole large file takes twice as long as `stream`, as it holds the pieces and then copies them.
+- `Capability::read` of a whole large file takes three to ten times as long as `stream`, as it holds the pieces and then copies them.
