@@ -169,8 +169,10 @@ class Bench:
         with socket.create_server(("127.0.0.1", 0)) as free:
             port = free.getsockname()[1]
         Path("nginx.conf").write_text(NGINX.format(port=port, root=root))
-        self.spawn(["nginx", "-p", os.getcwd(), "-e", "stderr", "-c", "nginx.conf"])
+        nginx = self.spawn(["nginx", "-p", os.getcwd(), "-e", "stderr", "-c", "nginx.conf"])
         while not Path("nginx.pid").exists():
+            if nginx.poll() is not None:
+                sys.exit("nginx did not start")
             time.sleep(0.01)
         return f"https://127.0.0.1:{port}/"
 
