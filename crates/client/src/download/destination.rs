@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use countdown_content::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
-use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with,
     statat,
@@ -19,8 +18,6 @@ use rustix::io::Errno;
 use super::{Existing, disk_refusal};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
-/// Folders share this many locks, by a hash of their paths.
-const TURNS: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Destination {
@@ -28,7 +25,6 @@ pub(super) struct Destination {
     shown: Arc<PathBuf>,
     version: Hash,
     existing: Existing,
-    turns: Arc<[Mutex<()>; TURNS]>,
     /// The largest file that stays in the page cache.
     pub most_cached: u64,
 }
@@ -52,9 +48,7 @@ impl Destination {
         let top = fs::create_dir_all(&folder)
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
-        let (top, shown) = (Arc::new(top), Arc::new(folder));
-        let turns = Arc::new(std::array::from_fn(|_| Mutex::default()));
-        Ok(Self { top, shown, version, existing, turns, most_cached })
+        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing, most_cached })
     }
 
     /// Opens the folder `path`, making it and its parents if need be.
@@ -113,16 +107,9 @@ impl Destination {
         format!(".countdown-{}", &digest.to_hex()[..32])
     }
 
-    /// The turn to change names in the folder of `path`. The kernel allows one thread at a time
-    /// too, but the others spin there.
-    pub fn turn(&self, path: &SharePath) -> MutexGuard<'_, ()> {
-        let digest = blake3::hash(path.parent().unwrap_or_default().as_str().as_bytes());
-        self.turns[usize::from(digest.as_bytes()[0]) % TURNS].lock()
-    }
-
     /// Gives the file `from` in `folder` its final name.
     pub fn name(&self, folder: &OwnedFd, from: &str, path: &SharePath) -> Result<(), Refusal> {
-        let (to, _turn) = (path.name(), self.turn(path));
+        let to = path.name();
         let renamed = match self.existing {
             Existing::Replace => renameat(folder, from, folder, to),
             Existing::Refuse => {

@@ -62,7 +62,6 @@ impl Partial {
         let (folder, stem) = (destination.folder_of(&path)?, destination.working_name(&path));
         let failed = |error| destination.refusal(&path, error);
         let create = |kind| {
-            let _turn = destination.turn(&path);
             open_in(&folder, &format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
                 .map_err(failed)
         };
