@@ -68,8 +68,21 @@ still meant the last run's cluster. That probably also explains one such failure
 
 Another run used 10.7 s of processor time in 0.74 s. And 10,000 tiny files in one folder took 3.2 to 4.1 s here, but 1.6 to 1.8 on five cores, above.
 Time asleep in a sync does not show in such a profile. Files had lately been deleted on that
-disk, which [makes ext4 hold the lock longer](downloads.md#small-files-and-syncing-again). That entry has what was tried, and letting fewer threads
-rename at once is not among it.
+disk, which [makes ext4 hold the lock longer](downloads.md#small-files-and-syncing-again).
+
+So we made threads take turns at a folder, asleep. Milliseconds, taking turns on that machine:
+
+| | 2,000 files of 32 KiB | 10,000 of 300 bytes |
+|---|---|---|
+| As it is | 678, 803, 692, 619 | 3,327; 3,558; 3,493; 3,110 |
+| Turns to rename | 685, 726, 714, 656 | 3,529; 3,438; 3,784; 3,197 |
+| Turns to create too (`8068b6b`) | 909, 861, 766, 843 | 4,231; 4,382; 3,976; 4,172 |
+| As it is, a second series | 1,304; 536; 598 | 2,713; 3,060; 2,557 |
+| 8 files wait for the disk, not 64 | 379, 393, 430 | 2,177; 1,779; 1,908 |
+
+With turns the spinning only moved: 62% of the time was then in `inode_wait_for_writeback`, under `fdatasync`. This ext4 has no journal, so the sync of
+a new file also writes its folder, and 64 of them fight over it. Allowing eight is a third faster here, and about level with curl. It was not kept: where
+a sync takes 5 ms, as on many real disks, eight would allow 1,600 files a second and 64 allow 12,800. That is arithmetic, not a measurement.
 
 ## Still open
 
