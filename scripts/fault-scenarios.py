@@ -33,7 +33,7 @@ def figures(report):
 def run_lab(command):
     """Returns the lab's exit code and errors, and the vouchers that its peer processes honoured.
 
-    The report lacks those, and the lab removes the peers' figures as it ends, so they are held open.
+    The report lacks those. The lab removes the peers' figures as it ends, so they are held open.
     """
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as errors:
         command = [*command, "--scratch", scratch]
