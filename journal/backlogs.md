@@ -52,9 +52,10 @@ But keeping a remainder means that the window never fills, so each wake-up atten
 smaller than the full load showed it. At 1.6 M reads a second on 200 machines it filled the ledger's thread for ten seconds after a pause of one.
 `5e930fb` passes over lines that would get nothing, and a parked line asks less often the longer it waits.
 
-The same 200 machines, 1.1 M reads of 1 KiB a second, and all grantors paused for a second in the surge. One run each:
+200 machines, 1.1 M reads of 1 KiB a second, and all grantors paused for a second in the surge. One run each:
 
 | | Median read before the pause | Refills a second | After the pause | Reads missed |
 |---|---|---|---|---|
 | `582f176` | 7 ms | 173,000 | Never recovers: 1.1 reads to a grant | 17.8 M |
 | Rings and the remainder | 1.5 ms | 76,000 | Clears in about 12 s | 6.3 M |
+| With the wake-up fixed (`0ec9f82`, other machines) | 1.5 ms | 80,000 | Clears in 3 s | 7 |

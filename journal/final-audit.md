@@ -49,7 +49,7 @@ majority" is the most reads that one leaf got from such peers.
 | power-cuts, 18 machines | 47 | pass | 9,956 | 4,236 | 3,045 | 24 (28) | 0, 0 | 0 | 4.9 |
 
 The last row is `scenarios/machines/power-cuts.toml` on 18 virtual machines of 2 cores, with seven power cuts that
-dropped unsynced writes, and three partitions. The faults were those of `power-cuts.faults.toml`, each 0.9 s earlier.
+dropped unsynced writes, and three partitions. The faults were those of `power-cuts.faults.toml`.
 
 The storm's generator was over the 5 ms that would have voided a failure. Its lateness counts in the reads' waits.
 

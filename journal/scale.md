@@ -1,7 +1,7 @@
-# Climbing to 639 machines
+# Climbing to the whole cooperative
 
 The bottlenecks, in the order in which they appeared. Figures and machines are in [docs/scale.md](../docs/scale.md).
-Every figure is from one run.
+Every figure is from one run. The reports behind sections 3 to 8 are under `docs/scale/` at `582f176`.
 
 ## 1. Drawing the plan (before any machine)
 
@@ -26,7 +26,7 @@ I hoped to reach full load on 250 machines of 8 cores. The same 55,000 reads a s
 
 A big server was 73% idle. The tunnel was the limit, so every later run used 2 cores.
 
-## 4. A crowd keeps the grantors apart (50 and 200 machines): open
+## 4. A crowd keeps the grantors apart (50 and 200 machines): fixed in 14
 
 All grantors restart as 30,000 devices dial in. On 50 machines, 78,925 of 195,283 reads were missed. I took it for
 handshakes starving refills, but with handshakes taking turns, on 200 machines, 83,316 were. The grantors' logs showed
@@ -49,7 +49,7 @@ The second build also had other changes, among them wider spacing of batches. Th
 than twice another peer's makes one reader in three prefer a mirror for 10 to 30 s. Comparing with another peer keeps a
 reader on a slow link from moving for nothing. The odds and the scatter keep readers from moving as a herd.
 
-## 6. Readers roam, and the ledger drowns (639 machines): partly fixed
+## 6. Readers roam, and the ledger drowns (639 machines): fixed in 10 and 12
 
 I expected the grantors' packets to be the limit, and had rehearsed that: 300 peers, 180,000 refills a second, p99 near
 60 ms. The first full run served **23,000 of 1,100,000 reads a second, for all 200 s**, and I learned of it only at the
@@ -68,7 +68,7 @@ leaf that ends the run refused for a held window as dry, and I did not look at t
 A read now considers only three answering mirrors. On the same schedule one machine of readers then received 13 to
 29 MB/s of the 120 that it wanted, where typical ones had received 3. **Better, and still collapsed**; I stopped it.
 
-## 7. A herd every 60 s (639 machines): changed, not rerun
+## 7. A herd every 60 s (639 machines)
 
 To see whether the steady state held, I added a ramp of 19 s. That is an easier scenario, and the cold one still fails.
 It held 1.1 M and then 1.6 M reads a second, until second 120:
@@ -84,7 +84,7 @@ Refreshes now come after 30 to 60 s. The cause is inferred from that timing alon
 
 The leader's power was cut at 146 s, later than I meant, in the collapse. The election took 3 s.
 
-## 8. The same 200 machines' run again, and worse: unexplained
+## 8. The same 200 machines' run again, and worse
 
 | Same schedule | Read p50 | p99 | Refill p50 | Refills a second | Peers' cores | Plain server's p50 |
 |---|---|---|---|---|---|---|
@@ -96,7 +96,7 @@ did on 639 machines. Either the window stops covering these readers once refills
 two commits made it so. None of them touched the window policy, and `6ac6ea2` changed how refills are timed, so those
 columns are not quite alike. Running both builds on one set of machines would tell.
 
-## What should come next
+## What I then meant to do
 
 Scattering removes one trigger, not the feedback. At 1.6 M the median refill took about 40 ms and a leaf's fastest
 reader needs 55, so almost any stall starts it. In order:
@@ -108,3 +108,60 @@ reader needs 55, so almost any stall starts it. In order:
 
 Two bugs of the lab's own also showed: its ports began among the machines' own services, and the control run took a
 stopped peer's port too soon, which cost the first full run 8 of its 639 summaries.
+
+## 9. The tail was the commit (51 machines)
+
+A second run on 639 machines was beyond the budget, so the question became how to load the grantors fully on fewer. Bytes were the only reason for so
+many machines, and the grantors never see bytes. With reads of 1 KiB, 51 machines carry 266,000 a second and 200 carry all of it (`group-200.toml`).
+That does not test the servers' networks, and I should have thought of it before the large run.
+
+It also removed the network's share from the tail: a plain server's p99 was 2.2 ms and ours 10.8. [Units now follow their reader](units-follow-the-reader.md),
+which halves the refills as well.
+
+## 10. A backlog splits the window (51 machines)
+
+The collapse was not mainly the readers' roaming, as I had believed. After any stall, grants shrank to one or two reads each: see [backlogs](backlogs.md).
+And a flood of route queries alone [was enough to start one](queries.md).
+
+## 11. Short reads behind long ones (51 machines)
+
+With the grantors out of the tail, [the 1% of whole MiBs were in it](short-behind-long.md). After 9 to 11, both builds ran on the same 200 machines:
+
+| `cooperative-200` | p50 | p99 | p99.9 | First read, p99 | Refills a second | Peers' cores |
+|---|---|---|---|---|---|---|
+| `582f176` | 2.5 | 18.9 | 46 | 35 | 40,300 | 14.7 |
+| `5e930fb` | 2.1 | 12.8 | 37 | 20 | 21,100 | 14.0 |
+
+So the slow run of section 8 was its machines, and no regression. But slow machines alone could make the old build's median read wait for a refill: at
+the full load it was 7 ms, and is now 1.5.
+
+## 12. The wake-up (200 machines, full load)
+
+The cure for 10 made waking parked lines quadratic, and a pause of 1 s took 12 s to clear. With `5e930fb` it takes 3, and 7 reads are missed, where 6.3 M were.
+
+## 13. A grantor that came back stayed idle (200 machines, full load)
+
+After the leader's power cut, its peers moved to the other two and never left: the median refill stayed at 16 ms, where it had been 12. Busy peers now move on after
+every few thousand batches (`aff587f`). **That has not been seen to work at full load**, as the last run of `group-200` had no fault; a test shows it in a small group.
+It may have a price. That run's median refill was 14 ms and its reads' p99 about 25 outside the surge, where other machines had given 12 and 20 before.
+
+## 14. The crowd again (50 machines)
+
+With [members ranked ahead of devices](crowd-at-the-door.md), `morning` misses no read, where it missed 78,925. The first reads still wait up to 4.5 s.
+
+## 15. The grantors' packets (200 machines, full load): open
+
+At 1.1 M reads a second, the median refill takes 14 ms, against 3 at light load, though a grantor uses one core of its eight. Each passes about 30,000 packets a second, and
+its tunnel is about 70% busy. A fast reader then gets too little from its window, and the reads' p99 follows the refills'.
+
+| Peers space their batches by | Reads' p99 at 1.1 to 1.6 M, ms |
+|---|---|
+| **Twice the queueing that they see, up to 16 ms** | 25.6 |
+| Half of it, up to 4 ms | 38.9 |
+| Nothing | 49.2 |
+
+So fewer, larger batches help, and the setting was already the best of those. What is left is to take the peers' packets off the voters, with replicas that do
+not vote and only merge batches. That was not built. A real network card passes far more than this tunnel, and I could not measure one.
+
+The 143 reads that `failures-200` missed all came after a machine's power cut, from readers that the scenario pins to one peer for one request. They are probably first uses of
+connections that died in silence. That was not traced.
