@@ -3,7 +3,7 @@
 ## The problem
 
 A peer sends only bytes that it has verified, and serves files that anyone may change underneath it. The first version
-(tag `baseline`) hashed on every read: whole 16 KiB leaves with BLAKE3, then a path of stored hashes up to the root. At
+(`c4b587a`) hashed on every read: whole 16 KiB leaves with BLAKE3, then a path of stored hashes up to the root. At
 4 KiB that is a `pread` of four times the bytes, two more for the tree, and more time in BLAKE3 than in TLS. It did 55,000
 reads a second on a core where nginx, which checks nothing, did 91,000.
 
