@@ -1,15 +1,15 @@
 # The second audit
 
-It covers what came after 582f176. Two models that did not write the code checked it, one after the other. The first found a
-missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record.
-No safety check failed in any run.
+It covers what came after 582f176. Three models that did not write the code checked it, one after the other. The first found a
+missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record. The third
+played 14 on the final code: 13 pass, and **`laptops` misses the refill bound again on seed 1**. No safety check failed in any run.
 
 ## What is promised, and what presses it
 
 | Promise | Pressed by |
 |---|---|
 | The [five promises](../docs/promises.md) | Every scenario's checks, and the simulation |
-| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 458,886 were honoured. Only the simulation replays, alters and hoards them |
+| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 284,260 were honoured on the final code. Only the simulation replays, alters and hoards them |
 | Forged vouchers go only so far | Reading, and the trial below. No scenario or seed has a peer that forges |
 | A follower of three applies only what is committed | Every run has three grantors. `hopping` kills the leader just after a revocation, and brings back an old disk |
 | A busy peer's move to another grantor loses and repeats nothing | Reading, and `count_bound` and `not_stranded` wherever peers were busy. Reports do not count the moves |
@@ -71,7 +71,46 @@ The columns are as above. ac2c711 has the first two fixes below, and 0ec9f82 the
 The simulation's seeds 0 to 11,999 ran in a release build at 238ee08 (1,104,383 faults) and at ac2c711 (1,103,859). None failed,
 and both times the most that a leaf got after a revocation was 63.
 
+## Runs on the final code
+
+`scripts/fault-scenarios.py 1` and then `4`, at fc96152, whose `crates/` and `src/` are those of 0ec9f82. Seed 4 is new. Each ran once, on the
+same machine, otherwise idle, so "Load" is what the work before had left. The generator was at most 2.2 ms late at p99, and no check was void.
+
+| Scenario | Seed | Result | Reads/s | Missed | Refills/s | Refill p99 | Leak: a leaf, all | Most with no majority | Units lost | Vouchers | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| studio | 1 | pass | 29,980 | 0 | 1,621 | 2.5 (2.5) | 0, 0 | - | 0 | 47,633 | 14 |
+| studio | 4 | pass | 29,267 | 0 | 1,594 | 2.4 (2.4) | 0, 0 | - | 0 | 47,234 | 5 |
+| refill-storm | 1 | pass | 130,268 | 0 | 125,183 | 5.5 (5.5) | 0, 0 | - | 0 | 5,341 | 12 |
+| refill-storm | 4 | pass | 149,138 | 0 | 143,345 | 46.1 (46.1) | 0, 0 | - | 0 | 4,461 | 4 |
+| deep-tree | 1 | pass | 15,171 | 0 | 3,344 | 3.0 (4.5) | 0, 0 | 41 | 729 | 17,999 | 15 |
+| deep-tree | 4 | pass | 14,473 | 0 | 3,323 | 2.8 (3.1) | 0, 0 | 37 | 939 | 17,128 | 12 |
+| fan-out | 1 | pass | 22,430 | 0 | 6,231 | 3.4 (6.0) | 14, 125 | 30 | 0 | 16,826 | 13 |
+| fan-out | 4 | pass | 22,704 | 0 | 6,355 | 3.3 (5.0) | 16, 180 | 16 | 0 | 17,473 | 13 |
+| hostile | 1 | pass | 7,542 | 0 | 2,453 | 3.0 (3.0) | 15, 19 | 30 | 0 | 4,938 | 14 |
+| hostile | 4 | pass | 7,574 | 0 | 2,365 | 3.1 (3.1) | 6, 9 | 29 | 0 | 5,960 | 13 |
+| laptops | 1 | **fail** | 726 | 8 | 183 | 287 (451) | 0, 0 | - | 0 | 0 | 11 |
+| laptops | 4 | pass | 740 | 116 | 175 | 113 (352) | 0, 0 | - | 0 | 0 | 12 |
+| hopping | 1 | pass | 17,165 | 58 | 1,844 | 3.3 (28.2) | 18, 28 | 39 | 174 | 49,418 | 3 |
+| hopping | 4 | pass | 17,791 | 22 | 2,034 | 3.4 (28.2) | 10, 19 | 37 | 141 | 49,849 | 5 |
+
+`cargo run -p countdown-sim --example simulate 0 12000`, a debug build, played 1,103,874 faults. No seed failed, and the most that a leaf got
+after a revocation was 63.
+
 ## Findings
+
+**`laptops` failed `refill_wait` on seed 1, with 287 ms against 200. It is open.** Every other check of that run passed. It was not played again, and its report shows this:
+
+- The run is valid. The generator was 0.2 ms late at p99, and the whole run used 0.7 cores.
+- The peer processes honoured no voucher, so it does not look like the failure at 32b4725.
+- It was not one stall. Refills of over 200 ms fall in every stretch between the grantors' faults, as they do in the runs that pass. The timeline that shows this includes far and waking peers.
+- The check judged 2,369 refills of 5,877, so 24 slow ones decide it. Over all of them the p99 was 451 ms, and 319 to 418 in the five passes since 238ee08.
+
+So the slow tail is in every run, and the verdict turns on how much of it falls in settling time. The same seed gave 113 and 100 ms before. The one change since,
+0ec9f82, acts only on reads that are refused for want of a majority. The report does not say what a refill waited for, so the cause is not known.
+One candidate is a recall of units from another laptop, which takes further trips over home links.
+
+**The storm's refills took 46 ms at p99 on seed 4**, where its other three runs took 3.5 to 5.5. That is within the bound. Three quarter-seconds had a p99 of 41 to 98 ms, and
+the rest after the warm-up at most 16. It is the heaviest run, at 143,000 refills a second on 22 cores. The cause was not traced.
 
 **A failed sync was forgotten.** Found by reading. After a failed `fdatasync`, Linux keeps the pages readable and takes them for
 written. The grantor opened its log again, found the frame, synced to no effect, and could then acknowledge entries that were not on
@@ -106,15 +145,16 @@ Of the tests changed in 5e930fb, db1b65f and aff587f to 238ee08, only the crowdi
 
 ## What a pass does not show
 
-- **Promise 4's 200 ms holds on home links only outside settling time**, which there is about three fifths of the refills. With it, all four runs of
-  `laptops` miss the bound, at 319 to 418 ms. Without it, seed 2 was within 8 ms of failing. Four passes do not show that it never fails.
+- **Promise 4's 200 ms does not hold on home links.** Settling time excuses about three fifths of the refills there. Counting them, all six runs of
+  `laptops` since 238ee08 miss the bound, at 319 to 451 ms. Without them one fails, and seed 2 was within 8 ms of failing.
 - **`laptops` judges under a third of its reads.** At ac2c711 it missed 503, or 2% of the entitled reads, and 4 of them counted. 430 were late, and the cause was not traced.
-  The same seed missed 35 at 238ee08.
+  The same seed missed 35 at 238ee08, and 8 on the final code.
 - **`laptops` passes with no voucher**, so it shows nothing of rings on slow links. Its count leaves out peers that run inside the lab. A peer that is near and sleeps is not played.
-- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99. Only the studio and the storm gave `refill_wait` any first reads to judge.
+- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99, and 819 and 705 on the final code. Only the studio and the storm gave `refill_wait` any first reads to judge.
 - **Real runs stay below 64**: 20 after a revocation, and 45 with no majority. Only the simulation comes near the bound.
-- **`no_reuse` sees a reuse only where no refill was possible.** That was so for 5,087 revoked leaves, and never for want of a majority.
-- **`not_stranded` is loose.** It allowed 241,920 lost units, and 2,770 were lost.
-- **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce.
+- **`leak_bound` counts only reads sent after the acknowledgment.** Earlier ones may end much later. In `laptops` on seed 4, 19 ended after a receipt of 18, the last
+  18.8 s after it. Replies already handed to the network would explain that, but the clients' record cannot show when they were. The simulation counts at the peer.
+- **`no_reuse` sees a reuse only where no refill was possible.** On the final code that was so for 3,289 revoked leaves, and never for want of a majority.
+- **`not_stranded` is loose.** On the final code it allowed 156,672 lost units, and 1,983 were lost.
+- **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce. Only the last sweep of the simulation had them.
 - **All runs were on one machine**, where a crash keeps unsynced writes. No scenario fills a disk, lists a folder or jumps a clock.
-- **Only `hopping` was played at 0ec9f82.**
