@@ -88,6 +88,11 @@ impl<W> Budget<W> {
         }
     }
 
+    /// How long the run took to register, which is all that its first refill knows of its distance.
+    pub fn on_registered(&mut self, took: Duration) {
+        self.pacer.on_commit(took);
+    }
+
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes
     /// out of [`Self::poll_woken`] exactly once.
     pub fn take(&mut self, now: Time, leaf: Leaf, waiter: impl FnOnce() -> W) -> Option<Taken> {
@@ -328,6 +333,7 @@ impl<W> Budget<W> {
         let round_trip = self.pacer.round_trip();
         let Some(line) = self.lines.get_mut(&id) else { return };
         hand_out(id, line, &mut self.woken);
+        line.set_distant(self.pacer.is_distant());
         line.shed(now, round_trip);
         let send_at = match line.urgency(now, self.policy, round_trip) {
             Urgency::None => None,

@@ -5,6 +5,7 @@
 //! on those two. Everything else decides when to ask and when to give back, and can cost only time.
 
 mod account;
+mod appetite;
 mod cache;
 mod itinerary;
 mod line;

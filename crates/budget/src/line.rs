@@ -8,6 +8,7 @@ use countdown_model::refill::{Report, Terms, Update, Verdict};
 use countdown_model::ring::{RingReport, SeatWish, Slip, Voucher};
 use countdown_model::{LineId, Refusal, limits};
 
+use crate::appetite::Appetite;
 use crate::pacer::{BATCHES_IN_FLIGHT, Pacer};
 use crate::policy::{Demand, Stock};
 use crate::seat::{Mint, Seat};
@@ -66,6 +67,8 @@ pub struct Line<W> {
     confirmed: u64,
     unconfirmed: VecDeque<(u64, u64)>,
     share: u8,
+    /// Only on a distant peer.
+    appetite: Option<Appetite>,
     told: Told,
     parked: bool,
     /// Someone else waits for its units.
@@ -114,6 +117,7 @@ impl<W> Line<W> {
             confirmed: 0,
             unconfirmed: VecDeque::new(),
             share: FIRST_SHARE,
+            appetite: None,
             told: Told::default(),
             parked: false,
             recalled: false,
@@ -134,6 +138,10 @@ impl<W> Line<W> {
     pub fn standing_refusal(&self) -> Option<Refusal> {
         let crowded = self.waiters.len() as u64 >= limits::WINDOW;
         self.refused.as_ref().filter(|_| crowded).map(|refused| refused.refusal.clone())
+    }
+
+    pub fn set_distant(&mut self, distant: bool) {
+        self.appetite = distant.then(|| self.appetite.unwrap_or_default());
     }
 
     pub fn on_progress(&mut self, now: Time) {
@@ -191,8 +199,12 @@ impl<W> Line<W> {
         update: Update,
         answers: Option<u64>,
     ) -> Option<Refusal> {
-        if self.account.credit(update.granted) > 0 {
+        let new = self.account.credit(update.granted);
+        if new > 0 {
             (self.progressed, self.refused) = (now, None);
+        }
+        if let Some(appetite) = self.appetite.as_mut().filter(|_| !self.waiters.is_empty()) {
+            appetite.on_refill(new, self.account.taken());
         }
         self.terms = self.terms.take().or(update.terms);
         (self.share, self.heard) = (update.share, now);
@@ -260,6 +272,7 @@ impl<W> Line<W> {
         if idle && !self.demand.is_away() {
             self.demand.end();
             self.share = FIRST_SHARE;
+            self.appetite = self.appetite.map(|_| Appetite::default());
         }
         let unwanted = self.recalled || self.demand.is_away();
         if idle || self.barred || (unwanted && self.waiters.is_empty()) {
@@ -383,7 +396,13 @@ impl<W> Line<W> {
     }
 
     fn need(&self) -> u64 {
-        self.account.used() + self.waiters.len() as u64
+        self.account.used() + self.room().min(self.waiters.len() as u64)
+    }
+
+    /// How many units it may ask for beyond those of unsent replies.
+    fn room(&self) -> u64 {
+        self.appetite
+            .map_or(u64::MAX, |appetite| appetite.units().saturating_sub(self.account.taken()))
     }
 
     /// The granted total that the line has, or has asked for.
@@ -405,6 +424,8 @@ impl<W> Line<W> {
 
     fn stock(&self, policy: Policy, round_trip: Duration) -> Stock {
         let unwelcome = self.barred || self.recalled || self.refused.is_some();
-        if unwelcome { Stock::default() } else { self.demand.stock(policy, self.share, round_trip) }
+        let spare = self.room().saturating_sub(self.waiters.len() as u64);
+        let share = u64::from(self.share).min(spare) as u8;
+        if unwelcome { Stock::default() } else { self.demand.stock(policy, share, round_trip) }
     }
 }

@@ -22,6 +22,7 @@ const LEAST_RETRY: Duration = Duration::from_secs(1);
 const LEAST_SILENCE: Duration = Duration::from_millis(75);
 /// A longer wait is an outage, and says nothing about the next round trip.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(400);
+const DISTANT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub struct Pacer {
@@ -30,6 +31,8 @@ pub struct Pacer {
     /// Smoothed, and the least seen on this connection.
     round_trip: Option<(Duration, Duration)>,
     recent: [Duration; RECENT],
+    /// The least on any connection.
+    quickest: Option<Duration>,
     last_sent: Time,
     unheard_since: Option<Time>,
 }
@@ -44,6 +47,16 @@ struct Sent {
 impl Pacer {
     pub fn round_trip(&self) -> Duration {
         self.round_trip.map_or(Duration::ZERO, |(smoothed, _)| smoothed)
+    }
+
+    /// The grantors have committed something in this time.
+    pub fn on_commit(&mut self, took: Duration) {
+        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+    }
+
+    /// Whether even its quickest commit was slow.
+    pub fn is_distant(&self) -> bool {
+        self.quickest > Some(DISTANT)
     }
 
     /// Since when an answer has been owed and none has come.
@@ -100,6 +113,7 @@ impl Pacer {
             let (smoothed, least) = self.round_trip.unwrap_or((sample, sample));
             // It rises slowly, or a queue that lasts would pass for distance.
             let least = sample.min(least + least / 8_192);
+            self.on_commit(sample);
             self.recent.rotate_left(1);
             self.recent[RECENT - 1] = sample;
             self.round_trip = Some(((7 * smoothed + sample) / 8, least));

@@ -24,7 +24,7 @@ use till::Till;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a stopping peer tries to give its units back. What it keeps is forfeited.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
@@ -94,10 +94,12 @@ impl Peer {
             let _there = refills.enter();
             group.refills()
         };
-        let run = register(&group, whereabouts, advertised).await?;
+        let (run, took) = register(&group, whereabouts, advertised).await?;
         let secret = Hash(std::array::from_fn(|_| group.network().random() as u8));
+        let mut budget = Budget::new(run, Policy::Adaptive, secret);
+        budget.on_registered(took);
         let shared = Arc::new(Shared {
-            till: Till::new(Budget::new(run, Policy::Adaptive, secret)),
+            till: Till::new(budget),
             source,
             nudge: Notify::new(),
             bytes_sent: 0.into(),
@@ -162,20 +164,20 @@ impl Peer {
     }
 }
 
-/// Swaps the device's latest run, as the ledger has it, for a new one.
+/// Swaps the device's latest run, as the ledger has it, for a new one. Also returns how long that commit took.
 async fn register(
     group: &Group,
     whereabouts: Whereabouts,
     address: String,
-) -> Result<RunId, Refusal> {
+) -> Result<(RunId, Duration), Refusal> {
     loop {
         let attempt = async {
             let Answer::Device(myself) = group.query(Query::Myself).await? else {
                 return Err(Refusal::NoMajority);
             };
-            let (previous, address) = (myself.run, address.clone());
+            let (previous, address, asked) = (myself.run, address.clone(), Instant::now());
             match group.command(Command::StartRun { previous, whereabouts, address }).await? {
-                Done::Started(run) => Ok(run),
+                Done::Started(run) => Ok((run, asked.elapsed())),
                 _ => Err(Refusal::NoMajority),
             }
         };
