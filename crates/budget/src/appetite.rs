@@ -1,33 +1,41 @@
 //! How much of a window a distant peer takes at once.
 //!
 //! A unit is out until its reply has left. A peer with a thin link and a backlog would sit on most of
-//! the window for seconds, while nearer peers made do with single units. So it starts small, and
-//! takes more only while its replies keep up.
+//! the window for seconds, while nearer peers made do with single units. So it takes only a few more
+//! than it has lately spent in a refill's round trip.
 
-use countdown_model::limits::WINDOW;
+use std::time::Duration;
 
-const LEAST: u64 = 8;
+use crate::Time;
+
+const HEADROOM: u64 = 8;
 
 /// The most units that one line asks to have out.
 #[derive(Clone, Copy, Debug)]
-pub struct Appetite(u64);
-
-impl Default for Appetite {
-    fn default() -> Self {
-        Self(LEAST)
-    }
+pub struct Appetite {
+    /// What it spent in the last round trip.
+    spent: u64,
+    /// The start of the current one, and the served total then.
+    since: Time,
+    served: u64,
 }
 
 impl Appetite {
-    pub fn units(self) -> u64 {
-        self.0
+    pub fn new(now: Time, served: u64) -> Self {
+        Self { spent: 0, since: now, served }
     }
 
-    /// `new` units have come for waiting reads, while `unsent` replies have yet to leave. It settles at
-    /// twice what the link sends in a refill's round trip.
-    pub fn on_refill(&mut self, new: u64, unsent: u64) {
-        let keeps_up = 2 * unsent < self.0;
-        let units = if keeps_up { self.0 + new } else { self.0.saturating_sub(new) };
-        self.0 = units.clamp(LEAST, WINDOW);
+    pub fn units(self) -> u64 {
+        self.spent + HEADROOM
+    }
+
+    /// The same at a later time, when the line has `served` so many in all.
+    pub fn at(self, now: Time, served: u64, round_trip: Duration) -> Self {
+        let span = now.saturating_sub(self.since);
+        if span <= round_trip {
+            return self;
+        }
+        let spent = (served - self.served) as f64 * round_trip.div_duration_f64(span);
+        Self { spent: spent.round() as u64, since: now, served }
     }
 }

@@ -333,7 +333,7 @@ impl<W> Budget<W> {
         let round_trip = self.pacer.round_trip();
         let Some(line) = self.lines.get_mut(&id) else { return };
         hand_out(id, line, &mut self.woken);
-        line.set_distant(self.pacer.is_distant());
+        line.mind_distance(now, &self.pacer);
         line.shed(now, round_trip);
         let send_at = match line.urgency(now, self.policy, round_trip) {
             Urgency::None => None,

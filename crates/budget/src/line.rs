@@ -140,8 +140,11 @@ impl<W> Line<W> {
         self.refused.as_ref().filter(|_| crowded).map(|refused| refused.refusal.clone())
     }
 
-    pub fn set_distant(&mut self, distant: bool) {
-        self.appetite = distant.then(|| self.appetite.unwrap_or_default());
+    pub fn mind_distance(&mut self, now: Time, pacer: &Pacer) {
+        let served = self.account.served();
+        self.appetite = pacer.is_distant().then(|| {
+            self.appetite.unwrap_or(Appetite::new(now, served)).at(now, served, pacer.round_trip())
+        });
     }
 
     pub fn on_progress(&mut self, now: Time) {
@@ -199,12 +202,8 @@ impl<W> Line<W> {
         update: Update,
         answers: Option<u64>,
     ) -> Option<Refusal> {
-        let new = self.account.credit(update.granted);
-        if new > 0 {
+        if self.account.credit(update.granted) > 0 {
             (self.progressed, self.refused) = (now, None);
-        }
-        if let Some(appetite) = self.appetite.as_mut().filter(|_| !self.waiters.is_empty()) {
-            appetite.on_refill(new, self.account.taken());
         }
         self.terms = self.terms.take().or(update.terms);
         (self.share, self.heard) = (update.share, now);
@@ -272,7 +271,6 @@ impl<W> Line<W> {
         if idle && !self.demand.is_away() {
             self.demand.end();
             self.share = FIRST_SHARE;
-            self.appetite = self.appetite.map(|_| Appetite::default());
         }
         let unwanted = self.recalled || self.demand.is_away();
         if idle || self.barred || (unwanted && self.waiters.is_empty()) {

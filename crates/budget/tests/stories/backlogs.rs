@@ -1,5 +1,9 @@
 //! Reads that have piled up on many peers.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::cluster::Cluster;
 use crate::nearby;
 use crate::world::MS;
 
@@ -14,4 +18,41 @@ fn a_backlog_on_many_peers_drains_in_large_grants() {
     assert_eq!(world.served(), (60..76).sum());
     let refills: u64 = world.peers.iter().map(|peer| peer.budget.stats().refills).sum();
     assert!(refills < world.served() as u64 / 8, "{refills}");
+}
+
+/// The most units that a peer has out for 600 waiting reads, and the round trips that they take, if
+/// its refills take `round_trip` and its link sends `replies` in that time.
+fn backlog_at_a_distance(round_trip: Duration, replies: u64) -> (u64, u64) {
+    const STEPS: u64 = 40;
+    let mut cluster = Cluster::new(10_000, &[]);
+    cluster.runs[0].budget.on_registered(round_trip);
+    cluster.read(0, 0, 600);
+    let (mut under_way, mut most, mut step) = (VecDeque::new(), 0, 0);
+    while cluster.leaves[0].served < 600 {
+        assert!(step < 200 * STEPS);
+        let sendable = (replies * (step + 1) / STEPS - replies * step / STEPS) as usize;
+        let taken = &mut cluster.runs[0].taken;
+        let unsent = taken.split_off(sendable.min(taken.len()));
+        cluster.reply(0);
+        cluster.runs[0].taken = unsent;
+        cluster.poll();
+        under_way.extend(cluster.network.drain(..).map(|message| (step + STEPS / 2, message)));
+        (cluster.now, step) = (cluster.now + round_trip / STEPS as u32, step + 1);
+        while let Some((_, message)) = under_way.pop_front_if(|(due, _)| *due <= step) {
+            cluster.deliver(message);
+        }
+        most = most.max(cluster.units(0).outstanding);
+    }
+    (most, step / STEPS)
+}
+
+#[test]
+fn a_distant_peer_takes_only_as_much_of_the_window_as_its_link_can_spend() {
+    let [near, far] = [40, 200].map(Duration::from_millis);
+    let (near_thin, far_thin) = (backlog_at_a_distance(near, 6), backlog_at_a_distance(far, 6));
+    assert!(near_thin.0 == 48 && far_thin.0 <= 16, "{near_thin:?} {far_thin:?}");
+    assert!(far_thin.1 <= near_thin.1 + 2, "{near_thin:?} {far_thin:?}");
+    let (near_wide, far_wide) =
+        (backlog_at_a_distance(near, 4_000), backlog_at_a_distance(far, 4_000));
+    assert!(far_wide.0 == 48 && far_wide.1 <= near_wide.1 + 6, "{near_wide:?} {far_wide:?}");
 }
