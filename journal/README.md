@@ -6,7 +6,7 @@ Figures here are as measured at the time. The current ones are in [docs/performa
 | Area | Entries |
 |---|---|
 | Start here | [Prior art, and where we depart](prior-art.md), [the baseline](baseline.md) |
-| The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md), [backlogs](backlogs.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md) |
+| The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md), [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md) |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [the log](log-store.md), [order of batches](intake-order.md), [speed](grantor-speed.md), [early commit](early-commit.md), [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md), [units that follow their reader](units-follow-the-reader.md), [refill path](refill-path.md), [intake](intake.md), [serving](serving.md), [its speed](serving-speed.md), [threading](threading.md), [block size](block-size.md) |
 | Content | [The salted folder tree](folder-tree.md), [the library on disk](library-layout.md), [mirrors](mirrors.md) |
