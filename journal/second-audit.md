@@ -1,15 +1,17 @@
 # The second audit
 
-It covers what came after 582f176. Three models that did not write the code checked it, one after the other. The first found a
+It covers what came after 582f176. Four models that did not write the code checked it, one after the other. The first found a
 missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record. The third
-played 14 on the final code: 13 pass, and **`laptops` misses the refill bound again on seed 1**. No safety check failed in any run.
+played 14 at 0ec9f82: 13 pass, and `laptops` missed the refill bound again on seed 1. The fourth played the same 14 on the final code, eb2686a,
+which has the fix. **All 14 pass, but home links still miss the bound if settling time or far peers count, and the fix lets 8 unsent replies stall
+a leaf at a distant peer.** No safety check failed in any run.
 
 ## What is promised, and what presses it
 
 | Promise | Pressed by |
 |---|---|
 | The [five promises](../docs/promises.md) | Every scenario's checks, and the simulation |
-| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 284,260 were honoured on the final code. Only the simulation replays, alters and hoards them |
+| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 277,469 were honoured on the final code. Only the simulation replays, alters and hoards them |
 | Forged vouchers go only so far | Reading, and the trial below. No scenario or seed has a peer that forges |
 | A follower of three applies only what is committed | Every run has three grantors. `hopping` kills the leader just after a revocation, and brings back an old disk |
 | A busy peer's move to another grantor loses and repeats nothing | Reading, and `count_bound` and `not_stranded` wherever peers were busy. Reports do not count the moves |
@@ -71,7 +73,7 @@ The columns are as above. ac2c711 has the first two fixes below, and 0ec9f82 the
 The simulation's seeds 0 to 11,999 ran in a release build at 238ee08 (1,104,383 faults) and at ac2c711 (1,103,859). None failed,
 and both times the most that a leaf got after a revocation was 63.
 
-## Runs on the final code
+## Runs at 0ec9f82
 
 `scripts/fault-scenarios.py 1` and then `4`, at fc96152, whose `crates/` and `src/` are those of 0ec9f82. Seed 4 is new. Each ran once, on the
 same machine, otherwise idle, so "Load" is what the work before had left. The generator was at most 2.2 ms late at p99, and no check was void.
@@ -96,21 +98,69 @@ same machine, otherwise idle, so "Load" is what the work before had left. The ge
 `cargo run -p countdown-sim --example simulate 0 12000`, a debug build, played 1,103,874 faults. No seed failed, and the most that a leaf got
 after a revocation was 63.
 
+## Runs on the final code
+
+The same two commands at 18e6ee4, whose `crates/` and `src/` are those of eb2686a. The seven scenarios and the checker are as at 0ec9f82. Each ran once, on the
+same machine, while a test run was pinned to two of its cores. No check was void. The storm on seed 4 carries a timing doubt, as its generator was 9.5 ms
+late at p99. In the other runs it was at most 3.5 ms late.
+
+| Scenario | Seed | Result | Reads/s | Missed | Refills/s | Refill p99 | Leak: a leaf, all | Most with no majority | Units lost | Vouchers | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| studio | 1 | pass | 29,981 | 0 | 1,665 | 5.0 (5.0) | 0, 0 | - | 0 | 46,905 | 12 |
+| studio | 4 | pass | 29,267 | 0 | 1,611 | 3.0 (3.0) | 0, 0 | - | 0 | 46,526 | 9 |
+| refill-storm | 1 | pass | 130,231 | 0 | 124,515 | 12.0 (12.0) | 0, 0 | - | 0 | 5,104 | 12 |
+| refill-storm | 4 | pass | 149,000 | 0 | 141,031 | 22.0 (22.0) | 0, 0 | - | 0 | 4,419 | 10 |
+| deep-tree | 1 | pass | 15,173 | 4 | 3,349 | 4.5 (7.3) | 0, 0 | 44 | 711 | 17,491 | 18 |
+| deep-tree | 4 | pass | 14,476 | 9 | 3,366 | 3.9 (22.0) | 0, 0 | 46 | 850 | 16,630 | 24 |
+| fan-out | 1 | pass | 22,443 | 206 | 6,253 | 5.5 (104) | 15, 132 | 23 | 0 | 16,040 | 17 |
+| fan-out | 4 | pass | 22,703 | 0 | 6,541 | 5.2 (10.0) | 15, 89 | 20 | 0 | 16,820 | 22 |
+| hostile | 1 | pass | 7,542 | 0 | 2,535 | 4.7 (4.5) | 15, 32 | 33 | 0 | 4,660 | 22 |
+| hostile | 4 | pass | 7,575 | 0 | 2,380 | 4.7 (4.7) | 6, 16 | 25 | 0 | 5,786 | 25 |
+| laptops | 1 | pass | 724 | 11 | 182 | 121 (352) | 0, 0 | - | 0 | 0 | 17 |
+| laptops | 4 | pass | 741 | 34 | 173 | 129 (287) | 0, 0 | - | 0 | 0 | 20 |
+| hopping | 1 | pass | 17,166 | 74 | 1,946 | 5.5 (46.1) | 16, 40 | 39 | 186 | 48,017 | 9 |
+| hopping | 4 | pass | 17,792 | 34 | 1,995 | 4.2 (33.8) | 24, 41 | 43 | 163 | 49,071 | 9 |
+
+The same sweep of the simulation, a debug build, played 1,103,790 faults. No seed failed, and the most that a leaf got after a revocation was 63.
+
 ## Findings
 
-**`laptops` failed `refill_wait` on seed 1, with 287 ms against 200. It is open.** Every other check of that run passed. It was not played again, and its report shows this:
+**At a distant peer, 8 unsent replies stall the leaf's other reads. It is open.** Found by reading eb2686a. `Line::room` is 8, plus what the line spent in
+its last round trip, less its unsent replies. Once those stop leaving, it is zero and the line asks for nothing, however empty the window. A trial with the real
+`Budget` and `Ledger` held replies unsent for 3 s, and then made one more read:
+
+| Round trip, ms | Unsent replies | The next read |
+|---|---|---|
+| 40 | 7, 8 or 47 | Gets a unit after 40 ms |
+| 200 | 7 | Gets a unit after 200 ms |
+| 200 | 8 | Is refused after 8 s as `WindowHeld`, naming no peer, with 8 of 64 units out |
+
+By reading, one stopped process or silently dead connection can so block the holder's other connections to that peer, for that leaf, until the peer cuts it off
+after 60 s. A near peer needs 48 such replies. It was not tried over real connections. The change only lowers what a line asks for, and reading found no way from it to
+a breach of promises 1, 2, 3 or 5.
+
+**Far peers' refills waited about twice as long at p99 after the fix.** `refill_wait` does not judge them. In `laptops` they went from 901 to 1,868 ms on seed 1, and from
+1,278 to 2,425 on seed 4. Each figure is from one run, of 195 to 355 refills, timed from the oldest waiting read. The p99 of all reads did not rise: 1,933 to 1,802 ms, and 3,998 to 3,211.
+
+**A peer that was once near is never taken for distant.** Found by reading. The pacer keeps the quickest commit of the whole run, so a laptop that travels without a restart
+takes 48 units as before.
+
+**`fan-out` missed 206 reads on seed 1**, where its five earlier runs in these tables missed none. All fell in the half second in which the three crashed grantors came back, which is settling
+time, and 194 were refused for want of a majority. The cause was not traced.
+
+**At 0ec9f82, `laptops` failed `refill_wait` on seed 1, with 287 ms against 200. It passes on the final code, with 121.** [Distant peers](distant-peers.md) has the cause and the fix. Two passes
+do not show that it is gone, as the code before also passed most runs. Every other check of the failed run passed, and its report shows this:
 
 - The run is valid. The generator was 0.2 ms late at p99, and the whole run used 0.7 cores.
 - The peer processes honoured no voucher, so it does not look like the failure at 32b4725.
 - It was not one stall. Refills of over 200 ms fall in every stretch between the grantors' faults, as they do in the runs that pass. The timeline that shows this includes far and waking peers.
-- The check judged 2,369 refills of 5,877, so 24 slow ones decide it. Over all of them the p99 was 451 ms, and 319 to 418 in the five passes since 238ee08.
+- The check judged 2,369 refills of 5,877, so 24 slow ones decide it. Over all of them the p99 was 451 ms, and 319 to 418 in the five passes from 238ee08 to 0ec9f82.
 
-So the slow tail is in every run, and the verdict turns on how much of it falls in settling time. The same seed gave 113 and 100 ms before. The one change since,
-0ec9f82, acts only on reads that are refused for want of a majority. The report does not say what a refill waited for, so the cause is not known.
-One candidate is a recall of units from another laptop, which takes further trips over home links.
+So the slow tail is in every run, and the verdict turns on how much of it falls in settling time. The same seed gave 113 and 100 ms before. The one change between,
+0ec9f82, acts only on reads that are refused for want of a majority.
 
-**The storm's refills took 46 ms at p99 on seed 4**, where its other three runs took 3.5 to 5.5. That is within the bound. Three quarter-seconds had a p99 of 41 to 98 ms, and
-the rest after the warm-up at most 16. It is the heaviest run, at 143,000 refills a second on 22 cores. The cause was not traced.
+**The storm's refills took 46 ms at p99 on seed 4 at 0ec9f82**, where its three runs before took 3.5 to 5.5. That is within the bound. Three quarter-seconds had a p99 of 41 to 98 ms, and
+the rest after the warm-up at most 16. It is the heaviest run, at 143,000 refills a second on 22 cores. The cause was not traced. On the final code that seed took 22 ms.
 
 **A failed sync was forgotten.** Found by reading. After a failed `fdatasync`, Linux keeps the pages readable and takes them for
 written. The grantor opened its log again, found the frame, synced to no effect, and could then acknowledge entries that were not on
@@ -145,16 +195,16 @@ Of the tests changed in 5e930fb, db1b65f and aff587f to 238ee08, only the crowdi
 
 ## What a pass does not show
 
-- **Promise 4's 200 ms does not hold on home links.** Settling time excuses about three fifths of the refills there. Counting them, all six runs of
-  `laptops` since 238ee08 miss the bound, at 319 to 451 ms. Without them one fails, and seed 2 was within 8 ms of failing.
+- **Promise 4's 200 ms does not hold on home links.** Settling time excuses about three fifths of the refills there. Counting them, all eight runs of
+  `laptops` here since 238ee08 miss the bound, at 287 to 451 ms, and the two on the final code at 352 and 287. Without them one failed before the fix, and seed 2 was within 8 ms of failing.
 - **`laptops` judges under a third of its reads.** At ac2c711 it missed 503, or 2% of the entitled reads, and 4 of them counted. 430 were late, and the cause was not traced.
-  The same seed missed 35 at 238ee08, and 8 on the final code.
+  The same seed missed 35 at 238ee08, 8 at 0ec9f82, and 11 on the final code.
 - **`laptops` passes with no voucher**, so it shows nothing of rings on slow links. Its count leaves out peers that run inside the lab. A peer that is near and sleeps is not played.
-- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99, and 819 and 705 on the final code. Only the studio and the storm gave `refill_wait` any first reads to judge.
-- **Real runs stay below 64**: 20 after a revocation, and 45 with no majority. Only the simulation comes near the bound.
-- **`leak_bound` counts only reads sent after the acknowledgment.** Earlier ones may end much later. In `laptops` on seed 4, 19 ended after a receipt of 18, the last
+- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99, 819 and 705 at 0ec9f82, and up to 1,114 on the final code. Only the studio and the storm gave `refill_wait` any first reads to judge.
+- **Real runs stay below 64**: 24 after a revocation, and 46 with no majority. Only the simulation comes near the bound.
+- **`leak_bound` counts only reads sent after the acknowledgment.** Earlier ones may end much later. In `laptops` on seed 4 at 0ec9f82, 19 ended after a receipt of 18, the last
   18.8 s after it. Replies already handed to the network would explain that, but the clients' record cannot show when they were. The simulation counts at the peer.
-- **`no_reuse` sees a reuse only where no refill was possible.** On the final code that was so for 3,289 revoked leaves, and never for want of a majority.
-- **`not_stranded` is loose.** On the final code it allowed 156,672 lost units, and 1,983 were lost.
-- **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce. Only the last sweep of the simulation had them.
+- **`no_reuse` sees a reuse only where no refill was possible.** On the final code that was so for 3,358 revoked leaves, and never for want of a majority.
+- **`not_stranded` is loose.** On the final code it allowed 156,672 lost units, and 1,910 were lost.
+- **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce. Only the last two sweeps of the simulation had them.
 - **All runs were on one machine**, where a crash keeps unsynced writes. No scenario fills a disk, lists a folder or jumps a clock.
