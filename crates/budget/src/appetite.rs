@@ -9,6 +9,8 @@ use std::time::Duration;
 use crate::Time;
 
 const HEADROOM: u64 = 8;
+/// Replies that are stuck on one connection must not stop the reads of another.
+const LEAST_ROOM: u64 = 2;
 
 /// The most units that one line asks to have out.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +27,9 @@ impl Appetite {
         Self { spent: 0, since: now, served }
     }
 
-    pub fn units(self) -> u64 {
-        self.spent + HEADROOM
+    /// How many units to ask for beyond those of `unsent` replies.
+    pub fn room(self, unsent: u64) -> u64 {
+        (self.spent + HEADROOM).saturating_sub(unsent).max(LEAST_ROOM)
     }
 
     /// The same at a later time, when the line has `served` so many in all.

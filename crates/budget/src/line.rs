@@ -399,8 +399,7 @@ impl<W> Line<W> {
 
     /// How many units it may ask for beyond those of unsent replies.
     fn room(&self) -> u64 {
-        self.appetite
-            .map_or(u64::MAX, |appetite| appetite.units().saturating_sub(self.account.taken()))
+        self.appetite.map_or(u64::MAX, |appetite| appetite.room(self.account.taken()))
     }
 
     /// The granted total that the line has, or has asked for.

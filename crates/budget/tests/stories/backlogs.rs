@@ -56,3 +56,18 @@ fn a_distant_peer_takes_only_as_much_of_the_window_as_its_link_can_spend() {
         (backlog_at_a_distance(near, 4_000), backlog_at_a_distance(far, 4_000));
     assert!(far_wide.0 == 48 && far_wide.1 <= near_wide.1 + 6, "{near_wide:?} {far_wide:?}");
 }
+
+#[test]
+fn replies_that_are_stuck_at_a_distant_peer_do_not_stop_its_other_reads() {
+    let mut cluster = Cluster::new(10_000, &[]);
+    cluster.runs[0].budget.on_registered(200 * MS);
+    for unsent in 1..=30 {
+        cluster.read(0, 0, 1);
+        cluster.poll();
+        cluster.now += 200 * MS;
+        for _ in ["the batch", "its answer"] {
+            std::mem::take(&mut cluster.network).into_iter().for_each(|one| cluster.deliver(one));
+        }
+        assert_eq!(cluster.runs[0].taken.len(), unsent);
+    }
+}
