@@ -1,17 +1,18 @@
 # The second audit
 
-It covers what came after 582f176. Four models that did not write the code checked it, one after the other. The first found a
+It covers what came after 582f176. Five models that did not write the code checked it, one after the other. The first found a
 missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record. The third
-played 14 at 0ec9f82: 13 pass, and `laptops` missed the refill bound again on seed 1. The fourth played the same 14 on the final code, eb2686a,
-which has the fix. **All 14 pass, but home links still miss the bound if settling time or far peers count, and the fix lets 8 unsent replies stall
-a leaf at a distant peer.** No safety check failed in any run.
+played 14 at 0ec9f82: 13 pass, and `laptops` missed the refill bound again on seed 1. The fourth played the same 14 at eb2686a,
+which has the fix. All pass, but it found a stall at distant peers. The fifth played seven on the final code, 448a7b8. **All seven pass and the stall is
+fixed. Two things are open: home links miss the bound if settling time or far peers count, and a distant peer whose replies leave slowly can again gather 48
+units of a window.** No safety check failed in any run.
 
 ## What is promised, and what presses it
 
 | Promise | Pressed by |
 |---|---|
 | The [five promises](../docs/promises.md) | Every scenario's checks, and the simulation |
-| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 277,469 were honoured on the final code. Only the simulation replays, alters and hoards them |
+| Vouchers leave the window as it is, and each is honoured once | `hopping`, and every other scenario but `laptops`: 138,440 were honoured on the final code. Only the simulation replays, alters and hoards them |
 | Forged vouchers go only so far | Reading, and the trial below. No scenario or seed has a peer that forges |
 | A follower of three applies only what is committed | Every run has three grantors. `hopping` kills the leader just after a revocation, and brings back an old disk |
 | A busy peer's move to another grantor loses and repeats nothing | Reading, and `count_bound` and `not_stranded` wherever peers were busy. Reports do not count the moves |
@@ -98,7 +99,7 @@ same machine, otherwise idle, so "Load" is what the work before had left. The ge
 `cargo run -p countdown-sim --example simulate 0 12000`, a debug build, played 1,103,874 faults. No seed failed, and the most that a leaf got
 after a revocation was 63.
 
-## Runs on the final code
+## Runs at eb2686a
 
 The same two commands at 18e6ee4, whose `crates/` and `src/` are those of eb2686a. The seven scenarios and the checker are as at 0ec9f82. Each ran once, on the
 same machine, while a test run was pinned to two of its cores. No check was void. The storm on seed 4 carries a timing doubt, as its generator was 9.5 ms
@@ -123,32 +124,64 @@ late at p99. In the other runs it was at most 3.5 ms late.
 
 The same sweep of the simulation, a debug build, played 1,103,790 faults. No seed failed, and the most that a leaf got after a revocation was 63.
 
+## Runs on the final code
+
+`scripts/fault-scenarios.py 1` at 448a7b8, once, on the same machine, with the same scenarios and checker. Other work on it was not recorded. No check was void, no run
+carries a timing doubt, and the generator was at most 3.7 ms late at p99. This check did not play seed 4 or the simulation.
+
+| Scenario | Seed | Result | Reads/s | Missed | Refills/s | Refill p99 | Leak: a leaf, all | Most with no majority | Units lost | Vouchers | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| studio | 1 | pass | 29,981 | 0 | 1,659 | 3.4 (3.4) | 0, 0 | - | 0 | 46,790 | 12 |
+| refill-storm | 1 | pass | 130,270 | 0 | 124,619 | 12.0 (12.0) | 0, 0 | - | 0 | 5,184 | 10 |
+| deep-tree | 1 | pass | 15,174 | 4 | 3,323 | 3.9 (9.0) | 0, 0 | 37 | 659 | 17,918 | 17 |
+| fan-out | 1 | pass | 22,435 | 0 | 6,289 | 23.0 (46.1) | 15, 118 | 33 | 0 | 16,428 | 16 |
+| hostile | 1 | pass | 7,542 | 0 | 2,523 | 4.5 (4.5) | 21, 29 | 33 | 0 | 4,663 | 17 |
+| laptops | 1 | pass | 724 | 131 | 183 | 113 (352) | 0, 0 | - | 0 | 0 | 14 |
+| hopping | 1 | pass | 17,167 | 70 | 1,882 | 24.1 (46.1) | 16, 33 | 43 | 149 | 47,457 | 7 |
+
+Three results are worse than on the same seed at eb2686a. Each is from one run, and no cause was traced:
+
+- In `laptops`, far peers' refills took 3,342 ms at p99, against 1,868.
+- `laptops` missed 131 reads, against 11, all in settling time. The p99 of all its reads was 3,539 ms, against 1,802.
+- Refills in `fan-out` and `hopping` took 23 and 24 ms at p99, against 5.5.
+
 ## Findings
 
-**At a distant peer, 8 unsent replies stall the leaf's other reads. It is open.** Found by reading eb2686a. `Line::room` is 8, plus what the line spent in
-its last round trip, less its unsent replies. Once those stop leaving, it is zero and the line asks for nothing, however empty the window. A trial with the real
-`Budget` and `Ledger` held replies unsent for 3 s, and then made one more read:
+**At eb2686a, 8 unsent replies at a distant peer stalled the leaf's other reads. 448a7b8 fixes it.** Found by reading. `Line::room` fell to zero once those replies
+stopped leaving, so the line asked for nothing, however empty the window. It is now at least 2. A trial with the real `Budget` and `Ledger` held replies unsent, and then made one more read:
 
-| Round trip, ms | Unsent replies | The next read |
+| Round trip, ms | Unsent replies | The next read at eb2686a | At 448a7b8 |
+|---|---|---|---|
+| 40 | 7, 8 or 47 | Gets a unit after 40 ms | The same |
+| 200 | 7 | Gets a unit after 200 ms | The same |
+| 200 | 8 | Is refused after 8 s as `WindowHeld`, with 8 of 64 units out | Gets a unit after 200 ms |
+| 200 | 9, 30, 46 or 47 | Not tried | Gets a unit after 200 ms |
+| 40 or 200 | 48 | Not tried | Is refused after 8 s as `WindowHeld`, naming no peer |
+
+So near and distant peers now stop at the same 48, the most that one peer may hold. It was not tried over real connections. The change only alters what a line asks for, and reading
+found no way from it to a breach of promises 1, 2, 3 or 5.
+
+**A distant peer whose replies leave slowly can again gather 48 units. It is open.** The line always asks for 2 more, so its unsent replies grow whenever fewer than 2 leave in a round trip. That is
+the hoarding that eb2686a was meant to stop, though it now takes seconds. The same trial ran for 20 s with 600 waiting reads and a round trip of 200 ms:
+
+| Replies that leave each second | Most unsent | Reached after |
 |---|---|---|
-| 40 | 7, 8 or 47 | Gets a unit after 40 ms |
-| 200 | 7 | Gets a unit after 200 ms |
-| 200 | 8 | Is refused after 8 s as `WindowHeld`, naming no peer, with 8 of 64 units out |
+| 0 | 48 | 4.2 s |
+| 2.5 | 48 | 5.8 s |
+| 5 | 47 | 8.2 s |
+| 10 | 9 | 0.6 s |
+| 30 | 8 | 0.2 s |
 
-By reading, one stopped process or silently dead connection can so block the holder's other connections to that peer, for that leaf, until the peer cuts it off
-after 60 s. A near peer needs 48 such replies. It was not tried over real connections. The change only lowers what a line asks for, and reading found no way from it to
-a breach of promises 1, 2, 3 or 5.
-
-**Far peers' refills waited about twice as long at p99 after the fix.** `refill_wait` does not judge them. In `laptops` they went from 901 to 1,868 ms on seed 1, and from
+**Far peers' refills waited about twice as long at p99 at eb2686a as before it.** `refill_wait` does not judge them. In `laptops` they went from 901 to 1,868 ms on seed 1, and from
 1,278 to 2,425 on seed 4. Each figure is from one run, of 195 to 355 refills, timed from the oldest waiting read. The p99 of all reads did not rise: 1,933 to 1,802 ms, and 3,998 to 3,211.
 
 **A peer that was once near is never taken for distant.** Found by reading. The pacer keeps the quickest commit of the whole run, so a laptop that travels without a restart
 takes 48 units as before.
 
-**`fan-out` missed 206 reads on seed 1**, where its five earlier runs in these tables missed none. All fell in the half second in which the three crashed grantors came back, which is settling
+**`fan-out` missed 206 reads on seed 1 at eb2686a**, where its five earlier runs in these tables missed none. All fell in the half second in which the three crashed grantors came back, which is settling
 time, and 194 were refused for want of a majority. The cause was not traced.
 
-**At 0ec9f82, `laptops` failed `refill_wait` on seed 1, with 287 ms against 200. It passes on the final code, with 121.** [Distant peers](distant-peers.md) has the cause and the fix. Two passes
+**At 0ec9f82, `laptops` failed `refill_wait` on seed 1, with 287 ms against 200. It passes at eb2686a with 121, and on the final code with 113.** [Distant peers](distant-peers.md) has the cause and the fix. Three passes
 do not show that it is gone, as the code before also passed most runs. Every other check of the failed run passed, and its report shows this:
 
 - The run is valid. The generator was 0.2 ms late at p99, and the whole run used 0.7 cores.
@@ -160,7 +193,7 @@ So the slow tail is in every run, and the verdict turns on how much of it falls 
 0ec9f82, acts only on reads that are refused for want of a majority.
 
 **The storm's refills took 46 ms at p99 on seed 4 at 0ec9f82**, where its three runs before took 3.5 to 5.5. That is within the bound. Three quarter-seconds had a p99 of 41 to 98 ms, and
-the rest after the warm-up at most 16. It is the heaviest run, at 143,000 refills a second on 22 cores. The cause was not traced. On the final code that seed took 22 ms.
+the rest after the warm-up at most 16. It is the heaviest run, at 143,000 refills a second on 22 cores. The cause was not traced. At eb2686a that seed took 22 ms.
 
 **A failed sync was forgotten.** Found by reading. After a failed `fdatasync`, Linux keeps the pages readable and takes them for
 written. The grantor opened its log again, found the frame, synced to no effect, and could then acknowledge entries that were not on
@@ -195,16 +228,16 @@ Of the tests changed in 5e930fb, db1b65f and aff587f to 238ee08, only the crowdi
 
 ## What a pass does not show
 
-- **Promise 4's 200 ms does not hold on home links.** Settling time excuses about three fifths of the refills there. Counting them, all eight runs of
-  `laptops` here since 238ee08 miss the bound, at 287 to 451 ms, and the two on the final code at 352 and 287. Without them one failed before the fix, and seed 2 was within 8 ms of failing.
+- **Promise 4's 200 ms does not hold on home links.** Settling time excuses about three fifths of the refills there. Counting them, all nine runs of
+  `laptops` here since 238ee08 miss the bound, at 287 to 451 ms, and the one on the final code at 352. Without them one failed before the fix, and seed 2 was within 8 ms of failing.
 - **`laptops` judges under a third of its reads.** At ac2c711 it missed 503, or 2% of the entitled reads, and 4 of them counted. 430 were late, and the cause was not traced.
-  The same seed missed 35 at 238ee08, 8 at 0ec9f82, and 11 on the final code.
+  The same seed missed 35 at 238ee08, 8 at 0ec9f82, 11 at eb2686a, and 131 on the final code.
 - **`laptops` passes with no voucher**, so it shows nothing of rings on slow links. Its count leaves out peers that run inside the lab. A peer that is near and sleeps is not played.
-- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99, 819 and 705 at 0ec9f82, and up to 1,114 on the final code. Only the studio and the storm gave `refill_wait` any first reads to judge.
+- **Warm-up is left out.** Counting it, the storm's first reads took 434 and 573 ms at p99, 819 and 705 at 0ec9f82, and up to 1,114 at eb2686a. Only the studio and the storm gave `refill_wait` any first reads to judge.
 - **Real runs stay below 64**: 24 after a revocation, and 46 with no majority. Only the simulation comes near the bound.
 - **`leak_bound` counts only reads sent after the acknowledgment.** Earlier ones may end much later. In `laptops` on seed 4 at 0ec9f82, 19 ended after a receipt of 18, the last
   18.8 s after it. Replies already handed to the network would explain that, but the clients' record cannot show when they were. The simulation counts at the peer.
-- **`no_reuse` sees a reuse only where no refill was possible.** On the final code that was so for 3,358 revoked leaves, and never for want of a majority.
-- **`not_stranded` is loose.** On the final code it allowed 156,672 lost units, and 1,910 were lost.
+- **`no_reuse` sees a reuse only where no refill was possible.** At eb2686a that was so for 3,358 revoked leaves, and never for want of a majority.
+- **`not_stranded` is loose.** At eb2686a it allowed 156,672 lost units, and 1,910 were lost.
 - **A release build lacks the Raft library's assertions**, one of which found the stale entry of 1c1ffce. Only the last two sweeps of the simulation had them.
 - **All runs were on one machine**, where a crash keeps unsynced writes. No scenario fills a disk, lists a folder or jumps a clock.
