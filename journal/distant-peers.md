@@ -32,7 +32,10 @@ Not built: a fixed cap, which would slow a distant data centre for good. And rea
 On a thin link, none: in a story, 600 reads take 101 round trips with 15 units or with 48. On a wide one the ramp costs six round trips, 19 against 13, for each
 new run of reads. Peers within 100 ms are unchanged, so a near laptop that sleeps with 48 units can still do the same harm.
 
-Distant peers' own refills, which no check judges, about doubled at p99: from 901 to 1,868 ms and from 1,278 to 2,425, one run each. The p99 of all reads did not rise.
+Distant peers' own refills, which no check judges, about doubled at p99: from 901 to 1,868 ms and from 1,278 to 2,425, one run each at `eb2686a`. The p99 of all reads did not rise there.
 
 That version also had a stall, which the checker found by reading: with 8 replies stuck on one connection, the line asked for nothing, and the holder's other reads
 were refused after 8 s. It now always asks for 2 more. The table above is from before that change.
+
+The floor has its own price. A link that sends fewer than 2 replies in a round trip gathers 48 units again, in 4 to 8 s. And the one run of `laptops` since then passed at 113 ms, but
+had worse tails: 3,342 ms for distant peers' refills, and 3,539 for all reads, against 1,802. Earlier runs ranged that widely for reads, so one run does not show the cause.

@@ -12,7 +12,7 @@ const HEADROOM: u64 = 8;
 /// Replies that are stuck on one connection must not stop the reads of another.
 const LEAST_ROOM: u64 = 2;
 
-/// The most units that one line asks to have out.
+/// How fast one line spends, and so how many units it asks for.
 #[derive(Clone, Copy, Debug)]
 pub struct Appetite {
     /// What it spent in the last round trip.
