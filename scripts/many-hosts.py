@@ -1,0 +1,213 @@
+#!/usr/bin/env python3
+"""Plays a scenario for many machines on this one, with a network namespace for each.
+
+Needs root, iproute2, Python 3.11 and `cargo build --release --workspace --bins --examples`. No
+packet leaves the namespaces. It exits as `countdown-lab merge` does.
+"""
+
+import argparse
+import contextlib
+import fcntl
+import itertools
+import os
+import signal
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import tomllib
+
+ROUTER = "10.9.255.254"
+MTU = 60_000
+TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("scenario")
+    add("--out", type=Path, required=True, help="for summaries, logs and the report")
+    add("--faults", help="cuts and crashes to apply, as the lab's --faults lists them")
+    add("--seed", help="instead of the scenario's own")
+    add("--packets", type=int, help="that a grantor's machine passes in a second [default: any]")
+    add("--weight", type=int, default=1, help="how many of those a device's packet stands for")
+    add("--delay-us", type=int, default=500, help="that each takes on top [default: 500]")
+    add("--lead", type=int, default=20, help="seconds for set-up [default: 20]")
+    add("--programs", type=Path, default=Path(__file__).resolve().parent.parent / "target/release")
+    add("--inside", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def ip(*commands: str, inside: tuple[str, ...] = ()) -> None:
+    subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def address_of(index: int) -> str:
+    return f"10.9.{index // 250}.{index % 250 + 1}"
+
+
+def open_tun(name: str) -> int:
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
+    return device
+
+
+class Host:
+    """One machine: a namespace, its cable to the router, and its lab."""
+
+    cables = itertools.count()
+
+    def __init__(self, index: int, cores: set[int], grantors: list[str], args: argparse.Namespace):
+        self.index, self.cores, self.grantors, self.args = index, cores, grantors, args
+        self.address = address_of(index)
+
+    def power_on(self, command: list[str]) -> None:
+        # When the first process of a PID namespace dies, so does every other in it.
+        isolate = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+        wait_for_cable = ["sh", "-c", 'echo; read _; "$@" >&2; echo $?', "-"]
+        pin = ["taskset", "-c", ",".join(map(str, self.cores))]
+        with (self.args.out / f"machine-{self.index}.log").open("a") as log:
+            self.lab = subprocess.Popen(
+                [*isolate, *wait_for_cable, *pin, *command, "--index", str(self.index)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                bufsize=0,
+            )
+        self.lab.stdout.readline()
+        self.plug_in()
+        self.lab.stdin.write(b"\n")
+
+    def plug_in(self) -> None:
+        number, self.tunnel = next(self.cables), None
+        self.cable, card = f"cable{number}", f"card{number}"
+        if self.address in self.grantors and self.args.packets:
+            ends = [open_tun(card), open_tun(self.cable)]
+            numbers = [self.args.packets, self.args.delay_us, self.args.weight]
+            rate = [*map(str, numbers), *self.grantors]
+            program = self.args.programs / "examples/tunnel"
+            self.tunnel = subprocess.Popen([program, *rate], stdin=ends[0], stdout=ends[1])
+            for end in ends:
+                os.close(end)
+        else:
+            ip(f"link add {self.cable} type veth peer name {card}")
+        ip(
+            f"link set {card} netns {self.lab.pid}",
+            f"link set {self.cable} mtu {MTU} txqueuelen 16384 up",
+            f"route add {self.address} dev {self.cable}",
+        )
+        ip(
+            "link set lo up",
+            f"address add {self.address} dev {card}",
+            f"link set {card} mtu {MTU} txqueuelen 16384 up",
+            f"route add default via {ROUTER} dev {card} onlink",
+            inside=("nsenter", "--net", "--target", str(self.lab.pid)),
+        )
+
+    def power_off(self) -> None:
+        """The cable goes first, so that nobody hears its connections close."""
+        ip(f"link set {self.cable} down")
+        for process in filter(None, [self.lab, self.tunnel]):
+            process.send_signal(signal.SIGKILL)
+            process.wait()
+
+    def packets(self) -> int:
+        for line in Path("/proc/net/dev").read_text().splitlines():
+            name, *counts = line.split()
+            if name == f"{self.cable}:":
+                return int(counts[1]) + int(counts[9])
+        return 0
+
+
+def find_hosts(targets: str | list[str], hosts: list[Host], groups: list[str]) -> list[Host]:
+    found = []
+    for target in [targets] if isinstance(targets, str) else targets:
+        kind, _, number = target.rpartition("-")
+        if kind in ("machine", "grantor"):
+            found.append(hosts[int(number)])
+        elif target == "all" or target in groups:
+            found += [it for it, group in zip(hosts, groups, strict=True) if target in ("all", group)]
+        else:
+            sys.exit(f"error: {target!r} is not a machine, a grantor or a group of machines")
+    return found
+
+
+def steps_of(
+    fault: dict, find: Callable[..., list[Host]], command: list[str]
+) -> list[tuple[float, Callable[[], None]]]:
+    """When to do and undo `fault`."""
+    targets, start, end = find(fault["target"]), fault["at_s"], fault["at_s"] + fault["for_s"]
+    if fault["do"] == "crash":
+        off = [(start, host.power_off) for host in targets]
+        return off + [(end, partial(host.power_on, command)) for host in targets]
+    if fault["do"] != "cut":
+        sys.exit(f"error: only `cut` and `crash` can be applied, not {fault['do']!r}")
+    others = [host for host in find(fault["from"]) if host not in targets]
+    pairs = [(one.address, other.address) for one in targets for other in others]
+    rules = [f"from {a} to {b} blackhole" for pair in pairs for a, b in (pair, pair[::-1])]
+    return [
+        (at, partial(ip, *(f"rule {verb} {rule}" for rule in rules)))
+        for at, verb in [(start, "add"), (end, "del")]
+    ]
+
+
+def play(args: argparse.Namespace, scratch: str) -> int:
+    lab, story = str(args.programs / "countdown-lab"), [args.scenario, "--size", "full"]
+    story += ["--seed", args.seed] if args.seed else []
+    plan = subprocess.run([lab, "plan", *story], capture_output=True, text=True, check=True)
+    machines = [line.split() for line in plan.stdout.splitlines() if line.split()[0].isdigit()]
+    groups, cores = [line[-1] for line in machines], itertools.cycle(os.sched_getaffinity(0))
+    grantors = [address_of(index) for index, group in enumerate(groups) if group == "grantors"]
+    hosts = [
+        Host(index, set(itertools.islice(cores, int(line[1]))), grantors, args)
+        for index, line in enumerate(machines)
+    ]
+    story += ["--faults", args.faults] if args.faults else []
+    start = int(time.time()) + args.lead
+    command = [lab, "run", *story, "--start", str(start), "--out", str(args.out)]
+    command += ["--scratch", scratch, "--hosts", ",".join(host.address for host in hosts)]
+
+    faults = tomllib.loads(Path(args.faults).read_text())["faults"] if args.faults else []
+    find = partial(find_hosts, hosts=hosts, groups=groups)
+    steps = [step for fault in faults for step in steps_of(fault, find, command)]
+    scenario = tomllib.loads(Path(args.scenario).read_text())
+    span, counts = (scenario["warmup_s"], scenario["duration_s"]), []
+    if args.packets and not faults:
+        steps += [(at, lambda: counts.append([it.packets() for it in find("grantors")])) for at in span]
+
+    for host in hosts:
+        host.power_on(command)
+    for at, step in sorted(steps, key=lambda step: step[0]):
+        time.sleep(max(0, start + at - time.time()))
+        step()
+    failed = [host.index for host in hosts if host.lab.stdout.readline().strip() != b"0"]
+    if counts:
+        rates = [(after - before) // int(span[1] - span[0]) for before, after in zip(*counts, strict=True)]
+        print(f"packets a second at each grantor: {rates}", flush=True)
+    if failed:
+        print(f"error: the lab failed on machines {failed}; see {args.out}", file=sys.stderr)
+        return 2
+    summaries = [str(args.out / f"summary-{host.index}.bin") for host in hosts]
+    return subprocess.run([lab, "merge", *story, *summaries, "--out", str(args.out)]).returncode
+
+
+def main() -> int:
+    args = parse_arguments()
+    if not args.inside:
+        isolate = ["--net", "--pid", "--mount-proc", "--kill-child"]
+        os.execvp("unshare", ["unshare", *isolate, sys.executable, *sys.argv, "--inside"])
+    args.out.mkdir(parents=True, exist_ok=True)
+    ip("link set lo up", f"address add {ROUTER} dev lo")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    with contextlib.suppress(KeyboardInterrupt), tempfile.TemporaryDirectory() as scratch:
+        return play(args, scratch)
+    return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())
