@@ -60,6 +60,7 @@ pub struct Budget<W> {
     /// Lines to report, and by when.
     queue: VecDeque<LineId>,
     send_at: Option<Time>,
+    urgent: bool,
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
     pacer: Pacer,
     mint: Mint,
@@ -80,6 +81,7 @@ impl<W> Budget<W> {
             closed: None,
             queue: VecDeque::new(),
             send_at: None,
+            urgent: false,
             timers: BinaryHeap::new(),
             pacer: Pacer::default(),
             mint: Mint::new(secret),
@@ -275,6 +277,7 @@ impl<W> Budget<W> {
             reports.push(line.report(id, sequence, self.policy, self.pacer.round_trip()));
         }
         self.send_at = self.send_at.filter(|_| !self.queue.is_empty());
+        self.urgent = false;
         self.pacer.on_send(now, ids);
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
@@ -302,7 +305,7 @@ impl<W> Budget<W> {
     }
 
     fn batch_at(&self) -> Option<Time> {
-        Some(self.send_at?.max(self.pacer.ready_at()?))
+        Some(self.send_at?.max(self.pacer.ready_at(self.urgent)?))
     }
 
     fn line_for(&mut self, leaf: Leaf) -> Result<(LineId, &mut Line<W>), Refusal> {
@@ -337,10 +340,17 @@ impl<W> Budget<W> {
         line.shed(now, round_trip);
         let send_at = match line.urgency(now, self.policy, round_trip) {
             Urgency::None => None,
+            Urgency::Along => {
+                if !std::mem::replace(&mut line.queued, true) {
+                    self.queue.push_back(id);
+                }
+                None
+            }
             Urgency::Soon => Some(now + SETTLE_DELAY),
             Urgency::Now => Some(now),
         };
         if let Some(at) = send_at {
+            self.urgent |= !line.waiters.is_empty();
             self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
             if !std::mem::replace(&mut line.queued, true) {
                 self.queue.push_back(id);

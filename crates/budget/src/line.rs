@@ -44,6 +44,8 @@ const CARRIED_SHARE: u8 = (limits::WINDOW * 3 / 4) as u8;
 pub enum Urgency {
     #[default]
     None,
+    /// With the next batch, whenever that is.
+    Along,
     /// With the next batch, or after a short delay.
     Soon,
     Now,
@@ -313,6 +315,8 @@ impl<W> Line<W> {
             Urgency::Now
         } else if unreported > 0 && emptied {
             Urgency::Soon
+        } else if crate::knob(0) > 0 && !self.parked && self.expecting.is_none() && self.covered() + crate::knob(0) <= self.need() + self.stock(policy, round_trip).full {
+            Urgency::Along
         } else {
             Urgency::None
         }

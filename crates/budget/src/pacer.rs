@@ -71,7 +71,17 @@ impl Pacer {
     }
 
     /// The earliest time for another batch, unless an answer has to come first.
-    pub fn ready_at(&self) -> Option<Time> {
+    pub fn ready_at(&self, urgent: bool) -> Option<Time> {
+        if crate::knob(3) > 0 {
+            let (smoothed, least) = self.round_trip.unwrap_or_default();
+            let path = least.min(smoothed);
+            let streams = (path.as_micros() / 5000).clamp(1, 8) as usize;
+            let standing = self.recent.into_iter().min().unwrap_or_default().saturating_sub(least + Duration::from_micros(crate::knob(5)));
+            let relief = if crate::knob(4) > 0 { (crate::knob(4) as u32 * standing).min(WIDEST_GAP) } else { Duration::ZERO };
+            let extra = urgent && match crate::knob(3) { 1 => false, 2 => true, _ => standing.is_zero() };
+            let gap = match self.in_flight.len() { 0 => Duration::ZERO, _ if extra => TIMER_STEP.min(path / 2), _ => path / streams as u32 };
+            return (self.in_flight.len() < streams + usize::from(extra)).then_some(self.last_sent + gap.max(relief));
+        }
         let (smoothed, least) = self.round_trip.unwrap_or_default();
         // A long, empty path gets a stream of batches.
         let stream = Some(smoothed / 8).filter(|gap| match self.in_flight.len() {
@@ -142,7 +152,7 @@ mod tests {
             now += Duration::from_millis(*round_trip);
             pacer.on_answer(now, pacer.sequence);
         }
-        pacer.ready_at().unwrap() - pacer.last_sent
+        pacer.ready_at(false).unwrap() - pacer.last_sent
     }
 
     #[test]
