@@ -60,7 +60,6 @@ pub struct Budget<W> {
     /// Lines to report, and by when.
     queue: VecDeque<LineId>,
     send_at: Option<Time>,
-    urgent: bool,
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
     pacer: Pacer,
     mint: Mint,
@@ -81,7 +80,6 @@ impl<W> Budget<W> {
             closed: None,
             queue: VecDeque::new(),
             send_at: None,
-            urgent: false,
             timers: BinaryHeap::new(),
             pacer: Pacer::default(),
             mint: Mint::new(secret),
@@ -92,7 +90,7 @@ impl<W> Budget<W> {
 
     /// How long the run took to register, which is all that its first refill knows of its distance.
     pub fn on_registered(&mut self, took: Duration) {
-        self.pacer.on_commit(took);
+        self.pacer.on_commit(Time::ZERO, took);
     }
 
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes
@@ -277,7 +275,6 @@ impl<W> Budget<W> {
             reports.push(line.report(id, sequence, self.policy, self.pacer.round_trip()));
         }
         self.send_at = self.send_at.filter(|_| !self.queue.is_empty());
-        self.urgent = false;
         self.pacer.on_send(now, ids);
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
@@ -305,7 +302,7 @@ impl<W> Budget<W> {
     }
 
     fn batch_at(&self) -> Option<Time> {
-        Some(self.send_at?.max(self.pacer.ready_at(self.urgent)?))
+        Some(self.send_at?.max(self.pacer.ready_at()?))
     }
 
     fn line_for(&mut self, leaf: Leaf) -> Result<(LineId, &mut Line<W>), Refusal> {
@@ -338,23 +335,17 @@ impl<W> Budget<W> {
         hand_out(id, line, &mut self.woken);
         line.mind_distance(now, &self.pacer);
         line.shed(now, round_trip);
-        let send_at = match line.urgency(now, self.policy, round_trip) {
-            Urgency::None => None,
-            Urgency::Along => {
-                if !std::mem::replace(&mut line.queued, true) {
-                    self.queue.push_back(id);
-                }
-                None
-            }
+        let urgency = line.urgency(now, self.policy, round_trip);
+        if urgency > Urgency::None && !std::mem::replace(&mut line.queued, true) {
+            self.queue.push_back(id);
+        }
+        let send_at = match urgency {
+            Urgency::None | Urgency::Along => None,
             Urgency::Soon => Some(now + SETTLE_DELAY),
             Urgency::Now => Some(now),
         };
         if let Some(at) = send_at {
-            self.urgent |= !line.waiters.is_empty();
             self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
-            if !std::mem::replace(&mut line.queued, true) {
-                self.queue.push_back(id);
-            }
         }
         let wake = line.wake_at(now, &self.pacer);
         if line.timer.is_none_or(|set| wake < set) {

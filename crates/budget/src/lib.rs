@@ -22,8 +22,3 @@ pub use stats::{BudgetStats, Histogram};
 
 /// Time since any fixed instant.
 pub type Time = std::time::Duration;
-
-pub(crate) fn knob(i: usize) -> u64 {
-    static K: std::sync::LazyLock<[u64; 6]> = std::sync::LazyLock::new(|| ["T_A", "T_B", "T_C", "T_D", "T_E", "T_F"].map(|n| std::env::var(n).map_or(0, |v| v.parse().unwrap())));
-    K[i]
-}

@@ -38,13 +38,16 @@ const KEEP_REFUSAL: Duration = Duration::from_secs(1);
 const FIRST_SHARE: u8 = (limits::WINDOW / 2) as u8;
 /// The same for a reader that brings its units along, and so leaves none elsewhere.
 const CARRIED_SHARE: u8 = (limits::WINDOW * 3 / 4) as u8;
+/// A line that is this far below its full stock tops it up with any batch that leaves. A report costs
+/// the grantors far less than a packet.
+const LEAST_TOP_UP: u64 = 4;
 
 /// How soon the ledger should hear of a line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     #[default]
     None,
-    /// With the next batch, whenever that is.
+    /// With the next batch, whenever that leaves.
     Along,
     /// With the next batch, or after a short delay.
     Soon,
@@ -65,7 +68,8 @@ pub struct Line<W> {
     pub seat: Seat,
     /// Until then a voucher is expected, and the ledger is not asked.
     expecting: Option<Time>,
-    /// The served total that the ledger has answered, and those that it has yet to, by batch.
+    /// The served total that the ledger has answered, and those that it has yet to, by batch. Kept
+    /// only for a seat.
     confirmed: u64,
     unconfirmed: VecDeque<(u64, u64)>,
     share: u8,
@@ -297,13 +301,16 @@ impl<W> Line<W> {
         let unreported = self.account.settled() - self.told.settled;
         let waits = !self.waiters.is_empty();
         let backs_off = |refused: &Refused| now < refused.until || self.told.unanswered.is_some();
-        let asks = if self.expecting.is_some() || self.refused.as_ref().is_some_and(backs_off) {
-            false
+        let holds_back = self.expecting.is_some() || self.refused.as_ref().is_some_and(backs_off);
+        let (asks, tops_up) = if holds_back {
+            (false, false)
         } else if self.parked {
-            !waits && self.told.need > self.account.granted()
+            (!waits && self.told.need > self.account.granted(), false)
         } else {
             let left = self.covered().saturating_sub(self.need());
-            (waits && self.need() > self.awaited()) || left < self.stock(policy, round_trip).low
+            let stock = self.stock(policy, round_trip);
+            let asks = (waits && self.need() > self.awaited()) || left < stock.low;
+            (asks, left + LEAST_TOP_UP <= stock.full)
         };
         // The next peer gets no spare units while those that were served here fill the window.
         let departed = self.demand.is_away() && self.account.taken() == 0;
@@ -315,7 +322,7 @@ impl<W> Line<W> {
             Urgency::Now
         } else if unreported > 0 && emptied {
             Urgency::Soon
-        } else if crate::knob(0) > 0 && !self.parked && self.expecting.is_none() && self.covered() + crate::knob(0) <= self.need() + self.stock(policy, round_trip).full {
+        } else if unreported > 0 && tops_up {
             Urgency::Along
         } else {
             Urgency::None
@@ -339,7 +346,9 @@ impl<W> Line<W> {
         if self.unconfirmed.len() == BATCHES_IN_FLIGHT {
             self.unconfirmed.pop_front();
         }
-        self.unconfirmed.push_back((sequence, self.account.served()));
+        if seated {
+            self.unconfirmed.push_back((sequence, self.account.served()));
+        }
         Report {
             cap: self.leaf.cap,
             line: id,

@@ -1,4 +1,7 @@
 //! Numbers a run's batches and spaces them, so that load makes them larger rather than more.
+//!
+//! Near the grantors a batch leaves when the last one is answered. So busy grantors slow their peers
+//! with no queue standing, and each packet carries the acknowledgment of the one before.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,31 +11,31 @@ use countdown_model::LineId;
 use crate::Time;
 
 pub const BATCHES_IN_FLIGHT: usize = 16;
-/// This many may be in flight with no gap between them, if the gap is too short for a timer.
-const UNSPACED: usize = 2;
-const TIMER_STEP: Duration = Duration::from_millis(1);
-/// A queue stands if this many round trips in a row were all slow. One stall is not a queue.
-const RECENT: usize = 4;
-/// Delay above the least round trip that is no sign of a queue: healthy commits vary this much.
-const JITTER: Duration = Duration::from_millis(3);
-/// The most that a queue at the grantors spaces batches.
-const WIDEST_GAP: Duration = Duration::from_millis(16);
+/// A long path has a batch in flight for each this much of its round trip, up to the limit.
+const STRIDE: Duration = Duration::from_millis(5);
+const MOST_STREAMS: u32 = 8;
+/// A batch waits no longer than this for a late answer, in case the path has become long.
+const LONGEST_HOLD: Duration = Duration::from_millis(32);
 /// The link sees a batch through, so repeating one is only a last resort.
 const LEAST_RETRY: Duration = Duration::from_secs(1);
 const LEAST_SILENCE: Duration = Duration::from_millis(75);
 /// A longer wait is an outage, and says nothing about the next round trip.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(400);
 const DISTANT: Duration = Duration::from_millis(100);
+/// A run that was near has moved away once all its commits have been slow for this long.
+const MOVED_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub struct Pacer {
     sequence: u64,
     in_flight: VecDeque<Sent>,
-    /// Smoothed, and the least seen on this connection.
-    round_trip: Option<(Duration, Duration)>,
-    recent: [Duration; RECENT],
-    /// The least on any connection.
-    quickest: Option<Duration>,
+    /// Smoothed.
+    round_trip: Option<Duration>,
+    /// The quickest commit. It never rises, or a queue that lasts would pass for a long path, and
+    /// earn more batches.
+    path: Option<Duration>,
+    /// The first and the latest of the commits that have been slow in a row.
+    slow: Option<(Time, Time)>,
     last_sent: Time,
     unheard_since: Option<Time>,
 }
@@ -46,17 +49,19 @@ struct Sent {
 
 impl Pacer {
     pub fn round_trip(&self) -> Duration {
-        self.round_trip.map_or(Duration::ZERO, |(smoothed, _)| smoothed)
+        self.round_trip.unwrap_or_default()
     }
 
     /// The grantors have committed something in this time.
-    pub fn on_commit(&mut self, took: Duration) {
-        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+    pub fn on_commit(&mut self, now: Time, took: Duration) {
+        self.path = Some(self.path.map_or(took, |path| path.min(took)));
+        self.slow = (took > DISTANT).then(|| (self.slow.map_or(now, |(first, _)| first), now));
     }
 
-    /// Whether even its quickest commit was slow.
+    /// Whether its commits are slow, and not just for a spell.
     pub fn is_distant(&self) -> bool {
-        self.quickest > Some(DISTANT)
+        self.path > Some(DISTANT)
+            || self.slow.is_some_and(|(first, latest)| latest >= first + MOVED_AFTER)
     }
 
     /// Since when an answer has been owed and none has come.
@@ -71,27 +76,14 @@ impl Pacer {
     }
 
     /// The earliest time for another batch, unless an answer has to come first.
-    pub fn ready_at(&self, urgent: bool) -> Option<Time> {
-        if crate::knob(3) > 0 {
-            let (smoothed, least) = self.round_trip.unwrap_or_default();
-            let path = least.min(smoothed);
-            let streams = (path.as_micros() / 5000).clamp(1, 8) as usize;
-            let standing = self.recent.into_iter().min().unwrap_or_default().saturating_sub(least + Duration::from_micros(crate::knob(5)));
-            let relief = if crate::knob(4) > 0 { (crate::knob(4) as u32 * standing).min(WIDEST_GAP) } else { Duration::ZERO };
-            let extra = urgent && match crate::knob(3) { 1 => false, 2 => true, _ => standing.is_zero() };
-            let gap = match self.in_flight.len() { 0 => Duration::ZERO, _ if extra => TIMER_STEP.min(path / 2), _ => path / streams as u32 };
-            return (self.in_flight.len() < streams + usize::from(extra)).then_some(self.last_sent + gap.max(relief));
-        }
-        let (smoothed, least) = self.round_trip.unwrap_or_default();
-        // A long, empty path gets a stream of batches.
-        let stream = Some(smoothed / 8).filter(|gap| match self.in_flight.len() {
-            0 => false,
-            count => count >= UNSPACED || *gap >= TIMER_STEP,
-        });
-        // Waiting here merges batches, which waiting in the grantors' queue does not.
-        let standing = self.recent.into_iter().min().unwrap_or_default();
-        let relief = (2 * standing.saturating_sub(least + JITTER)).min(WIDEST_GAP);
-        let gap = relief.max(stream.unwrap_or_default());
+    pub fn ready_at(&self) -> Option<Time> {
+        let path = self.path.unwrap_or_default();
+        let streams = (path.div_duration_f32(STRIDE) as u32).clamp(1, MOST_STREAMS);
+        let gap = match self.in_flight.len() as u32 {
+            0 => Duration::ZERO,
+            count if count < streams => path / streams,
+            _ => LONGEST_HOLD.max(path / streams),
+        };
         (self.in_flight.len() < BATCHES_IN_FLIGHT).then_some(self.last_sent + gap)
     }
 
@@ -120,23 +112,16 @@ impl Pacer {
                 continue;
             }
             let sample = now.saturating_sub(sent.at).min(LONGEST_SAMPLE);
-            let (smoothed, least) = self.round_trip.unwrap_or((sample, sample));
-            // It rises slowly, or a queue that lasts would pass for distance.
-            let least = sample.min(least + least / 8_192);
-            self.on_commit(sample);
-            self.recent.rotate_left(1);
-            self.recent[RECENT - 1] = sample;
-            self.round_trip = Some(((7 * smoothed + sample) / 8, least));
+            self.on_commit(now, sample);
+            self.round_trip = Some((7 * self.round_trip.unwrap_or(sample) + sample) / 8);
         }
         self.unheard_since = self.in_flight.front().map(|_| now);
         overtaken
     }
 
-    /// What follows may take another path.
+    /// No answer is expected any more.
     pub fn forget_in_flight(&mut self) {
         self.in_flight.clear();
-        self.recent = Default::default();
-        self.round_trip = self.round_trip.map(|(smoothed, _)| (smoothed, LONGEST_SAMPLE));
     }
 }
 
@@ -144,28 +129,52 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// The gap after batches that took these round trips, one after another.
-    fn gap_after(round_trips_ms: &[u64]) -> Duration {
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A pacer whose batches took these round trips, one after another.
+    fn after(round_trips_ms: impl IntoIterator<Item = u32>) -> (Pacer, Time) {
         let (mut pacer, mut now) = (Pacer::default(), Time::ZERO);
         for round_trip in round_trips_ms {
             pacer.on_send(now, Vec::new());
-            now += Duration::from_millis(*round_trip);
+            now += round_trip * MS;
             pacer.on_answer(now, pacer.sequence);
         }
-        pacer.ready_at(false).unwrap() - pacer.last_sent
+        (pacer, now)
+    }
+
+    /// When the next batches leave if none is answered, in ms from now.
+    fn departures((mut pacer, now): (Pacer, Time)) -> Vec<u128> {
+        let leave = || {
+            let at = pacer.ready_at()?.max(now);
+            pacer.on_send(at, Vec::new());
+            Some((at - now).as_millis())
+        };
+        std::iter::from_fn(leave).collect()
     }
 
     #[test]
-    fn neither_jitter_nor_distance_nor_one_stall_holds_a_batch_back() {
-        for round_trips in [[1, 3, 4, 3, 4], [40, 41, 42, 41, 40], [1, 1, 1, 1, 300]] {
-            assert_eq!(gap_after(&round_trips), Duration::ZERO);
-        }
+    fn near_the_grantors_a_batch_waits_for_the_last_answer_but_not_for_long() {
+        let times = departures(after([1, 3, 4]));
+        assert_eq!((&times[..3], times.len()), (&[0, 32, 64][..], BATCHES_IN_FLIGHT));
     }
 
     #[test]
-    fn a_standing_queue_spaces_batches_until_it_is_gone() {
-        assert_eq!(gap_after(&[1, 9, 9, 9, 9]).as_millis(), 9);
-        assert_eq!(gap_after(&[1, 90, 90, 90, 90]), WIDEST_GAP);
-        assert_eq!(gap_after(&[1, 90, 90, 90, 90, 1]), Duration::ZERO);
+    fn a_long_path_gets_a_stream() {
+        assert_eq!(departures(after([41, 40]))[..10], [0, 5, 10, 15, 20, 25, 30, 35, 67, 99]);
+    }
+
+    #[test]
+    fn a_queue_earns_no_more_batches_however_long_it_lasts() {
+        let queued = [2].into_iter().chain([90; 100_000]);
+        assert_eq!(departures(after(queued)), departures(after([2])));
+    }
+
+    #[test]
+    fn a_run_is_distant_if_it_never_was_near_or_has_not_been_for_a_minute() {
+        let is_distant = |parts: &[&[u32]]| after(parts.concat()).0.is_distant();
+        assert!(is_distant(&[&[200]]));
+        assert!(!is_distant(&[&[2], &[200; 290]]));
+        assert!(is_distant(&[&[2], &[200; 310]]));
+        assert!(!is_distant(&[&[2], &[200; 310], &[2]]));
     }
 }

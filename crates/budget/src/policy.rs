@@ -155,7 +155,7 @@ impl Demand {
         let burst = reads / u64::from(self.pauses + 1);
         // What is left here when the reader moves must see it through a refill at the next peer.
         let (low, refill) = match self.carries {
-            true => (2 * per_round_trip + (CARRIED.0 + crate::knob(1)) * burst, CARRIED.1 + crate::knob(2)),
+            true => (2 * per_round_trip + CARRIED.0 * burst, CARRIED.1),
             false => (2 * per_round_trip + burst / 2, reads.clamp(REFILL.0, REFILL.1)),
         };
         let full = (low + refill).min(share);

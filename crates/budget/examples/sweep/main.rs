@@ -15,7 +15,7 @@ use countdown_check::{Plan, Scenario, Size};
 use rig::{Rig, Setting};
 
 /// Two agents to a peer, as in the whole cooperative.
-const PEERS: u32 = 32;
+const PEERS: u32 = 64;
 /// Reads before an agent moves to another file, on average.
 const RUNS: [f64; 3] = [10.0, 20.0, 400.0];
 /// Batches a second that busy grantors can take from each peer.
@@ -48,7 +48,7 @@ fn cases() -> Vec<Case> {
     let mut add = |name: &str, run, burst, setting| {
         cases.push(Case { name: name.into(), run, burst, setting });
     };
-    for round_trip in [2, 4, 6, 10, 20, 40].map(Duration::from_millis) {
+    for round_trip in [2, 6, 20, 40].map(Duration::from_millis) {
         let adaptive = Setting { round_trip, ..Setting::default() };
         let lead = Some(round_trip + Duration::from_millis(8));
         for (run, burst) in RUNS.into_iter().flat_map(|run| [1, 4, 16].map(|burst| (run, burst))) {
@@ -65,7 +65,7 @@ fn cases() -> Vec<Case> {
             add(&format!("{side} busy {each}"), RUNS[0], 4, Setting { batch_cost, ..near });
         }
         for each in REPORT_CAPACITIES {
-            let (report_cost, stall) = (Duration::from_secs(1) / (each * 6 * PEERS), true);
+            let (report_cost, stall) = (Duration::from_secs(1) / (each * 2 * PEERS), true);
             add(
                 &format!("{side} stall {each}"),
                 RUNS[1],
@@ -88,7 +88,7 @@ impl Case {
         let mut scenario = Scenario::parse(text, Size::Small).expect("the scenario is valid");
         (scenario.agents[0].run, scenario.agents[0].burst) = (self.run, self.burst);
         (scenario.devices[0].count, scenario.duration_s) = (PEERS, 9.0);
-        (scenario.agents[0].count, scenario.caps[1].count) = (6 * PEERS, 6 * PEERS);
+        (scenario.agents[0].count, scenario.caps[1].count) = (2 * PEERS, 2 * PEERS);
         let plan = Plan::draw(scenario).expect("the scenario can be planned");
         let calm = Rig::play(&plan, self.setting);
         let dark = Rig::play(&plan, Setting { dark: true, ..self.setting });
