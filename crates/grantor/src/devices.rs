@@ -19,6 +19,7 @@ use crate::attached::Outbox;
 use crate::calls::Need;
 use crate::entry;
 use crate::node::Node;
+use crate::pushes::Pushes;
 use crate::replica::Replica;
 
 /// With more calls or bytes of calls than this unanswered, the connection is not read.
@@ -125,6 +126,7 @@ impl<'a> Session<'a> {
         let (mut rare, mut received) = (self.rare_events(), reader.received());
         let (mut calls, mut call_bytes) = (FuturesUnordered::new(), 0);
         let mut refill = FuturesUnordered::<Submission>::new();
+        let mut pushes = Pushes::default();
         loop {
             while refill.is_empty()
                 && let Some((run, frame)) = self.held.pop_front()
@@ -151,7 +153,9 @@ impl<'a> Session<'a> {
                         }
                     }
                 },
-                Some(notice) = notices.recv(), if can_send => writer.push(&notice)?,
+                Some(notice) = notices.recv(), if can_send => {
+                    pushes.on_notice(notice).try_for_each(|notice| writer.push(&notice))?;
+                }
                 Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
                     call_bytes -= bytes;
                     reply(writer, id, position, result)?;
@@ -168,8 +172,11 @@ impl<'a> Session<'a> {
                     let frame = frame?;
                     if let Some(run) = entry::refilling_run(&frame) {
                         self.held.push_back((run, frame));
+                        pushes.on_batch();
                         continue;
                     }
+                    // A peer whose answer is late pings, so no push is held for long.
+                    pushes.release().try_for_each(|notice| writer.push(&notice))?;
                     match decode(&frame) {
                         Ok((ToGrantor::Ping, _)) => writer.push(&FromGrantor::Pong {
                             in_majority: replica.in_majority(),

@@ -20,6 +20,7 @@ mod members;
 mod node;
 mod pace;
 mod proposer;
+mod pushes;
 mod queries;
 mod raft;
 mod reads;
