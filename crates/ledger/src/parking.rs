@@ -159,7 +159,7 @@ impl Ledger {
             return;
         }
         while let Some(at) = self.find_line(leaf, Line::is_due_a_recall) {
-            self.line_mut(at).recalled = true;
+            self.mark_recalled(at);
             self.push(at, Verdict::Recall, outbox);
         }
     }

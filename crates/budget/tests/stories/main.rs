@@ -8,9 +8,9 @@ mod itinerary;
 mod rings;
 mod world;
 
-use countdown_budget::Policy;
+use countdown_budget::{Leaf, Policy};
 use countdown_model::command::{Command, Done};
-use countdown_model::{DeviceId, Refusal};
+use countdown_model::{CapId, DeviceId, Refusal};
 use world::{MS, World};
 
 fn nearby(peers: u8, count: u64) -> World {
@@ -222,4 +222,26 @@ fn a_steady_reader_near_the_grantors_leaves_half_its_window_free() {
         world.stream(0, 800, 5);
         assert!(world.units().outstanding <= 32);
     }
+}
+
+#[test]
+fn a_line_tops_its_stock_up_with_a_batch_that_leaves_anyway() {
+    let mut world = nearby(1, 100_000);
+    world.stream(0, 800, 400);
+    let batches_and_refills = |world: &mut World, with_others: bool| {
+        let before = world.peers[0].budget.stats().clone();
+        for step in 0..400_u32 {
+            world.stream(0, 800, 1);
+            if with_others && step % 4 == 0 {
+                let cap = CapId(u64::from(step).to_le_bytes());
+                world.peers[0].budget.announce(world.now, Leaf { cap, ..world.leaf }, 1);
+            }
+        }
+        let after = world.peers[0].budget.stats();
+        (after.batches - before.batches, after.refills - before.refills)
+    };
+    let (alone, refills) = batches_and_refills(&mut world, false);
+    assert!(alone <= 400 / 16 && refills <= alone, "{alone} {refills}");
+    let (batches, refills) = batches_and_refills(&mut world, true);
+    assert!(batches <= 100 + 2 && refills >= 400 / 8, "{batches} {refills}");
 }

@@ -12,7 +12,7 @@ use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrant
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
-use countdown_wire::{Connection, Group, Listener, Network, async_trait};
+use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -202,4 +202,22 @@ async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it(
     bed.admin.conditions.send_modify(|now| now.held = [bed.grantors[1].0.endpoint().device].into());
     assert!(bed.grantors[0].0.status().applied < bed.grantors[1].0.status().applied);
     assert!(!is_live(&link_to(0), bed.cap).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_peer_takes_turns_among_the_grantors_however_fast_they_answer() {
+    for (pause_ms, moves) in [(2, 2..=5), (20, 2..=5), (1_000, 0..=0)] {
+        let bed = Bed::new().await;
+        let (mut link, mut visits) = (bed.group.refills(), Vec::new());
+        for sequence in 1..40_000 / pause_ms {
+            let ToGrantor::Refill(batch) = refill(bed.run, bed.cap, 1) else { unreachable!() };
+            link.send(Batch { sequence, ..batch });
+            sleep(Duration::from_millis(pause_ms)).await;
+            if let Some(RefillEvent::Notice(_)) = std::iter::from_fn(|| link.try_next()).last() {
+                visits.extend(bed.grantors.iter().position(|(it, _)| it.stats().attached_runs > 0));
+            }
+        }
+        visits.dedup();
+        assert!(moves.contains(&(visits.len() - 1)), "{visits:?}");
+    }
 }

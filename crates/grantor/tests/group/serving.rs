@@ -3,9 +3,9 @@
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::Query;
-use countdown_model::refill::{Batch, Verdict};
+use countdown_model::refill::Verdict;
 use countdown_model::{Hash, Outcome, Refusal};
-use countdown_wire::{Connection, Group, Identity, RefillEvent};
+use countdown_wire::{Connection, Group, Identity};
 use futures::future::join_all;
 
 use crate::cluster::*;
@@ -33,27 +33,6 @@ async fn a_follower_grants_units_and_pushes_a_revocation() {
     assert_eq!(receipt.outstanding, 1);
     assert_eq!(next_notice(&mut peer).await.updates[0].verdict, Verdict::Revoked);
     cluster.agree().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_busy_peer_takes_turns_among_the_grantors() {
-    let (cluster, group) = Cluster::founded(3).await;
-    let (cap, run) = (grant(&group).await, start_run(&group).await);
-    let (mut link, mut used) = (group.refills(), std::collections::BTreeSet::new());
-    for sequence in 1..100_000 {
-        let ToGrantor::Refill(batch) = refill(run, cap, 1) else { panic!() };
-        link.send(Batch { sequence, ..batch });
-        if sequence % 32 == 0 {
-            while matches!(link.next().await, RefillEvent::Notice(it) if it.answers != Some(sequence))
-            {
-            }
-            used.extend((0..3).filter(|index| cluster.grantor(*index).stats().attached_runs > 0));
-        }
-        if used.len() > 1 {
-            return;
-        }
-    }
-    panic!("the peer never moved");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

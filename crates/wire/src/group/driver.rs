@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::calls::{Calls, Replier};
 use super::dial::{Search, Welcomed};
+use super::manners::scatter;
 use super::watch::{Advice, Watch};
 use super::{RefillEvent, Shared};
 use crate::{Connection, Rank, decode};
@@ -25,9 +26,12 @@ use crate::{Connection, Rank, decode};
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
 const FIRST_HEAD_START: Duration = Duration::from_millis(30);
-/// After one or two times this many batches, a peer moves to another grantor if that is about as
-/// near. Otherwise one that has been away would stay idle, and the others carry its share for good.
-const STINT: u64 = 4_096;
+/// After one or two times this long, a busy peer moves to another grantor if that is about as near.
+/// Otherwise one that has been away would stay idle, and the others carry its share for good.
+/// Counting batches instead would keep peers longest at the grantor that answers slowest.
+const STINT: Duration = Duration::from_secs(8);
+/// The fewest batches that are worth a handshake.
+const STINT_BATCHES: u32 = 256;
 const AS_NEAR: Duration = Duration::from_millis(2);
 
 /// What the handles ask of the driver.
@@ -60,8 +64,8 @@ struct Link {
     unanswered: Option<u64>,
     /// How long its welcome took.
     round_trip: Duration,
-    /// Batches until it is time to try another grantor.
-    stint: u64,
+    /// When to try another grantor, and the batches to send first.
+    stint: (Instant, u32),
 }
 
 impl Driver {
@@ -129,7 +133,7 @@ impl Driver {
                 self.refilling = true;
                 let Some(link) = &mut self.link else { return };
                 link.unanswered = Some(batch.sequence);
-                link.stint = link.stint.saturating_sub(1);
+                link.stint.1 = link.stint.1.saturating_sub(1);
                 link.watch.on_request(self.last_work);
                 if let Err(error) = link.connection.writer.push(&ToGrantor::Refill(batch)) {
                     tracing::error!(%error, "cannot send a refill batch");
@@ -213,7 +217,8 @@ impl Driver {
             Advice::Stay(until) => until.unwrap_or(idle_at),
             _ => now + link.watch.patience(),
         };
-        let restless = link.stint == 0 && matches!(advice, Advice::Stay(_));
+        let restless =
+            link.stint.0 <= now && link.stint.1 == 0 && matches!(advice, Advice::Stay(_));
         self.steer(if restless { Advice::Roam } else { advice });
         Some(self.calls.next_due(true).map_or(look_again, |due| due.min(look_again)))
     }
@@ -257,7 +262,7 @@ impl Driver {
 
     fn attach(&mut self, Welcomed { connection, roster, position, round_trip }: Welcomed) {
         let now = Instant::now();
-        let stint = STINT + self.shared.network.random() % STINT;
+        let stint = (now + scatter(2 * STINT, self.shared.network.random()), STINT_BATCHES);
         if let (Some((Advice::Roam, _)), Some(link)) = (self.search.take(), &mut self.link)
             && round_trip > 2 * link.round_trip + AS_NEAR
         {
