@@ -131,7 +131,9 @@ def find_hosts(targets: str | list[str], hosts: list[Host], groups: list[str]) -
         if kind in ("machine", "grantor"):
             found.append(hosts[int(number)])
         elif target == "all" or target in groups:
-            found += [it for it, group in zip(hosts, groups, strict=True) if target in ("all", group)]
+            found += [
+                it for it, group in zip(hosts, groups, strict=True) if target in ("all", group)
+            ]
         else:
             sys.exit(f"error: {target!r} is not a machine, a grantor or a group of machines")
     return found
@@ -178,7 +180,9 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     scenario = tomllib.loads(Path(args.scenario).read_text())
     span, counts = (scenario["warmup_s"], scenario["duration_s"]), []
     if args.packets and not faults:
-        steps += [(at, lambda: counts.append([it.packets() for it in find("grantors")])) for at in span]
+        steps += [
+            (at, lambda: counts.append([it.packets() for it in find("grantors")])) for at in span
+        ]
 
     for host in hosts:
         host.power_on(command)
@@ -187,7 +191,10 @@ def play(args: argparse.Namespace, scratch: str) -> int:
         step()
     failed = [host.index for host in hosts if host.lab.stdout.readline().strip() != b"0"]
     if counts:
-        rates = [(after - before) // int(span[1] - span[0]) for before, after in zip(*counts, strict=True)]
+        rates = [
+            (after - before) // int(span[1] - span[0])
+            for before, after in zip(*counts, strict=True)
+        ]
         print(f"packets a second at each grantor: {rates}", flush=True)
     if failed:
         print(f"error: the lab failed on machines {failed}; see {args.out}", file=sys.stderr)
