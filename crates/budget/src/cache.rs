@@ -90,7 +90,7 @@ impl<W> Budget<W> {
 
     /// How long the run took to register, which is all that its first refill knows of its distance.
     pub fn on_registered(&mut self, took: Duration) {
-        self.pacer.on_commit(Time::ZERO, took);
+        self.pacer.on_commit(took);
     }
 
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes

@@ -22,8 +22,6 @@ const LEAST_SILENCE: Duration = Duration::from_millis(75);
 /// A longer wait is an outage, and says nothing about the next round trip.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(400);
 const DISTANT: Duration = Duration::from_millis(100);
-/// A run that was near has moved away once all its commits have been slow for this long.
-const MOVED_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub struct Pacer {
@@ -34,8 +32,6 @@ pub struct Pacer {
     /// The quickest commit. It never rises, or a queue that lasts would pass for a long path, and
     /// earn more batches.
     path: Option<Duration>,
-    /// The first and the latest of the commits that have been slow in a row.
-    slow: Option<(Time, Time)>,
     last_sent: Time,
     unheard_since: Option<Time>,
 }
@@ -53,15 +49,13 @@ impl Pacer {
     }
 
     /// The grantors have committed something in this time.
-    pub fn on_commit(&mut self, now: Time, took: Duration) {
+    pub fn on_commit(&mut self, took: Duration) {
         self.path = Some(self.path.map_or(took, |path| path.min(took)));
-        self.slow = (took > DISTANT).then(|| (self.slow.map_or(now, |(first, _)| first), now));
     }
 
-    /// Whether its commits are slow, and not just for a spell.
+    /// Whether even its quickest commit was slow. Slow grantors make no peer distant.
     pub fn is_distant(&self) -> bool {
         self.path > Some(DISTANT)
-            || self.slow.is_some_and(|(first, latest)| latest >= first + MOVED_AFTER)
     }
 
     /// Since when an answer has been owed and none has come.
@@ -112,7 +106,7 @@ impl Pacer {
                 continue;
             }
             let sample = now.saturating_sub(sent.at).min(LONGEST_SAMPLE);
-            self.on_commit(now, sample);
+            self.on_commit(sample);
             self.round_trip = Some((7 * self.round_trip.unwrap_or(sample) + sample) / 8);
         }
         self.unheard_since = self.in_flight.front().map(|_| now);
@@ -170,11 +164,8 @@ mod tests {
     }
 
     #[test]
-    fn a_run_is_distant_if_it_never_was_near_or_has_not_been_for_a_minute() {
-        let is_distant = |parts: &[&[u32]]| after(parts.concat()).0.is_distant();
-        assert!(is_distant(&[&[200]]));
-        assert!(!is_distant(&[&[2], &[200; 290]]));
-        assert!(is_distant(&[&[2], &[200; 310]]));
-        assert!(!is_distant(&[&[2], &[200; 310], &[2]]));
+    fn a_run_is_distant_only_if_it_never_was_near() {
+        assert!(after([200, 150]).0.is_distant());
+        assert!(!after([2].into_iter().chain([200; 10_000])).0.is_distant());
     }
 }
