@@ -6,7 +6,6 @@ packet leaves the namespaces. It exits as `countdown-lab merge` does.
 """
 
 import argparse
-import contextlib
 import fcntl
 import itertools
 import os
@@ -25,6 +24,10 @@ import tomllib
 ROUTER = "10.9.255.254"
 MTU = 60_000
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+
+
+class BadInput(Exception):
+    """Nothing has been played."""
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -128,14 +131,15 @@ def find_hosts(targets: str | list[str], hosts: list[Host], groups: list[str]) -
     found = []
     for target in [targets] if isinstance(targets, str) else targets:
         kind, _, number = target.rpartition("-")
-        if kind in ("machine", "grantor"):
+        count = {"machine": len(hosts), "grantor": groups.count("grantors")}.get(kind, 0)
+        if number.isdecimal() and int(number) < count:
             found.append(hosts[int(number)])
         elif target == "all" or target in groups:
             found += [
                 it for it, group in zip(hosts, groups, strict=True) if target in ("all", group)
             ]
         else:
-            sys.exit(f"error: {target!r} is not a machine, a grantor or a group of machines")
+            raise BadInput(f"{target!r} is not a machine, a grantor or a group of machines")
     return found
 
 
@@ -143,15 +147,17 @@ def steps_of(
     fault: dict, find: Callable[..., list[Host]], command: list[str]
 ) -> list[tuple[float, Callable[[], None]]]:
     """When to do and undo `fault`."""
+    if fault.get("do") not in ("cut", "crash") or {"target", "at_s", "for_s"} - fault.keys():
+        raise BadInput(f"{fault} is not a `cut` or `crash` with `target`, `at_s` and `for_s`")
     targets, start, end = find(fault["target"]), fault["at_s"], fault["at_s"] + fault["for_s"]
     if fault["do"] == "crash":
         off = [(start, host.power_off) for host in targets]
         return off + [(end, partial(host.power_on, command)) for host in targets]
-    if fault["do"] != "cut":
-        sys.exit(f"error: only `cut` and `crash` can be applied, not {fault['do']!r}")
-    others = [host for host in find(fault["from"]) if host not in targets]
-    pairs = [(one.address, other.address) for one in targets for other in others]
-    rules = [f"from {a} to {b} blackhole" for pair in pairs for a, b in (pair, pair[::-1])]
+    others = [host for host in find(fault.get("from", "all")) if host not in targets]
+    pairs = [(other.address, one.address) for one in targets for other in others]
+    if not fault.get("one_way"):
+        pairs += [pair[::-1] for pair in pairs]
+    rules = [f"from {source} to {destination} blackhole" for source, destination in pairs]
     return [
         (at, partial(ip, *(f"rule {verb} {rule}" for rule in rules)))
         for at, verb in [(start, "add"), (end, "del")]
@@ -161,7 +167,10 @@ def steps_of(
 def play(args: argparse.Namespace, scratch: str) -> int:
     lab, story = str(args.programs / "countdown-lab"), [args.scenario, "--size", "full"]
     story += ["--seed", args.seed] if args.seed else []
-    plan = subprocess.run([lab, "plan", *story], capture_output=True, text=True, check=True)
+    story += ["--faults", args.faults] if args.faults else []
+    plan = subprocess.run([lab, "plan", *story], stdout=subprocess.PIPE, text=True)
+    if plan.returncode != 0:
+        return plan.returncode
     machines = [line.split() for line in plan.stdout.splitlines() if line.split()[0].isdigit()]
     groups, cores = [line[-1] for line in machines], itertools.cycle(os.sched_getaffinity(0))
     grantors = [address_of(index) for index, group in enumerate(groups) if group == "grantors"]
@@ -169,7 +178,6 @@ def play(args: argparse.Namespace, scratch: str) -> int:
         Host(index, set(itertools.islice(cores, int(line[1]))), grantors, args)
         for index, line in enumerate(machines)
     ]
-    story += ["--faults", args.faults] if args.faults else []
     start = int(time.time()) + args.lead
     command = [lab, "run", *story, "--start", str(start), "--out", str(args.out)]
     command += ["--scratch", scratch, "--hosts", ",".join(host.address for host in hosts)]
@@ -178,7 +186,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     find = partial(find_hosts, hosts=hosts, groups=groups)
     steps = [step for fault in faults for step in steps_of(fault, find, command)]
     scenario = tomllib.loads(Path(args.scenario).read_text())
-    span, counts = (scenario["warmup_s"], scenario["duration_s"]), []
+    span, counts = (scenario.get("warmup_s", 0), scenario["duration_s"]), []
     if args.packets and not faults:
         steps += [
             (at, lambda: counts.append([it.packets() for it in find("grantors")])) for at in span
@@ -211,8 +219,11 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     ip("link set lo up", f"address add {ROUTER} dev lo")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    with contextlib.suppress(KeyboardInterrupt), tempfile.TemporaryDirectory() as scratch:
-        return play(args, scratch)
+    try:
+        with tempfile.TemporaryDirectory() as scratch:
+            return play(args, scratch)
+    except (BadInput, OSError, tomllib.TOMLDecodeError, subprocess.CalledProcessError) as error:
+        print(f"error: {error}", file=sys.stderr)
     return 2
 
 

@@ -15,7 +15,7 @@ pub const BATCHES_IN_FLIGHT: usize = 16;
 const STRIDE: Duration = Duration::from_millis(5);
 const MOST_STREAMS: u32 = 8;
 /// A batch waits no longer than this for a late answer, in case the path has become long.
-const LONGEST_HOLD: Duration = Duration::from_millis(32);
+const LONGEST_HOLD: Duration = Duration::from_millis(16);
 /// The link sees a batch through, so repeating one is only a last resort.
 const LEAST_RETRY: Duration = Duration::from_secs(1);
 const LEAST_SILENCE: Duration = Duration::from_millis(75);
@@ -149,12 +149,12 @@ mod tests {
     #[test]
     fn near_the_grantors_a_batch_waits_for_the_last_answer_but_not_for_long() {
         let times = departures(after([1, 3, 4]));
-        assert_eq!((&times[..3], times.len()), (&[0, 32, 64][..], BATCHES_IN_FLIGHT));
+        assert_eq!((&times[..3], times.len()), (&[0, 16, 32][..], BATCHES_IN_FLIGHT));
     }
 
     #[test]
     fn a_long_path_gets_a_stream() {
-        assert_eq!(departures(after([41, 40]))[..10], [0, 5, 10, 15, 20, 25, 30, 35, 67, 99]);
+        assert_eq!(departures(after([41, 40]))[..10], [0, 5, 10, 15, 20, 25, 30, 35, 51, 67]);
     }
 
     #[test]

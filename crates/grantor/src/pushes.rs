@@ -92,6 +92,7 @@ mod tests {
             assert!(pass(pushes, 1, None, Verdict::Open).is_empty());
             assert_eq!(pass(pushes, 2, None, verdict), [1, 2]);
         }
+        assert!(!may_wait(&Notice { run: 1, answers: None, superseded: true, updates: vec![] }));
     }
 
     #[test]

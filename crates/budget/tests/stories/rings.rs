@@ -45,6 +45,20 @@ fn a_voucher_pays_for_reads_with_no_word_from_the_ledger() {
 }
 
 #[test]
+fn a_peer_that_has_served_many_windows_still_honours_a_voucher() {
+    let (mut cluster, _) = seated(1_000);
+    cluster.arrive(1, 0, false);
+    cluster.read(1, 0, 200);
+    cluster.pass(50 * MS);
+    assert_eq!(cluster.runs[1].budget.stats().served, 200);
+    let slip = visit(&mut cluster, 1);
+    cluster.arrive(0, 0, false);
+    cluster.pass(MS);
+    let voucher = cluster.leave(0, 0, Some(slip)).0;
+    assert!(cluster.deposit(1, 0, voucher));
+}
+
+#[test]
 fn a_voucher_is_good_once_as_written_and_at_one_peer() {
     let (mut cluster, [slip, other]) = seated(1_000);
     let voucher = cluster.leave(0, 0, Some(slip)).0.unwrap();

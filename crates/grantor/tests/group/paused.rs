@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_grantor::{Grantor, GrantorConfig, found};
-use countdown_model::command::{Command, Version};
+use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
-use countdown_model::refill::Batch;
+use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, async_trait};
@@ -220,4 +220,28 @@ async fn a_busy_peer_takes_turns_among_the_grantors_however_fast_they_answer() {
         visits.dedup();
         assert!(moves.contains(&(visits.len() - 1)), "{visits:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_that_waits_for_an_answer_that_never_comes_leaves_before_the_next_pong() {
+    let bed = Bed::new().await;
+    let issue = Issue { to: vec![name("admin")], reads: 1, scope: None, leaves: None };
+    let grant = Command::Grant { share: name("reel"), issue, for_mirror: false };
+    let Done::Issued(caps) = command(&bed.group, grant).await else { panic!() };
+    let ToGrantor::Refill(mut batch) = refill(bed.run, caps[0], 1) else { unreachable!() };
+    // The second line parks, and recalls the first.
+    batch.reports.push(Report { line: 2, ..batch.reports[0].clone() });
+    let (mut peer, batch) = (bed.connect(1).await, ToGrantor::Refill(batch));
+    peer.writer.send(&batch).await.unwrap();
+    assert_eq!(next_notice(&mut peer).await.answers, Some(1));
+    assert_eq!(next_notice(&mut peer).await.updates[0].line, 1);
+
+    // A repeat gets no answer.
+    peer.writer.send(&batch).await.unwrap();
+    command(&bed.group, Command::TopUp { cap: caps[0], reads: 1 }).await;
+    assert!(timeout(Duration::from_secs(1), next(&mut peer)).await.is_err());
+    peer.writer.send(&ToGrantor::Ping).await.unwrap();
+    let update = next_notice(&mut peer).await.updates.remove(0);
+    assert_eq!((update.line, update.granted), (2, 1));
+    assert!(matches!(next(&mut peer).await, FromGrantor::Pong { .. }));
 }
