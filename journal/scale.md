@@ -149,7 +149,7 @@ It may have a price. That run's median refill was 14 ms and its reads' p99 about
 
 With [members ranked ahead of devices](crowd-at-the-door.md), `morning` misses no read, where it missed 78,925. The first reads still wait up to 4.5 s.
 
-## 15. The grantors' packets (200 machines, full load): open
+## 15. The grantors' packets (200 machines, full load): eased in 16
 
 At 1.1 M reads a second, the median refill takes 14 ms, against 3 at light load, though a grantor uses one core of its eight. Each passes about 30,000 packets a second, and
 its tunnel is about 70% busy. A fast reader then gets too little from its window, and the reads' p99 follows the refills'.
@@ -160,8 +160,14 @@ its tunnel is about 70% busy. A fast reader then gets too little from its window
 | Half of it, up to 4 ms | 38.9 |
 | Nothing | 49.2 |
 
-So fewer, larger batches help, and the setting was already the best of those. What is left is to take the peers' packets off the voters, with replicas that do
+So fewer, larger batches help, and the setting was already the best of those. I thought that all that was left was to take the peers' packets off the voters, with replicas that do
 not vote and only merge batches. That was not built. A real network card passes far more than this tunnel, and I could not measure one.
 
-The 143 reads that `failures-200` missed all came after a machine's power cut, from readers that the scenario pins to one peer for one request. They are probably first uses of
-connections that died in silence. That was not traced.
+The 143 reads that `failures-200` missed all came after a machine's power cut, from readers that the scenario pins to one peer for one request. A silent crash in
+namespaces shows the same: pinned readers missed 246 of 13,587, at a rate that fell from 160 a second to none over ten seconds, and ordinary readers none of 450,992. That fits
+first uses of dead connections. `read_from` promises exactly one request, so it stays.
+
+## 16. The packets were the pacer's (one machine, then 18)
+
+The best of three settings was also the last of them, which should have told me to look further. The pacer needed a queue in order to back off, so it kept one standing.
+[Letting answers clock the batches](pacing.md) halves them, with no new kind of node. It has not run on more than 18 machines.

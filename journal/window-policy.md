@@ -128,7 +128,7 @@ send about 120 batches a second:
 
 This was not confirmed on real machines. A known flaw: if the leader moves far away while a peer keeps its
 connection, the peer takes the distance for a queue and spaces its batches by up to 16 ms, until it reconnects or its
-least round trip has crept up.
+least round trip has crept up. [That pacer has since been replaced](pacing.md).
 
 ## A peer that is cut off
 
