@@ -1,8 +1,9 @@
 # A check of the new pacing
 
 A model that did not write the code checked db527fd against the code before the change ("before"), on one virtual machine with 32 cores.
-**No safety check failed in any run, and a stall's backlog now drains far sooner. One regression is open: after a minute of slow
-commits, near peers take themselves for distant, and reads wait up to twice as long at p99.** Each run was played once, with its checks fixed beforehand.
+**No safety check failed in any run, and a stall's backlog now drains far sooner. It found one regression: after a minute of slow
+commits, near peers took themselves for distant, and reads waited up to twice as long at p99.** Each run was played once, with its checks fixed beforehand.
+[The repeat at 76d0546](#the-repeat-at-76d0546) says what is mended and what is open.
 
 ## What is promised under faults
 
@@ -61,3 +62,47 @@ After the pause of all grantors, reads recovered in 6.8 s (16.8 s). That run los
 6. `docs/grantors.md` still says that a busy peer moves every few thousand batches.
 
 Not checked: separate machines, unsynced writes, clock jumps, groups of five, the simulation and models, and a backlog that lasts over 60 s. Reports do not count moves.
+
+## The repeat at 76d0546
+
+**No safety check failed, and the step at 60 s is gone. But the backlog drained more slowly than at db527fd, in runs that are void for timing.**
+Each scenario and seed ran once. The machine was noisier than in the first check: `studio` took 11 cores on seed 1, where it had taken 7.
+
+| Scenario | Verdict | Refill | Read | Misses | Leak | Generator late, p99 |
+|---|---|---|---|---|---|---|
+| `studio` | Both pass | 7.8, 18 | 3.5, 2.1 | 0, 0 | 0, 0 | 0.8, 0.3 |
+| `refill-storm` | Both pass | 36, 36 | 119, 115 | 0, 0 | 0, 0 | 22, 12 |
+| `deep-tree` | Both pass | 12, 8.4 | 90, 58 | 13, 2 | 0, 0 | 4.0, 1.3 |
+| `fan-out` | Both pass | 13, 7.6 | 279, 168 | 709, 58 | 16, 32 | 4.2, 1.7 |
+| `hostile` | Both pass | 14, 7.8 | 60, 5.2 | 0, 0 | 24, 15 | 0.4, 0.4 |
+| `laptops` | Both pass | 104, 104 | 1,835, 1,835 | 15, 50 | 0, 0 | 0.4, 0.4 |
+| `hopping` | Both pass | 10, 6.8 | 360, 113 | 70, 53 | 17, 7 | 0.4, 0.3 |
+| A grantor 40 ms away | Passes | 109 | 68 | 0 | 0 | 0.7 |
+| The same at 110 ms | **Fails** `refill_wait`, as before | 287 | 213 | 0 | 0 | 0.4 |
+| Disk writes of 20 ms | Passes | 121 | 78 | 0 | 0 | 0.9 |
+| The same at 100 ms | **Fails** `refill_wait`, as before | 573 | 508 | 0 | 0 | 0.7 |
+| Writes of 100 ms for 38 s, and 4 of 16 peers restart; new | **Fails** `refill_wait` | 1,147 | 1,016 | 30 | 0 | 1.0 |
+| The surge with faults | **Void** in `refill_wait` and `entitled_served` | 2,556 | A miss | 348,142 | 7 | 688 |
+| The same at db527fd, nine minutes later, as a control | **Void** in `refill_wait` | 1,343 | 1,999 | 68,434 | 4 | 426 |
+| `stall-sixth` | **Void** in `refill_wait`: first reads waited 410 | 152 | 1,032 | 1,340 | 0 | 258 |
+
+Home links still miss 200 ms with the seconds around faults (242 and 401) and at far peers (2,294 and 3,080). The four scenarios with a far grantor or
+a slow disk and no restart ran at the same time. Other light work overlapped `studio`.
+
+| Finding | State |
+|---|---|
+| 1 | Mended for a peer that was already running: both timelines stay flat past 60 s. See finding 8 |
+| 2 | Mended: those four scenarios wait about as long as before the change, or less |
+| 3 | Open: `docs/promises.md` does not state the limit at this commit |
+| 4 | Mended: removing any of the four lines fails a test. The two pacer tests with new figures are as exact. The replaced one is as strict for the new rule, but no longer covers a distant peer that turns near |
+| 5 | Mended: a crash with no `for_s`, a device as a target, `machine-99` and a missing scenario each give one line and exit code 2. By reading, `from` and `one_way` now mean what they do in the lab |
+| 6 | Mended |
+
+Two findings are new.
+
+7. **The shorter hold may slow the draining of a backlog.** After the pause of all grantors, reads recovered in 12.9 s, against 6.8 and 7.8 s in the two runs
+   of db527fd, and 16.8 s before the change. At 16 ms, a peer whose answers are late sends up to twice as many batches. One void run cannot tell that from noise.
+8. **A peer that starts while commits are slow still takes itself for distant**, by reading, until its first quick commit. When four peers restarted, read p99
+   went from about 600 to 1,311 and stayed there until the disks recovered. This scenario was not played on older code.
+
+Not checked: the list above, `power-cuts`, a one-way cut through `many-hosts.py`, and a running peer whose path becomes long, which now never turns distant.
