@@ -68,7 +68,9 @@ If a commit turns slow in mid-run, the quickest commit is out of date, so a batc
 | 40,000 packets | 1,376 | 13.6 (no such limit) | 18 |
 | 28,000 packets | Not run | 19 | Collapses, on a noisier host |
 
-I shipped 32 first, and [the check](pacing-check.md) found its price. 16 is nowhere worse than before, and gives up some margin at nearly three times the full load.
+I shipped 32 first, and [the check](pacing-check.md) found its price. 16 was no worse than before in these runs, and gives up some margin at nearly three times the full load.
+It may also drain a backlog more slowly: in the check's harshest scenario reads recovered in 12.9 s, against 6.8 and 7.8 with 32, and 16.8 before. All those runs were void, as the one machine
+was overloaded. Telling a slow commit from a full network, perhaps by a ping's time, would allow both.
 
 ## On real machines
 

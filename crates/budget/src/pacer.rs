@@ -53,7 +53,7 @@ impl Pacer {
         self.path = Some(self.path.map_or(took, |path| path.min(took)));
     }
 
-    /// Whether even its quickest commit was slow. Slow grantors make no peer distant.
+    /// Whether even its quickest commit was slow.
     pub fn is_distant(&self) -> bool {
         self.path > Some(DISTANT)
     }
@@ -166,6 +166,7 @@ mod tests {
     #[test]
     fn a_run_is_distant_only_if_it_never_was_near() {
         assert!(after([200, 150]).0.is_distant());
+        assert!(!after([200, 2]).0.is_distant());
         assert!(!after([2].into_iter().chain([200; 10_000])).0.is_distant());
     }
 }
