@@ -78,6 +78,23 @@ was overloaded. Telling a slow commit from a full network, perhaps by a ping's t
 a fifth: with 180 peers and 15 ms for a refill, most already sent little more than one batch for each. On a lightly loaded group the median refill is up to 1.3 ms *longer*, and the tail no longer.
 The gain from top-ups at full load has been seen only in the model.
 
+## On a seed that was not tuned on
+
+Three alternate runs on a quiet, slower host gave the model's read p99 as 12 to 18 ms, against 27 to 31: less than the fourfold gain that I saw while tuning.
+
+An earlier series, with the wait of 32 ms, fell on a starved host, where the generator ran up to 720 ms late. It proves little, but it leans the wrong way:
+
+| Three runs each | Before | With 32 ms |
+|---|---|---|
+| Seconds that the cores waited for the host, in a round of 177 s | 176, 512, 141 | 572, 473, 29 |
+| `group-sixth`: read p99; reads missed | 37, 1,475, 160; 0, 6,337, 0 | A miss, a miss, 49; 52,176, 149,372, 0 |
+| `stall-sixth`: reads missed | 2,000, 0, 74 | 2,396, 1,255,407, 0 |
+| `storm-sixth`: refill p99 | 28, 26, 24 | 17, 117, 20 |
+| `peak`: read p99 | 4.2, 672, 3.9 | A miss, 102, 3.4 |
+| `bench refill`, M a second | 1.07, 1.15, 1.63 | 1.00, 1.39, 1.49 |
+
+When a peer or grantor is kept off its core, waiting for the answer adds to a delay that fewer packets cannot shorten. That was one more reason for 16 ms. Starvation was not tested under control.
+
 ## Wrong guesses, and what was not kept
 
 - That the limit was the machines'. Half of the packets were of my own making.
