@@ -49,8 +49,8 @@ earn four. `far.toml` is level: read p99 117 and 213 before, 176 and 117 after.
 
 ## Pushes
 
-At 28,000 packets a second it still collapsed, and the capture showed 1.8 messages out for each one in: recalls and parked grants, each with its acknowledgment. A peer can say nothing
-about a push until its batch is answered, so pushes now leave with that answer (`34deca9` has both ways). Revocations never wait.
+At 28,000 packets a second it still collapsed, and the capture showed 1.8 messages out for each one in: recalls and parked grants, each with its acknowledgment. A near peer's reply
+to a push mostly waits until its batch is answered, so pushes now leave with that answer (`34deca9` has both ways). Revocations never wait.
 
 | | Pushed at once | Held |
 |---|---|---|
@@ -76,6 +76,7 @@ was overloaded. Telling a slow commit from a full network, perhaps by a ping's t
 
 [docs/scale.md](../docs/scale.md#the-present-pacing) has three alternate runs of two loads on 18 machines. The storm's refill p99 fell by 30%, as in the model (23 to 16), but the packets by only
 a fifth: with 180 peers and 15 ms for a refill, most already sent little more than one batch for each. On a lightly loaded group the median refill is up to 1.3 ms *longer*, and the tail no longer.
+An earlier series there, with the wait of 32 ms, lost its readers' summaries through my mistake. Only its segments remain: 197, 162 and 206 thousand a second before, and 143, 128 and 148 after.
 The gain from top-ups at full load has been seen only in the model.
 
 ## On a seed that was not tuned on

@@ -1,7 +1,7 @@
 //! Lets a peer's pushes share a packet with the answer that it is owed. No I/O and no clock.
 //!
-//! A backlog causes more pushes than answers, just when packets are scarcest. And a peer can say
-//! nothing about a push until its batch is answered.
+//! A backlog causes more pushes than answers, just when packets are scarcest. And a near peer's
+//! reply to a push would mostly wait for that answer anyway.
 
 use std::vec::Drain;
 
