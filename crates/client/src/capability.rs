@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
-use crate::courier::Courier;
 use crate::link::Request;
 use crate::listing::Listings;
 use crate::pool::{Fitness, Peer, Pool};
@@ -47,7 +46,6 @@ struct Shared {
     group: Group,
     pool: Arc<Pool>,
     directory: Arc<Directory>,
-    courier: Arc<Courier>,
     paths: Mutex<Lru<SharePath, Known>>,
     listings: Listings,
     recent_status: tokio::sync::Mutex<Option<(Instant, Result<CapView, Refusal>)>>,
@@ -66,7 +64,6 @@ impl Capability {
         let shared = Arc::new(Shared {
             id,
             directory: Directory::new(id, group.clone(), pool.clone()),
-            courier: Courier::new(id),
             group,
             pool,
             paths: Mutex::new(lru()),
@@ -196,11 +193,6 @@ impl Capability {
 
     pub(crate) fn directory(&self) -> &Arc<Directory> {
         &self.shared.directory
-    }
-
-    /// `None` where units matter more than the tail, as a lost voucher ties some up for a while.
-    pub(crate) fn courier(&self) -> Option<&Arc<Courier>> {
-        self.patience.is_zero().then_some(&self.shared.courier)
     }
 
     pub(crate) fn listings(&self) -> &Listings {

@@ -4,7 +4,6 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -158,19 +157,15 @@ impl Driver<'_> {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), now),
                 (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now),
-                (FromPeer::Left { voucher, slip }, _) => {
-                    if let Some(errand) = self.link.settle_departure() {
-                        errand.run(voucher, slip, now);
-                    }
-                }
                 (FromPeer::Closing(refusal), _) => {
                     self.link.enter(Phase::Failed { at: now });
                     return Err(io::Error::other(defused(refusal)));
                 }
+                #[allow(unreachable_patterns)]
+                _ => {}
             }
             next = self.connection.reader.buffered()?;
         }
-        self.link.near.store(self.health.is_near(), Relaxed);
         // A peer that talks without pause would keep the timer from its turn.
         if self.watching && now >= self.check_at {
             self.check(now)?;

@@ -13,7 +13,6 @@ const QUIET: (Duration, Duration) = (Duration::from_millis(10), Duration::from_m
 /// Leaves 40 of the 100 ms allowed for a failover to the mirror's handshake and first refill.
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(3);
-const NEAR: Duration = Duration::from_millis(5);
 /// A timer this late shows that our own machine stalled, perhaps with the peer on it.
 const OWN_STALL: Duration = Duration::from_millis(10);
 /// A busy connection is timed this often, or a slow handshake would set its patience for good.
@@ -70,11 +69,6 @@ impl Health {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
-    }
-
-    /// Whether the peer is on this site.
-    pub fn is_near(&self) -> bool {
-        self.quickest.min(self.round_trip) <= NEAR
     }
 
     /// Bytes arrived, or a wait began on a connection that owed us nothing.

@@ -26,7 +26,6 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
-mod courier;
 mod crowding;
 mod download;
 mod driver;

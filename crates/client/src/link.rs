@@ -4,19 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::read::{Operation, ToPeer};
-use countdown_model::ring::Slip;
 use countdown_model::{CapId, Refusal, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-
-use crate::courier::Errand;
 
 /// Most requests that one link holds, sent or not.
 const MOST_REQUESTS: usize = 8 * limits::READS_IN_FLIGHT;
@@ -35,8 +31,6 @@ pub(crate) struct Link {
     pub work: Notify,
     /// Until when its peer is passed over for having a queue.
     pub crowded_until: Mutex<Option<Instant>>,
-    /// Whether its peer is known to be on this site.
-    pub near: AtomicBool,
 }
 
 /// How a link fares.
@@ -114,10 +108,6 @@ struct State {
     unsent: VecDeque<u64>,
     /// Frames that get no reply.
     notes: Vec<ToPeer>,
-    /// Departures, which follow the requests that came before them.
-    leaving: Vec<(ToPeer, Errand)>,
-    /// Departures that the peer has yet to answer, in order.
-    left: VecDeque<Errand>,
     on_wire: usize,
     used_at: Instant,
     /// When the oldest request was last served, or a long reply last grew. Requests behind those
@@ -148,20 +138,13 @@ impl Link {
             pending: BTreeMap::new(),
             unsent: VecDeque::new(),
             notes: Vec::new(),
-            leaving: Vec::new(),
-            left: VecDeque::new(),
             on_wire: 0,
             used_at: now,
             progress_at: None,
             served_short: false,
             served_long_quickly: false,
         };
-        Self {
-            state: Mutex::new(state),
-            work: Notify::new(),
-            crowded_until: Mutex::default(),
-            near: AtomicBool::new(false),
-        }
+        Self { state: Mutex::new(state), work: Notify::new(), crowded_until: Mutex::default() }
     }
 
     /// Queues a request. Fails only if too many are waiting.
@@ -202,22 +185,6 @@ impl Link {
             state.used_at = now;
             self.work.notify_one();
         }
-    }
-
-    /// Tells the peer that the reads of `cap` move on. If it answers, `errand` is run.
-    pub fn leave(&self, cap: CapId, slip: Option<Slip>, errand: Errand) {
-        let mut state = self.state.lock();
-        if state.leaving.len() + state.left.len() < MOST_HINTS && !state.phase.has_ended() {
-            state.leaving.push((ToPeer::Leave { cap, slip }, errand));
-            self.work.notify_one();
-        }
-    }
-
-    /// Whether a request that is queued now will still precede a departure of `cap`.
-    pub fn is_about_to_leave(&self, cap: CapId) -> bool {
-        let of_cap =
-            |leave: &ToPeer| matches!(leave, ToPeer::Leave { cap: own, .. } if *own == cap);
-        self.state.lock().leaving.iter().any(|(leave, _)| of_cap(leave))
     }
 
     pub fn phase(&self) -> Phase {
@@ -263,11 +230,7 @@ impl Link {
             Phase::Probing | Phase::Silent { .. } => {
                 state.pending.values_mut().for_each(|pending| pending.warn(News::Stalled));
             }
-            Phase::Closed | Phase::Failed { .. } => {
-                state.pending.clear();
-                state.leaving.clear();
-                state.left.clear();
-            }
+            Phase::Closed | Phase::Failed { .. } => state.pending.clear(),
         }
     }
 
@@ -283,15 +246,6 @@ impl Link {
             let Request { cap, operation, .. } = pending.request.clone();
             send(&ToPeer::Request { id, cap, operation });
         }
-        for (leave, errand) in state.leaving.drain(..) {
-            send(&leave);
-            state.left.push_back(errand);
-        }
-    }
-
-    /// Takes the departure that the peer has answered, unless it made that up.
-    pub fn settle_departure(&self) -> Option<Errand> {
-        self.state.lock().left.pop_front()
     }
 
     /// Takes the request that a reply names, unless the peer made the id up.

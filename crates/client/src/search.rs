@@ -168,16 +168,9 @@ impl<'a> Search<'a> {
     fn try_next_peer(&mut self, now: Instant) -> Result<bool, Refusal> {
         let Some(peer) = self.choose(now) else { return Ok(false) };
         let link = self.capability.pool().link(&peer, now)?;
-        let ticket = match self.capability.courier() {
-            Some(courier) => {
-                let bulk = self
-                    .request
-                    .is_long()
-                    .then(|| self.capability.pool().bulk_link(&peer, &link, now));
-                courier.submit(link, bulk.flatten(), self.request.clone(), now)
-            }
-            None => link.submit(self.request.clone(), now),
-        }?;
+        let bulk =
+            self.request.is_long().then(|| self.capability.pool().bulk_link(&peer, &link, now));
+        let ticket = bulk.flatten().unwrap_or(link).submit(self.request.clone(), now)?;
         let attempt = Attempt { peer, ticket, overdue: false, recalled: false };
         if let Some(old) = self.current.replace(attempt) {
             old.ticket.cancel();
@@ -257,14 +250,8 @@ impl<'a> Search<'a> {
                 attempt.peer.note_trouble(Instant::now());
             }
             News::Answered(Err(refusal)) => return self.on_refusal(attempt.peer, refusal),
-            News::Stalled => {
-                if matches!(attempt.ticket.phase(), Phase::Silent { .. }) {
-                    self.forget_slips();
-                }
-                self.current = Some(attempt);
-            }
+            News::Stalled => self.current = Some(attempt),
             News::Late(Lateness::Held) => {
-                self.forget_slips();
                 self.current = Some(attempt);
                 self.recall(Instant::now());
             }
@@ -282,11 +269,6 @@ impl<'a> Search<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Peers fail together, and units that are carried to a failed one are stuck.
-    fn forget_slips(&self) {
-        self.capability.courier().inspect(|courier| courier.forget_slips());
     }
 
     /// Takes the request back if a mirror might do better. Peers that were left are shunned, so

@@ -2,7 +2,6 @@
 //! clock wherever no disk is involved, so the bounds on it do not depend on the machine.
 
 mod blocks;
-mod courier;
 mod downloads;
 mod failover;
 mod listings;

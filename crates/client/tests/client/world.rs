@@ -13,7 +13,6 @@ use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, 
 use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Routes, Units};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::ring::{Slip, Voucher};
 use countdown_model::{CapId, DeviceId, GroupId, Refusal, Scope, SharePath};
 use countdown_wire::{Connection, FrameWriter, Group, Listener, Network, async_trait};
 use parking_lot::{Mutex, MutexGuard};
@@ -63,8 +62,6 @@ pub struct Peer {
     pub served: u64,
     pub cancels: u64,
     pub announced: u64,
-    /// Arrivals, departures and deposits.
-    pub moves: Vec<ToPeer>,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -94,16 +91,6 @@ pub fn contents(size: u64) -> Bytes {
 
 pub fn endpoint(index: usize) -> Endpoint {
     Endpoint { device: DeviceId([index as u8; 32]), address: index.to_string() }
-}
-
-/// What `peer` hands out at each departure.
-pub fn slip_of(peer: usize) -> Slip {
-    Slip { ring: 1, run: peer as u64, serial: 1 }
-}
-
-/// What any peer makes of `slip`.
-pub fn voucher(slip: Slip) -> Voucher {
-    Voucher { slip, units: 9, seal: Default::default() }
 }
 
 impl World {
@@ -226,11 +213,6 @@ impl World {
                     let cut_off = self.mood(peer) == Mood::Dark;
                     connection.writer.push(&FromPeer::Pong { cut_off })?;
                 }
-                Some(leave @ ToPeer::Leave { slip, .. }) => {
-                    self.state().peers[peer].moves.push(leave);
-                    let (voucher, slip) = (slip.map(voucher), Some(slip_of(peer)));
-                    connection.writer.push(&FromPeer::Left { voucher, slip })?;
-                }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;
                     if self.mood(peer) == Mood::Dark {
@@ -240,10 +222,7 @@ impl World {
                     }
                 }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
-                Some(word @ (ToPeer::Arrive { .. } | ToPeer::Deposit { .. })) => {
-                    self.state().peers[peer].moves.push(word);
-                }
-                Some(ToPeer::Nudge) | None => {}
+                _ => {}
             }
             for (_, id, operation) in waiting.extract_if(.., |(due, ..)| *due <= Instant::now()) {
                 self.reply(peer, id, &operation, &mut connection.writer)?;
