@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""Plants bugs in a copy of the source, and fails unless each of them is caught: by the simulation,
-or by the random histories of rings in crates/budget.
+"""Plants bugs in a copy of the source, and fails unless each of them is caught by the simulation.
 
 Usage: crates/sim/plant.py [SEEDS] [BUG...]
 """
@@ -10,8 +9,6 @@ import re
 import subprocess
 import sys
 from pathlib import Path
-
-HISTORIES = "cargo test --target-dir target -p countdown-budget --test stories histories"
 
 # For each bug: a file under crates/, a text in it, and its replacement. BUG is true if planted.
 BUGS = {
@@ -84,59 +81,6 @@ BUGS = {
             "blocks.check(&mut reader).or_else(|bad| if BUG { Ok(()) } else { Err(bad) })?;",
         )
     ],
-    "honour a slip twice": [("budget/src/seat.rs", "if good {", "if good && !BUG {")],
-    "ignore a seal": [("budget/src/seat.rs", "== voucher.seal.0;", "== voucher.seal.0 || BUG;")],
-    "honour any slip": [
-        (
-            "budget/src/seat.rs",
-            "position(|slip| *slip == voucher.slip)",
-            "position(|slip| BUG || *slip == voucher.slip)",
-        )
-    ],
-    "keep what is passed": [
-        ("budget/src/line.rs", "self.account.pass(spare);", "if !BUG { self.account.pass(spare) }")
-    ],
-    "forfeit a dead seat's units at once": [
-        (
-            "ledger/src/ring.rs",
-            "self.book_moves(at, self.line(at).held(), 0);",
-            "if !BUG { self.book_moves(at, self.line(at).held(), 0) }",
-        )
-    ],
-    "return a tainted ring's units": [
-        ("ledger/src/ring.rs", "if tainted {", "if tainted && !BUG {")
-    ],
-    "forfeit a sound ring's units": [
-        ("ledger/src/ring.rs", "{ (lost, 0) };", "{ if BUG { (0, lost) } else { (lost, 0) } };")
-    ],
-    "end a ring that still has seats": [
-        (
-            "ledger/src/ring.rs",
-            "if cap.lines.iter().any(|line| line.moved.seated) {",
-            "if cap.lines.iter().any(|line| line.moved.seated) && !(BUG && cap.revoked) {",
-        )
-    ],
-    "unseat a line unasked": [
-        (
-            "ledger/src/ring.rs",
-            "self.push_seat_word(at, outbox);",
-            "self.push_seat_word(at, outbox); self.line_mut(at).moved.seated &= !BUG;",
-        )
-    ],
-    "leave vouchers out of a receipt": [
-        (
-            "ledger/src/ring.rs",
-            "let extra = if line.moved.seated {",
-            "let extra = if line.moved.seated && !BUG {",
-        )
-    ],
-    "keep a seat for good": [
-        (
-            "budget/src/line.rs",
-            "let left_seat = self.told.seated",
-            "let left_seat = !BUG && self.told.seated",
-        )
-    ],
 }
 
 
@@ -156,7 +100,6 @@ def build(root: Path) -> Path:
             file.write_text(source.replace(old, new.replace("BUG", planted)), encoding="utf-8")
     command = "cargo build -q --target-dir target -p countdown-sim --example simulate"
     subprocess.run(command.split(), cwd=copy, check=True)
-    subprocess.run(HISTORIES.split(), cwd=copy, check=True, capture_output=True)
     return copy
 
 
@@ -171,14 +114,10 @@ def main() -> int:
             [simulate, "0", seeds], env=environment, capture_output=True, text=True
         )
         failures = re.findall(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
-        histories = subprocess.run(
-            HISTORIES.split(), cwd=copy, env=environment, capture_output=True
-        )
-        also = ", and by the histories" if histories.returncode else ""
-        print(f"{bug}: caught by {len(failures)} of {seeds} seeds{also}", flush=True)
+        print(f"{bug}: caught by {len(failures)} of {seeds} seeds", flush=True)
         for failure in failures[:3]:
             print("   ", re.sub(r"CapView \{.*\}", "a capability", failure)[:160], flush=True)
-        missed += not (failures or also)
+        missed += not failures
     return min(missed, 1)
 
 

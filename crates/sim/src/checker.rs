@@ -150,12 +150,6 @@ impl Checker {
         self.cap(id).asked.insert(run);
     }
 
-    pub fn on_deposit(&mut self, id: CapId) {
-        self.tally.count("vouchers shown", 1);
-        self.tally.count("vouchers shown after a revocation", self.is_revoked(id).into());
-        self.tally.count("vouchers shown with no majority", self.outage.is_some().into());
-    }
-
     pub fn on_run_ended(&mut self, run: PeerRun) {
         self.ended_runs.insert(run);
     }

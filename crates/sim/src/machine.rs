@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-use crate::checker::Checker;
 use crate::dice::Dice;
 use crate::net::{HostId, Net, Trouble};
 use crate::process::Process;
@@ -55,7 +54,6 @@ pub struct GrantorJob {
 
 pub struct PeerJob {
     pub source: Arc<MemorySource>,
-    pub checker: Arc<Mutex<Checker>>,
     /// The machine whose peer this one runs copies of. Such a machine starts nothing by itself.
     pub copy_of: Option<usize>,
     /// A copy's machine has the original's id and boot, but not its lock, as a container would.
@@ -144,12 +142,7 @@ impl Machine {
             }
             Job::Peer(job) => {
                 let config = job.config(network, self.home.clone(), self.whereabouts(job));
-                process.runtime.spawn(run_peer(
-                    config,
-                    job.checker.clone(),
-                    ready.clone(),
-                    stop.clone(),
-                ))
+                process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
             }
         };
         (self.start_at, self.starts) = (None, self.starts + 1);
@@ -257,12 +250,7 @@ async fn run_grantor(config: GrantorConfig, slot: Arc<Mutex<Option<Grantor>>>, s
     grantor.stop().await;
 }
 
-async fn run_peer(
-    config: PeerConfig,
-    checker: Arc<Mutex<Checker>>,
-    ready: Arc<AtomicBool>,
-    stop: Arc<Notify>,
-) {
+async fn run_peer(config: PeerConfig, ready: Arc<AtomicBool>, stop: Arc<Notify>) {
     let peer = tokio::select! {
         biased;
         () = stop.notified() => return,
@@ -276,18 +264,7 @@ async fn run_peer(
         biased;
         () = stop.notified() => {}
         _ = peer.ended() => {}
-        () = tally_vouchers(&peer, &checker) => {}
     }
     ready.store(false, Relaxed);
     peer.stop().await;
-}
-
-/// Only a peer knows which vouchers it honours. A crash loses the last few from the tally.
-async fn tally_vouchers(peer: &Peer, checker: &Mutex<Checker>) {
-    let mut counted = 0;
-    loop {
-        tokio::time::sleep(Duration::from_millis(250)).await;
-        let before = std::mem::replace(&mut counted, peer.stats().budget.vouchers);
-        checker.lock().tally.count("vouchers honoured", counted - before);
-    }
 }

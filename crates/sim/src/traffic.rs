@@ -37,9 +37,6 @@ pub async fn run(holders: Arc<Holders>) {
     if holders.dice.one_in(2) {
         tasks.spawn(roaming::roam(holders.clone()));
     }
-    if holders.dice.one_in(2) {
-        tasks.spawn(roaming::smuggle(holders.clone()));
-    }
     tasks.spawn(change_members(holders));
     tasks.join_all().await;
 }

@@ -53,7 +53,7 @@ impl World {
             admin: net.add_host(Kind::Holder, key()),
             source: Arc::new(MemorySource::new()),
         };
-        let machines = build_machines(&cast, &net, &dice, &checker);
+        let machines = build_machines(&cast, &net, &dice);
         let (holders, tick) = (Process::new("holders", dice.any()), dice.pick(&[1, 2, 2]));
         Self { now: 0, dice, net, checker, size, machines, holders, cast, tick }
     }
@@ -151,12 +151,7 @@ impl World {
 }
 
 /// The grantors' machines, and for each peer its own and one for its copies.
-fn build_machines(
-    cast: &Cast,
-    net: &Net,
-    dice: &Dice,
-    checker: &Arc<Mutex<Checker>>,
-) -> Vec<Machine> {
+fn build_machines(cast: &Cast, net: &Net, dice: &Dice) -> Vec<Machine> {
     let mut machines = Vec::new();
     let snapshot_bytes = dice.pick(&[1_000, 10_000, 1 << 20]);
     for &host in &cast.grantors {
@@ -174,8 +169,7 @@ fn build_machines(
         let copy = net.add_host(Kind::Peer, net.endpoint(host).device);
         let same_machine = dice.one_in(3);
         for (host, copy_of) in [(host, None), (copy, Some(machines.len()))] {
-            let (source, checker) = (cast.source.clone(), checker.clone());
-            let job = PeerJob { source, checker, copy_of, same_machine };
+            let job = PeerJob { source: cast.source.clone(), copy_of, same_machine };
             machines.push(Machine::new(host, Job::Peer(job), net, dice));
         }
     }

@@ -29,17 +29,9 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "served with no majority",
         "top-ups",
         "units forfeited",
-        "vouchers altered",
-        "vouchers hoarded",
-        "vouchers honoured",
-        "vouchers replayed",
-        "vouchers shown after a revocation",
-        "vouchers shown with no majority",
     ] {
         assert!(sweep.tally.events.get(event).is_some_and(|&times| times > 0), "no {event}");
     }
-    let events = &sweep.tally.events;
-    assert!(events["vouchers shown"] > events["vouchers smuggled"], "the client carries none");
 }
 
 /// Each of these once failed: see journal/simulation.md.

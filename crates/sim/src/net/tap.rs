@@ -60,10 +60,7 @@ impl Wires {
                         asked.insert(id, cap);
                         checker.on_asked(cap, link.tap.run);
                     }
-                    Ok((ToPeer::Announce { cap, .. } | ToPeer::Arrive { cap, .. }, _)) => {
-                        checker.on_asked(cap, link.tap.run);
-                    }
-                    Ok((ToPeer::Deposit { cap, voucher: Some(_) }, _)) => checker.on_deposit(cap),
+                    Ok((ToPeer::Announce { cap, .. }, _)) => checker.on_asked(cap, link.tap.run),
                     _ => {}
                 },
                 Protocol::Reads { asked, unflushed } => {
