@@ -11,12 +11,16 @@ pub mod read;
 pub mod refill;
 pub mod ring;
 
+mod backoff;
 mod ids;
 mod path;
 mod refusal;
+mod round_trip;
 mod scope;
 
+pub use backoff::Backoff;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
+pub use round_trip::RoundTrip;
 pub use scope::{Frames, Scope};
