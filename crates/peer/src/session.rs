@@ -168,6 +168,7 @@ impl Session {
                     ToPeer::Ping => connection
                         .writer
                         .push(&FromPeer::Pong { cut_off: budget.is_cut_off(now) })?,
+                    ToPeer::Release { .. } => {}
                     ToPeer::Nudge => shared.nudge.notify_one(),
                 }
             }
