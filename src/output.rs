@@ -4,13 +4,11 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
-use countdown_model::Refusal;
+use countdown_model::{Outcome, Refusal};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 
-/// Exit code for a local fault that is none of the six outcomes, such as a full disk.
-const LOCAL_FAULT: u8 = 1;
 /// How often progress is noted where no bar can be drawn.
 const PROGRESS_NOTES: Duration = Duration::from_secs(5);
 
@@ -68,10 +66,10 @@ impl Output {
         if kind == Some(io::ErrorKind::BrokenPipe) {
             return 0;
         }
-        let outcome = error.chain().find_map(|e| e.downcast_ref()).map(Refusal::outcome);
-        let code = outcome.map_or(LOCAL_FAULT, |outcome| outcome as u8);
+        let refusal = error.chain().find_map(|e| e.downcast_ref());
+        let outcome = refusal.map_or(Outcome::LocalFault, Refusal::outcome);
+        let code = outcome as u8;
         let line = if self.json {
-            let outcome = outcome.map_or(json!("local_fault"), |outcome| json!(outcome));
             json!({"error": format!("{error:#}"), "outcome": outcome, "code": code}).to_string()
         } else {
             format!("error: {error:#}")

@@ -18,7 +18,7 @@ fn a_receiver_with_a_full_disk_says_so_stops_spending_and_resumes_for_no_extra_u
     let get = || Ran::of(&mut disk.command("agent-1", &format!("get {cap} disk/out")), "");
     disk.leave(9 * MIB as u64);
     let full = get();
-    assert!(full.code == 6 && full.stderr.contains("the disk is full"), "{full:?}");
+    assert!(full.code == 1 && full.stderr.contains("the disk is full"), "{full:?}");
     assert!(cluster.agent(1).settled(&cap)["served"].as_u64().unwrap() <= 1 + 8);
 
     disk.empty();

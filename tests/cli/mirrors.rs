@@ -28,7 +28,7 @@ fn a_changed_or_damaged_file_delivers_no_wrong_byte_and_a_mirror_is_used_instead
     let (cap, agent) = (cluster.grant(100), cluster.agent(1));
     for (path, size) in files {
         let read = agent.run(&format!("cat {cap} {path}"));
-        assert_eq!(read.code, 7, "{path}: {}", read.stderr);
+        assert!(read.code == 6 && read.stderr.contains("start peer-1"), "{path}: {read:?}");
         assert!(read.stdout.len() < size && noise(path, size).starts_with(&read.stdout));
     }
     assert_eq!(cluster.admin().json("status")["withdrawn"].as_array().unwrap().len(), 3);

@@ -131,6 +131,7 @@ impl Capability {
             Err(refusal @ (Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere)) => {
                 Err(Box::pin(self.explain(refusal)).await)
             }
+            Err(Refusal::Corrupt(path)) => Err(Box::pin(self.explain_corrupt(path, started)).await),
             result => result,
         }
     }
@@ -226,6 +227,17 @@ impl Capability {
                 Refusal::WindowHeld(view.held_by.iter().map(|held| held.peer.clone()).collect())
             }
             (_, refusal) => refusal,
+        }
+    }
+
+    /// Routes name only running peers, so only the group knows whether every copy was tried.
+    async fn explain_corrupt(&self, path: SharePath, started: Instant) -> Refusal {
+        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + STATUS_INTERVAL);
+        let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
+        match timeout_at(deadline, stopped).await.unwrap_or(Err(Refusal::NoMajority)) {
+            Ok(peers) if peers.is_empty() => Refusal::Corrupt(path),
+            Ok(peers) => Refusal::OtherCopiesStopped(path, peers),
+            Err(refusal) => refusal,
         }
     }
 }

@@ -252,6 +252,10 @@ impl Driver<'_> {
 
 /// A peer is not trusted to have made its text safe to print.
 fn defused(mut refusal: Refusal) -> Refusal {
+    // A fault of the peer's machine is none of this one's.
+    if let Refusal::LocalFault(text) = refusal {
+        refusal = Refusal::Unavailable(text);
+    }
     if let Refusal::BadInput(text)
     | Refusal::NoSuchName(text)
     | Refusal::Denied(text)

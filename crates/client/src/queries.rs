@@ -2,7 +2,7 @@
 
 use countdown_model::command::Receipt;
 use countdown_model::query::{Answer, AuditRecord, CapView, DeviceView, Page, Query, ShareView};
-use countdown_model::{CapId, Name, Refusal};
+use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
 
 use crate::{Client, unexpected};
@@ -91,4 +91,12 @@ impl Client {
 
 pub(crate) async fn show(group: &Group, cap: CapId) -> Result<CapView, Refusal> {
     ask!(group, Query::Capability(cap), Capability).map(|view| *view)
+}
+
+pub(crate) async fn stopped_peers(
+    group: &Group,
+    cap: CapId,
+    path: SharePath,
+) -> Result<Vec<Name>, Refusal> {
+    ask!(group, Query::StoppedPeers { cap, path }, Names)
 }

@@ -308,6 +308,7 @@ impl<'a> Search<'a> {
                 }
             }
             Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
+            Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
             Refusal::NotHere => {
                 self.capability.directory().refresh(&self.route.table, false, now);
                 refusal
@@ -321,7 +322,7 @@ impl<'a> Search<'a> {
             }
             _ => return Err(refusal),
         };
-        if matches!(refusal, Refusal::NotHere | Refusal::Corrupt(_)) {
+        if refusal == Refusal::NotHere || refusal.concerns_one_file() {
             self.capability.demote(self.path, &peer);
         }
         let served = self.capability.pool().served();
@@ -349,7 +350,7 @@ impl<'a> Search<'a> {
                 now < self.started + RESTART_WAIT
                     || self.unheard().any(|peer| pool.fitness(peer, now) != Fitness::Down)
             }
-            Refusal::NotHere | Refusal::Corrupt(_) if !self.refreshed => {
+            Refusal::NotHere | Refusal::Corrupt(_) | Refusal::Unreadable(_) if !self.refreshed => {
                 self.refreshed = true;
                 let directory = self.capability.directory();
                 if let Some(asking) = directory.refresh(&self.route.table, true, now) {

@@ -1,4 +1,4 @@
-//! The six outcomes in HTTP.
+//! The outcomes in HTTP.
 
 use axum::Json;
 use axum::http::{HeaderName, StatusCode, header};
@@ -12,6 +12,7 @@ const OUTCOME: HeaderName = HeaderName::from_static("countdown-outcome");
 pub fn reply(refusal: Refusal) -> Response {
     let outcome = refusal.outcome();
     let status = match outcome {
+        Outcome::LocalFault => StatusCode::INTERNAL_SERVER_ERROR,
         Outcome::BadInput => StatusCode::BAD_REQUEST,
         Outcome::NotFound => StatusCode::NOT_FOUND,
         Outcome::Denied | Outcome::Exhausted => StatusCode::FORBIDDEN,
@@ -31,8 +32,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_six_outcomes_stay_distinct() {
+    fn the_outcomes_stay_distinct() {
         for (refusal, status, word) in [
+            (Refusal::LocalFault(String::new()), 500, "local_fault"),
             (Refusal::BadInput(String::new()), 400, "bad_input"),
             (Refusal::NoSuchPath(SharePath::root()), 404, "not_found"),
             (Refusal::Revoked, 403, "denied"),

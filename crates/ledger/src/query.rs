@@ -42,6 +42,9 @@ impl Ledger {
                 Answer::Outstanding(self.receipt(&self.topmost(revoked.collect())))
             }
             Query::Routes { cap, path } => Answer::Routes(self.atlas(key, *cap)?.routes(path)),
+            Query::StoppedPeers { cap, path } => {
+                Answer::Names(self.atlas(key, *cap)?.stopped_peers(path))
+            }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Shares { cursor } => {
                 let shares = self.shares.served_by(by, from(cursor));

@@ -7,7 +7,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Routes};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, DeviceId, Frames, Refusal, Scope, SharePath};
+use countdown_model::{CapId, DeviceId, Frames, Name, Refusal, Scope, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -147,6 +147,17 @@ impl Ledger {
 }
 
 impl Atlas {
+    /// Some of the peers that are appointed to `path` and not running. It looks at every
+    /// appointment, which is why [`Self::routes`] leaves them out.
+    pub fn stopped_peers(&self, path: &SharePath) -> Vec<Name> {
+        let visible = self.terms.scope.reveals(path);
+        let appointed = self.share.appointments.iter();
+        let peers = appointed.filter(|(_, scope)| visible && scope.reveals(path));
+        let stopped = peers.map(|(peer, _)| &self.devices[*peer]);
+        let stopped = stopped.filter(|peer| peer.address.is_none() && !peer.removed);
+        stopped.take(PEERS_PER_ITEM).map(|peer| peer.name.clone()).collect()
+    }
+
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath) -> Routes {
         let Self { cap, terms, share, devices } = self;

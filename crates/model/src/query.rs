@@ -24,6 +24,8 @@ pub enum Query {
     /// `Routes`. For the holder, even once revoked. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
     Routes { cap: CapId, path: SharePath },
+    /// `Names`: some of the peers that are appointed to `path` and not running. For the holder.
+    StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
     Share(Name),
     /// `Shares`: those that the caller owns or is appointed to.
@@ -44,6 +46,7 @@ pub enum Answer {
     Capabilities(Page<CapView>),
     Outstanding(Receipt),
     Routes(Routes),
+    Names(Vec<Name>),
     Share(ShareView),
     Shares(Page<ShareView>),
     Device(DeviceView),

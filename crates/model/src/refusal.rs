@@ -39,10 +39,10 @@ pub enum Refusal {
     #[error(
         "the capability's units are held by peers that do not answer ({}); \
          try later, or ask its issuer to renew it",
-        .0.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
+        listed(.0)
     )]
     WindowHeld(Vec<Name>),
-    /// Any other passing condition: overload, a full disk, a group that is behind.
+    /// Any other passing condition: overload, a grantor's full disk, a group that is behind.
     #[error("{0}")]
     Unavailable(String),
     /// This peer has no copy, or is not appointed. The client asks another.
@@ -56,12 +56,25 @@ pub enum Refusal {
     /// Another start of this serving peer registered first.
     #[error("another run of this serving peer has taken over; run only one copy of a device")]
     Superseded,
+    /// The peer's copy is missing or gives an I/O error. The client asks another.
+    #[error("a peer cannot read its copy of `{0}`; try later, or check `countdown status` there")]
+    Unreadable(SharePath),
+    /// No running peer has a good copy, but these are appointed and may have one.
+    #[error(
+        "no running peer has a good copy of `{0}`; start {peers}, or try later",
+        peers = listed(.1)
+    )]
+    OtherCopiesStopped(SharePath, Vec<Name>),
+    /// A fault of the caller's own machine, such as a full disk.
+    #[error("{0}")]
+    LocalFault(String),
 }
 
-/// The six outcomes that stay distinct on every interface. The value is the exit code.
+/// The outcomes that stay distinct on every interface. The value is the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
+    LocalFault = 1,
     BadInput = 2,
     NotFound = 3,
     Denied = 4,
@@ -79,6 +92,7 @@ impl Refusal {
     /// What the caller should make of it.
     pub fn outcome(&self) -> Outcome {
         match self {
+            Self::LocalFault(_) => Outcome::LocalFault,
             Self::BadInput(_) => Outcome::BadInput,
             Self::NoSuchPath(_) | Self::NoSuchName(_) => Outcome::NotFound,
             Self::Revoked | Self::UnknownCapability | Self::NotYours | Self::Denied(_) => {
@@ -90,9 +104,20 @@ impl Refusal {
             | Self::WindowHeld(_)
             | Self::Unavailable(_)
             | Self::NotHere
+            | Self::Unreadable(_)
+            | Self::OtherCopiesStopped(..)
             | Self::StaleRequest
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
         }
     }
+
+    /// Whether it concerns the copies of one file, so that other files may still be read.
+    pub fn concerns_one_file(&self) -> bool {
+        matches!(self, Self::Corrupt(_) | Self::Unreadable(_) | Self::OtherCopiesStopped(..))
+    }
+}
+
+fn listed(names: &[Name]) -> String {
+    names.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
 }

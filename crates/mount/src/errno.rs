@@ -1,4 +1,4 @@
-//! The six outcomes as error numbers.
+//! The outcomes as error numbers.
 
 use countdown_model::{Outcome, Refusal};
 use fuser::Errno;
@@ -31,6 +31,6 @@ fn errno(outcome: Outcome) -> Errno {
         Outcome::NotFound => Errno::ENOENT,
         Outcome::Denied => Errno::EACCES,
         Outcome::Exhausted => Errno::EDQUOT,
-        Outcome::Unavailable | Outcome::Corrupt => Errno::EIO,
+        Outcome::LocalFault | Outcome::Unavailable | Outcome::Corrupt => Errno::EIO,
     }
 }

@@ -34,7 +34,7 @@ pub(super) struct Lanes<R> {
     /// Stops all spending.
     failure: Option<Refusal>,
     /// The first file with no good copy.
-    corrupt: Option<Refusal>,
+    skipped: Option<Refusal>,
 }
 
 enum Event {
@@ -53,7 +53,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
     pub fn new(capability: &Capability, lanes: usize, progress: Progress, report: R) -> Self {
         let free = (0..lanes).rev().map(|lane| capability.patient().in_lane(lane)).collect();
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_UNSYNCED_BYTES)));
-        Self { free, tasks, unnamed: 0, disk, progress, report, failure: None, corrupt: None }
+        Self { free, tasks, unnamed: 0, disk, progress, report, failure: None, skipped: None }
     }
 
     /// Hands out the missing `blocks` of one file. Fails once nothing more should be spent.
@@ -81,7 +81,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         while let Some(joined) = self.tasks.join_next().await {
             self.settle(joined);
         }
-        self.failure.or(self.corrupt).map_or(Ok(self.progress), Err)
+        self.failure.or(self.skipped).map_or(Ok(self.progress), Err)
     }
 
     async fn await_room(&mut self) -> Result<(), Refusal> {
@@ -117,7 +117,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
     fn settle(&mut self, joined: Result<Event, JoinError>) {
         match joined.map_err(interrupted).and_then(|event| self.record(event)) {
             Ok(()) => (self.report)(&self.progress),
-            Err(refusal @ Refusal::Corrupt(_)) => _ = self.corrupt.get_or_insert(refusal),
+            Err(refusal) if refusal.concerns_one_file() => _ = self.skipped.get_or_insert(refusal),
             Err(refusal) => _ = self.failure.get_or_insert(refusal),
         }
     }

@@ -251,13 +251,15 @@ fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
     let path = path.to_string_lossy();
     let path = escape(&path);
     match error.kind() {
-        StorageFull | QuotaExceeded => Refusal::Unavailable(format!(
+        StorageFull | QuotaExceeded => Refusal::LocalFault(format!(
             "the disk is full at `{path}`; free some space and run the download again to resume"
         )),
         PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
         | NotFound | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(
             "`{path}` cannot be written: {error}; choose another destination"
         )),
-        _ => Refusal::Unavailable(format!("`{path}` cannot be written: {error}; try again")),
+        _ => Refusal::LocalFault(format!(
+            "`{path}` cannot be written: {error}; check the disk, then try again"
+        )),
     }
 }

@@ -134,7 +134,7 @@ impl Partial {
         }
         sound.then_some(()).ok_or_else(|| {
             let path = &self.path;
-            Refusal::Unavailable(format!("the partial copy of `{path}` was altered; try again"))
+            Refusal::LocalFault(format!("the partial copy of `{path}` was altered; try again"))
         })
     }
 

@@ -191,8 +191,10 @@ async fn a_mirror_is_used_when_the_first_peer_is_of_no_use() {
         Refusal::NoMajority,
         Refusal::NoPeer,
         Refusal::Corrupt(path("f")),
+        Refusal::Unreadable(path("f")),
         Refusal::NoSuchPath(path("f")),
         Refusal::Unavailable("busy".into()),
+        Refusal::LocalFault("the peer's own disk".into()),
     ];
     for mood in refusals.map(Mood::Refusing).into_iter().chain([Mood::Lying]) {
         let (world, _, first, _) = warm().await;
@@ -213,6 +215,12 @@ async fn a_read_is_corrupt_only_when_every_copy_was_tried() {
     assert_eq!(read(&capability).await, Err(Refusal::NoPeer));
     world.set(second, Mood::Refusing(Refusal::Corrupt(path("f"))));
     assert_eq!(read(&capability).await, Err(Refusal::Corrupt(path("f"))));
+    world.set(second, Mood::Refusing(Refusal::Unreadable(path("f"))));
+    assert_eq!(read(&capability).await, Err(Refusal::Unreadable(path("f"))));
+    world.state().hidden.insert(second);
+    let stopped = vec![format!("peer-{second}").parse().unwrap()];
+    let refusal = read(&world.capability()).await;
+    assert_eq!(refusal, Err(Refusal::OtherCopiesStopped(path("f"), stopped)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -172,6 +172,9 @@ impl World {
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes { terms, mirrors, complete: left_out.is_empty() });
         }
+        if let Query::StoppedPeers { .. } = query {
+            return Answer::Names(state.hidden.iter().copied().map(name).collect());
+        }
         state.status_queries += 1;
         Answer::Capability(Box::new(CapView {
             id: CAP,

@@ -98,6 +98,13 @@ impl OpenFile {
     }
 }
 
+/// Whether `error` says that the user named the wrong thing, rather than that the machine failed.
+pub(super) fn blames_the_path(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(error.kind(), NotFound | PermissionDenied | NotADirectory | InvalidFilename)
+        || Errno::from_io_error(error) == Some(Errno::LOOP)
+}
+
 /// Running out of memory or descriptors says nothing against a file. Any other error does.
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {

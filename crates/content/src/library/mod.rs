@@ -139,7 +139,10 @@ impl From<LibraryError> for Refusal {
     fn from(error: LibraryError) -> Self {
         match error {
             LibraryError::Refused(refusal) => refusal,
-            LibraryError::Store { .. } => Self::Unavailable(error.to_string()),
+            LibraryError::Store { .. } => Self::LocalFault(error.to_string()),
+            LibraryError::Unreadable { ref cause, .. } if !disk::blames_the_path(cause) => {
+                Self::LocalFault(error.to_string())
+            }
             _ => Self::BadInput(error.to_string()),
         }
     }
