@@ -1,6 +1,6 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 
 use super::{mirror, status};
 use crate::context::Context;
+use crate::input::shown;
 use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
@@ -26,6 +27,9 @@ pub struct Share {
     /// Return only when every mirror has the new version
     #[arg(long)]
     wait: bool,
+    /// Publish even if the folder has lost over half of its files
+    #[arg(long)]
+    allow_shrink: bool,
 }
 
 impl Share {
@@ -41,13 +45,21 @@ impl Share {
         };
 
         let progress = hashing(context.out.progress("hashing"));
-        let shared = block_in_place(|| library.share(&name, &self.folder, &progress));
+        let before = earlier.as_ref().map_or(0, |share| share.newest.files);
+        let accept = |files| {
+            if self.allow_shrink { Ok(()) } else { check_shrink(&self.folder, before, files) }
+        };
+        let shared = block_in_place(|| library.share_if(&name, &self.folder, &progress, accept));
         drop(progress);
         let shared = shared.map_err(Refusal::from)?;
         for left_out in &shared.left_out {
             context.out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
         }
         let version = shared.version;
+        if version.files == 0 {
+            let folder = shown(&self.folder);
+            context.out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
+        }
         let id = match &earlier {
             Some(unchanged) if unchanged.newest == version => unchanged.id,
             _ => client.publish(name.clone(), version).await?,
@@ -79,6 +91,20 @@ impl Share {
         context.out.result(&value, text)?;
         mirror::follow(&client, &orders, self.wait, context.out).await
     }
+}
+
+/// Refuses a folder that has lost over half of its files, as one does when its disk is not mounted.
+fn check_shrink(folder: &Path, before: u64, now: u64) -> Result<(), Refusal> {
+    if 2 * now >= before {
+        return Ok(());
+    }
+    Err(Refusal::BadInput(format!(
+        "`{}` holds {}, but the newest version has {}, so nothing was published; check that its \
+         disk is mounted, or add --allow-shrink",
+        shown(folder),
+        counted(now, "file"),
+        number(before)
+    )))
 }
 
 /// The catalog of the newest version of a share that this device owns.

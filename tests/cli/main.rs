@@ -12,6 +12,7 @@ mod hosts;
 mod mirrors;
 mod mount;
 mod operating;
+mod publishing;
 mod restore;
 mod slow_disk;
 mod usage;

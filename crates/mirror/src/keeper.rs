@@ -179,7 +179,7 @@ impl Keeper {
         if count > 0 {
             let capability = self.client.capability(order.id).patient();
             let inventory = Inventory { files: missing, ..Inventory::default() };
-            let fetched = capability.download_to_serve(&store, inventory).await;
+            let fetched = capability.download_to_serve(&store, inventory, |_| {}).await;
             // Serve what did arrive, also if the rest did not.
             let still_missing = self.look_in(store, order, &manifest, drop).await?.missing;
             fetched?;

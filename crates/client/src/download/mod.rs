@@ -126,9 +126,10 @@ impl Capability {
         &self,
         destination: &Path,
         inventory: Inventory,
+        report: impl FnMut(&Progress),
     ) -> Result<Progress, Refusal> {
         let destination = self.destination(destination, Existing::Replace, u64::MAX).await?;
-        self.download_to(destination, inventory, |_| {}, pending()).await
+        self.download_to(destination, inventory, report, pending()).await
     }
 
     async fn destination(

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use countdown_model::{Hash, Name, Scope, ShareId, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
@@ -29,11 +29,24 @@ impl Library {
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Shared, LibraryError> {
+        self.share_if(name, folder, progress, |_| Ok(()))
+    }
+
+    /// Like [`Self::share`], but first asks `accept` about the number of files found. If it
+    /// refuses, nothing is hashed and the library stays as it was.
+    pub fn share_if(
+        &self,
+        name: &Name,
+        folder: impl AsRef<Path>,
+        progress: impl Fn(Progress) + Sync,
+        accept: impl FnOnce(u64) -> Result<(), Refusal>,
+    ) -> Result<Shared, LibraryError> {
         let run = Run::start(self, name, folder.as_ref())?;
         if self.layout.lies_within(&run.folder) {
             return Err(LibraryError::HoldsLibrary(run.folder.to_path_buf()));
         }
         let Scan { files, folders, left_out } = run.scan(None)?;
+        accept(files.len() as u64)?;
         let (copies, hashed_bytes) = run.hash(files, &progress, |_| false)?;
         let key = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
         let rows = copies.iter().map(|(path, copy)| (path.clone(), copy.entry));

@@ -1,0 +1,48 @@
+//! What `share` will and will not make the newest version.
+
+use std::fs;
+
+use crate::common::{Cluster, noise};
+
+#[test]
+fn a_folder_whose_disk_is_gone_is_not_published_and_the_last_version_is_served_as_it_was() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 10), ("b", 10)]);
+    let admin = cluster.admin();
+    let before = admin.json("share reel --name reel");
+
+    fs::rename(cluster.path("reel"), cluster.path("unmounted")).unwrap();
+    fs::create_dir(cluster.path("reel")).unwrap();
+    let refusal = admin.refused(2, "share reel --name reel");
+    assert!(refusal.contains("0 files") && refusal.contains("--allow-shrink"), "{refusal}");
+
+    fs::rename(cluster.path("unmounted"), cluster.path("reel")).unwrap();
+    let cap = cluster.grant(10);
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} a")), noise("a", 10));
+    assert_eq!(admin.json("share reel --name reel"), before, "nothing is hashed again");
+}
+
+#[test]
+fn losing_over_half_of_the_files_needs_allow_shrink() {
+    let cluster = Cluster::new();
+    cluster.share(&["a", "b", "c", "d", "e", "f"].map(|name| (name, 10)));
+    let admin = cluster.admin();
+    let remove = |name| fs::remove_file(cluster.path("reel").join(name)).unwrap();
+
+    ["d", "e", "f"].into_iter().for_each(remove);
+    assert_eq!(admin.json("share reel --name reel")["files"], 3, "exactly half");
+    ["b", "c"].into_iter().for_each(remove);
+    admin.refused(2, "share reel --name reel");
+    assert_eq!(admin.json("share reel --name reel --allow-shrink")["files"], 1);
+    remove("a");
+    admin.refused(2, "share reel --name reel");
+    assert_eq!(admin.json("share reel --name reel --allow-shrink")["files"], 0);
+}
+
+#[test]
+fn a_new_share_may_start_empty_and_says_so() {
+    let cluster = Cluster::new();
+    fs::create_dir(cluster.path("reel")).unwrap();
+    let ran = cluster.admin().run("share reel --name reel");
+    assert!(ran.code == 0 && ran.stderr.contains("holds no file"), "{ran:?}");
+}
