@@ -4,15 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
-use countdown_model::group::ToGrantor;
-use countdown_model::refill::{Batch, Report};
-use countdown_model::{CapId, DeviceId, Position, RunId, limits};
+use countdown_model::{DeviceId, Position, RunId, limits};
 use serde::{Deserialize, Serialize};
 
 /// The format of [`Proposal::bundles`] and of the frames inside them.
-pub const FORMAT: u8 = 2;
-/// Its reports say nothing of rings.
-pub const FIRST_FORMAT: u8 = 1;
+pub const FORMAT: u8 = 3;
 /// Leaves room for the headers around a frame that travels alone in an entry.
 pub const MOST_REQUEST_BYTES: usize = limits::FRAME_BYTES - (16 << 10);
 /// More than the lanes that can be alive at once. Forgetting one costs at most a repeat.
@@ -106,19 +102,6 @@ pub fn refilling_run(frame: &[u8]) -> Option<RunId> {
     }
 }
 
-/// Decodes a frame from an entry of `format`.
-pub fn decode_item(format: u8, frame: &[u8]) -> postcard::Result<ToGrantor> {
-    if format != FIRST_FORMAT || refilling_run(frame).is_none() {
-        return postcard::from_bytes(frame);
-    }
-    type FirstReport = (CapId, [u64; 5], Option<Box<DeviceId>>);
-    let (_, run, sequence, reports): (u32, _, _, Vec<FirstReport>) = postcard::from_bytes(frame)?;
-    let reports = reports.into_iter().map(|(cap, [line, served, returned, need, want], claim)| {
-        Report { cap, line, served, returned, need, want, claim, ring: None }
-    });
-    Ok(ToGrantor::Refill(Batch { run, sequence, reports: reports.collect() }))
-}
-
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bundles", self.bundles.len())
@@ -127,7 +110,8 @@ impl fmt::Display for Proposal {
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::group::Call;
+    use countdown_model::group::{Call, ToGrantor};
+    use countdown_model::refill::Batch;
 
     use super::*;
 

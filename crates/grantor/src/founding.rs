@@ -47,7 +47,7 @@ pub async fn read_backup(backup: Arc<dyn Disk>) -> Result<Ledger, Refusal> {
     let (log, condition) = Log::open(backup).await.map_err(unreadable)?;
     let state = replay(&log).await;
     log.store.close().await.map_err(unreadable)?;
-    state.map_err(unreadable)?.map(|state| state.ledger).ok_or_else(|| {
+    state.map_err(unreadable)?.map(|state| Ledger::clone(&state.ledger)).ok_or_else(|| {
         Refusal::BadInput(format!("the backup holds no ledger ({condition:?}); try another"))
     })
 }

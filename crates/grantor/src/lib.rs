@@ -174,7 +174,7 @@ impl Grantor {
     /// held back.
     pub fn ledger(&self) -> Option<(Position, Ledger)> {
         let state = self.node.replica()?.core.state.read().clone();
-        Some((state.position(), state.ledger))
+        Some((state.position(), Ledger::clone(&state.ledger)))
     }
 
     /// Waits for an error that the grantor cannot outlive, such as data from a newer release.

@@ -204,7 +204,8 @@ impl Replica {
             let Some(snapshot) = self.log.store.snapshot() else { continue };
             let (position, length) = (snapshot.info().index, snapshot.info().length);
             // A large ledger is not rewritten for a little log.
-            if self.core.backlog.load(Relaxed) >= least_bytes.max(length / 2) {
+            let is_due = self.core.backlog.load(Relaxed) >= least_bytes.max(length / 2);
+            if is_due && self.core.state.read().ledger.is_upgraded() {
                 let _ = self.raft.trigger().purge_log(position).await;
                 let _ = self.raft.trigger().snapshot().await;
             }

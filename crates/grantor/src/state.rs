@@ -3,6 +3,7 @@
 use std::io;
 
 use countdown_ledger::Ledger;
+use countdown_ledger::format2::{self, Upgradable};
 use countdown_model::command::Done;
 use countdown_model::group::{Call, Roster, ToGrantor};
 use countdown_model::refill::Notice;
@@ -20,7 +21,7 @@ const FORMAT: u8 = 1;
 #[derive(Clone)]
 pub struct State {
     pub head: Head,
-    pub ledger: Ledger,
+    pub ledger: Upgradable,
 }
 
 /// The part of a [`State`] that is not the ledger.
@@ -66,7 +67,7 @@ impl State {
             membership: StoredMembership::new(Some(applied), membership),
             order: Order::default(),
         };
-        Ok(Self { head, ledger })
+        Ok(Self { head, ledger: ledger.into() })
     }
 
     pub fn position(&self) -> Position {
@@ -82,15 +83,14 @@ impl State {
                 self.head.membership =
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
-            EntryPayload::Normal(proposal)
-                if !(entry::FIRST_FORMAT..=entry::FORMAT).contains(&proposal.format) =>
-            {
-                return Err(unknown_format("a log entry", proposal.format));
-            }
             EntryPayload::Normal(proposal) => {
-                self.ledger.follow_first_rules(proposal.format == entry::FIRST_FORMAT);
+                let position = entry.log_id.index;
                 for bundle in &proposal.bundles {
-                    self.apply_bundle(proposal.format, bundle, entry.log_id.index, &mut effects);
+                    match proposal.format {
+                        entry::FORMAT => self.apply_bundle(bundle, position, &mut effects),
+                        format2::FORMAT => self.replay_bundle(bundle, position)?,
+                        format => return Err(unknown_format("a log entry", format)),
+                    }
                 }
             }
         }
@@ -98,28 +98,33 @@ impl State {
         Ok(effects)
     }
 
-    fn apply_bundle(
-        &mut self,
-        format: u8,
-        bundle: &Bundle,
-        position: Position,
-        effects: &mut Effects,
-    ) {
+    /// Whoever waited for a bundle of the last release has gone, so it has no effects.
+    fn replay_bundle(&mut self, bundle: &Bundle, position: Position) -> io::Result<()> {
+        if self.head.order.admit(bundle, position) {
+            for (by, frame) in entry::items(&bundle.items) {
+                self.ledger.replay(position, bundle.at_unix_ms, by, frame)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_bundle(&mut self, bundle: &Bundle, position: Position, effects: &mut Effects) {
+        let ledger = self.ledger.upgrade();
         if !self.head.order.admit(bundle, position) {
             return;
         }
         let mut results = Vec::new();
         let out = &mut effects.notices;
         for (by, frame) in entry::items(&bundle.items) {
-            match entry::decode_item(format, frame) {
+            match postcard::from_bytes(frame) {
                 Ok(ToGrantor::Refill(batch)) if batch.reports.len() <= limits::BATCH_LINES => {
-                    self.ledger.refill(by, &batch, out);
+                    ledger.refill(by, &batch, out);
                     effects.batches += 1;
                     effects.reports += batch.reports.len() as u64;
                 }
                 Ok(ToGrantor::Call { call: Call::Command(request, command), .. }) => {
                     let at = bundle.at_unix_ms;
-                    results.push(self.ledger.command(position, at, by, request, &command, out));
+                    results.push(ledger.command(position, at, by, request, &command, out));
                 }
                 // Refills enter the log undecoded. Every replica skips a malformed one alike.
                 _ => {}

@@ -39,11 +39,11 @@ pub struct Row {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Trail {
-    next_row: u64,
-    rows: Table<Row>,
+    pub next_row: u64,
+    pub rows: Table<Row>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    by_number: imbl::OrdMap<u64, Slot>,
-    by_author: FairQueue,
+    pub by_number: imbl::OrdMap<u64, Slot>,
+    pub by_author: FairQueue,
 }
 
 impl Row {

@@ -87,12 +87,12 @@ pub struct Supply {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Caps {
-    scramble: Scramble,
-    table: Table<Cap>,
-    by_parent: imbl::OrdSet<(Slot, Slot)>,
-    by_holder: imbl::OrdSet<(DeviceRef, Slot)>,
+    pub scramble: Scramble,
+    pub table: Table<Cap>,
+    pub by_parent: imbl::OrdSet<(Slot, Slot)>,
+    pub by_holder: imbl::OrdSet<(DeviceRef, Slot)>,
     /// Ids as big-endian numbers, so that a prefix is a range.
-    by_id: imbl::OrdSet<u64>,
+    pub by_id: imbl::OrdSet<u64>,
     /// Revoked records, next to be collected first.
     pub revoked: imbl::Vector<Slot>,
 }

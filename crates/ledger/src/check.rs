@@ -47,7 +47,8 @@ impl Ledger {
             let kept = (run.holding, run.leaves.iter().flatten().count());
             ensure!(kept == by_run.remove(&slot).unwrap_or_default(), "a run's sums are off");
             let device = &self.devices[run.device];
-            ensure!(device.runs.contains(&slot), "a run is unknown to its device");
+            let is_listed = device.runs.contains(&slot) || self.stand_ins.contains(slot);
+            ensure!(is_listed, "a run is unknown to its device");
             let current = device.latest_run == Some(self.runs.serial(slot)) && !device.removed;
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }

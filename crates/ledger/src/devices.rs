@@ -25,7 +25,7 @@ pub struct Device {
     pub admin: bool,
     pub removed: bool,
     /// The hash of the secret that it joined with.
-    invitation: Option<Hash>,
+    pub invitation: Option<Hash>,
     pub latest_run: Option<RunId>,
     /// Where its latest run listens, while that may get units.
     pub address: Option<String>,
@@ -35,27 +35,27 @@ pub struct Device {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Devices {
-    all: Paged<Device>,
+    pub all: Paged<Device>,
     /// Operations served under each device's capabilities. Kept apart, as every refill adds to it.
     pub reads: Paged<u64>,
     pub owned: Paged<Owned>,
-    removed: u32,
+    pub removed: u32,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    by_key: imbl::OrdMap<DeviceId, DeviceRef>,
+    pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    by_name: imbl::OrdMap<Name, DeviceRef>,
+    pub by_name: imbl::OrdMap<Name, DeviceRef>,
     /// Unused invitations by the hash of their secret.
     #[serde(deserialize_with = "crate::snapshot::map")]
-    invitations: imbl::OrdMap<Hash, Invitation>,
+    pub invitations: imbl::OrdMap<Hash, Invitation>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    invited: imbl::OrdMap<Name, Hash>,
+    pub invited: imbl::OrdMap<Name, Hash>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Invitation {
-    name: Name,
-    admin: bool,
-    by: DeviceRef,
+pub struct Invitation {
+    pub name: Name,
+    pub admin: bool,
+    pub by: DeviceRef,
 }
 
 impl Devices {

@@ -6,6 +6,8 @@
 //! A small core conserves units (`caps`, `lines`), and a separate rule decides how many to hand
 //! out (`policy`). The core bounds whatever the rule asks for, so no rule can break a promise.
 
+pub mod format2;
+
 mod audit;
 mod caps;
 mod check;
@@ -14,6 +16,7 @@ mod devices;
 mod fair;
 mod ids;
 mod issue;
+mod joint;
 mod lines;
 mod outbox;
 mod parking;
@@ -46,12 +49,11 @@ pub struct Ledger {
     scopes: scopes::Scopes,
     caps: caps::Caps,
     runs: table::Table<runs::Run>,
+    stand_ins: joint::StandIns,
     queues: parking::Queues,
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
-    #[serde(skip)]
-    first_rules: bool,
 }
 
 /// What the group makes of a key.
@@ -143,11 +145,6 @@ impl Ledger {
         members.map(powers).collect()
     }
 
-    /// Whether to grant by the rules of format 1, as its log entries must be replayed.
-    pub fn follow_first_rules(&mut self, first: bool) {
-        self.first_rules = first;
-    }
-
     /// The group that this ledger belongs to.
     pub fn group(&self) -> GroupId {
         self.group
@@ -183,11 +180,11 @@ impl Ledger {
             scopes: Default::default(),
             caps: caps::Caps::new(group),
             runs: Default::default(),
+            stand_ins: Default::default(),
             queues: Default::default(),
             requests: Default::default(),
             audit: Default::default(),
             totals: Default::default(),
-            first_rules: false,
         }
     }
 }

@@ -60,7 +60,7 @@ impl Ledger {
             free: supply.free,
             surplus: supply.surplus,
             contended: supply.contended,
-            leftover: leftover && !self.first_rules,
+            leftover,
         };
         let allowance = policy::allow(ask);
         if allowance.units > 0 {
@@ -197,7 +197,7 @@ impl Ledger {
                 let (held, need) =
                     (line.held().min(*window), parked.need.saturating_sub(line.granted));
                 let gains = need == 0 || policy::room(*window, held, need, granted) > 0;
-                (gains || self.first_rules).then_some(parked.ticket)
+                gains.then_some(parked.ticket)
             });
             let Some(ticket) = due.min() else { break };
             granted |= self.attend_parked(leaf, ticket, granted, outbox);

@@ -176,7 +176,8 @@ impl Ledger {
             removed: device.removed,
             run: device.latest_run,
             address: device.address.clone(),
-            holding: device.runs.iter().map(|run| self.runs[*run].holding).sum(),
+            holding: device.runs.iter().map(|run| self.runs[*run].holding).sum::<u64>()
+                + self.stand_ins.reported_by(index),
             reads: self.devices.reads[index],
         }
     }

@@ -22,7 +22,7 @@ const ADDRESS_BYTES: usize = 259;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub device: DeviceRef,
-    whereabouts: Whereabouts,
+    pub whereabouts: Whereabouts,
     /// It may settle its lines, but gets no more units.
     pub superseded: bool,
     /// The highest batch applied.
@@ -30,7 +30,7 @@ pub struct Run {
     pub holding: u64,
     /// The leaf of each of its lines, by the line's `entry`.
     pub leaves: Vec<Option<Slot>>,
-    vacant: Vec<u32>,
+    pub vacant: Vec<u32>,
 }
 
 impl Run {
@@ -62,7 +62,8 @@ impl Ledger {
     /// The run `id`, if it is `key`'s and has not ended.
     pub(crate) fn run_of(&self, key: DeviceId, id: RunId) -> Option<Slot> {
         let Found::At(run) = self.runs.find(id) else { return None };
-        (self.devices[self.runs[run].device].key == key).then_some(run)
+        let is_own = self.devices[self.runs[run].device].key == key;
+        (is_own && !self.stand_ins.contains(run)).then_some(run)
     }
 
     /// Whether the run may get units for `share`.
@@ -143,6 +144,10 @@ impl Ledger {
             }
         }
         let mut forfeited = 0;
+        for stand_in in self.strike_off(device, &is_dead) {
+            forfeited += self.runs[stand_in].holding;
+            self.forfeit(stand_in, outbox);
+        }
         for run in runs {
             if is_dead(&self.runs[run]) {
                 forfeited += self.runs[run].holding;

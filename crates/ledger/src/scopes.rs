@@ -30,27 +30,27 @@ pub type ScopeRef = Slot;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Scopes {
-    table: Table<Stored>,
+    pub table: Table<Stored>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    by_digest: imbl::OrdMap<Hash, ScopeRef>,
+    pub by_digest: imbl::OrdMap<Hash, ScopeRef>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    in_use: imbl::OrdMap<DeviceRef, u64>,
-    history: FairQueue,
-    last_ticket: u64,
+    pub in_use: imbl::OrdMap<DeviceRef, u64>,
+    pub history: FairQueue,
+    pub last_ticket: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Stored {
+pub struct Stored {
     /// `None` once dropped.
-    scope: Option<Scope>,
-    bytes: u32,
-    charged_to: DeviceRef,
+    pub scope: Option<Scope>,
+    pub bytes: u32,
+    pub charged_to: DeviceRef,
     /// Records and rows that name it.
-    holds: u64,
+    pub holds: u64,
     /// Live capabilities that have it.
-    users: u64,
+    pub users: u64,
     /// Its number in the history, while it is there.
-    ticket: u64,
+    pub ticket: u64,
 }
 
 impl Scopes {

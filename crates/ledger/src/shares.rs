@@ -29,10 +29,10 @@ pub struct Share {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Shares {
-    all: Paged<Share>,
+    pub all: Paged<Share>,
     #[serde(deserialize_with = "crate::snapshot::map")]
-    by_name: imbl::OrdMap<Name, ShareId>,
-    by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
+    pub by_name: imbl::OrdMap<Name, ShareId>,
+    pub by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
 }
 
 impl Shares {

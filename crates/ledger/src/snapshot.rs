@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Read, Write};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
 use crate::Ledger;
@@ -11,9 +12,7 @@ use crate::table::Slot;
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Covers the layout of the state, and every rule that replicas replay from the log.
-const VERSION: u32 = 2;
-/// The same without rings.
-const FIRST_VERSION: u32 = 1;
+const VERSION: u32 = 3;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// For each leaf whose units have moved between lines: its ring, and the part of each line.
@@ -35,37 +34,20 @@ impl Ledger {
     }
 
     /// Reads what [`Self::write_to`] wrote, up to the end of `reader`, and checks that it adds up.
-    pub fn read_from(mut reader: impl Read) -> io::Result<Self> {
-        let damaged = |why: &str| {
-            io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("the ledger's snapshot is damaged: {why}"),
-            )
-        };
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes)?;
-        let rest = bytes.strip_prefix(MAGIC).ok_or_else(|| damaged("it lacks the magic"))?;
-        let (version, rest) = rest.split_first_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        let version = u32::from_le_bytes(*version);
-        if !(FIRST_VERSION..=VERSION).contains(&version) {
-            return Err(io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!(
-                    "the ledger's snapshot has format {version}, and this program reads {VERSION}; \
-                 run the release that wrote it"
-                ),
-            ));
+    pub fn read_from(reader: impl Read) -> io::Result<Self> {
+        Self::from_envelope(Envelope::read_from(reader)?)
+    }
+
+    pub(crate) fn from_envelope(envelope: Envelope) -> io::Result<Self> {
+        if envelope.version != VERSION {
+            let why = format!(
+                "the ledger's snapshot has format {}, and this program reads {VERSION}; \
+                 run the release that wrote it",
+                envelope.version
+            );
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
-        let (state, hash) = rest.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        if blake3::hash(state).as_bytes() != hash {
-            return Err(damaged("it does not match its hash"));
-        }
-        let decoded = match version {
-            FIRST_VERSION => postcard::from_bytes(state).map(|ledger| (ledger, Rings::new())),
-            _ => postcard::from_bytes(state),
-        };
-        let (mut ledger, rings): (Self, Rings) = decoded.map_err(|e| damaged(&e.to_string()))?;
-        drop(bytes);
+        let (mut ledger, rings): (Self, Rings) = envelope.decode()?;
         ledger.put_rings(rings).ok_or_else(|| damaged("a ring does not fit its leaf"))?;
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
@@ -88,6 +70,36 @@ impl Ledger {
         }
         Some(())
     }
+}
+
+/// A snapshot's version, and all that follows it.
+pub struct Envelope {
+    pub version: u32,
+    rest: Vec<u8>,
+}
+
+impl Envelope {
+    pub fn read_from(mut reader: impl Read) -> io::Result<Self> {
+        let (mut head, mut rest) = (Vec::new(), Vec::new());
+        reader.by_ref().take(MAGIC.len() as u64 + 4).read_to_end(&mut head)?;
+        reader.read_to_end(&mut rest)?;
+        let version = head.strip_prefix(MAGIC).ok_or_else(|| damaged("it lacks the magic"))?;
+        let version = version.try_into().map_err(|_| damaged("it is cut short"))?;
+        Ok(Self { version: u32::from_le_bytes(version), rest })
+    }
+
+    pub fn decode<T: DeserializeOwned>(self) -> io::Result<T> {
+        let (state, hash) =
+            self.rest.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
+        if blake3::hash(state).as_bytes() != hash {
+            return Err(damaged("it does not match its hash"));
+        }
+        postcard::from_bytes(state).map_err(|error| damaged(&error.to_string()))
+    }
+}
+
+pub fn damaged(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the ledger's snapshot is damaged: {why}"))
 }
 
 /// Reads a map. Its own reader would first allocate for whatever length the input claims.

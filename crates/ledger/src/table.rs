@@ -55,6 +55,11 @@ impl<T: Clone> Paged<T> {
         index
     }
 
+    /// The same places, with each item converted.
+    pub fn map<U>(&self, convert: impl Fn(&T) -> U) -> Paged<U> {
+        Paged(self.0.iter().map(|page| Arc::new(page.iter().map(&convert).collect())).collect())
+    }
+
     pub fn get(&self, index: u32) -> Option<&T> {
         self.0.get(index as usize / PAGE)?.get(index as usize % PAGE)
     }
@@ -97,6 +102,13 @@ impl<T: Clone> Table<T> {
             self.vacant.push_back(slot);
         }
         self.slots[slot].1.take().expect("a slot in use")
+    }
+
+    /// The same slots and serials, with each record converted.
+    pub fn map<U>(&self, convert: impl Fn(&T) -> U) -> Table<U> {
+        let slots =
+            self.slots.map(|(generation, record)| (*generation, record.as_ref().map(&convert)));
+        Table { slots, vacant: self.vacant.clone(), count: self.count }
     }
 
     pub fn serial(&self, slot: Slot) -> u64 {

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_ledger::Ledger;
+use countdown_ledger::format2::Upgradable;
 use countdown_model::{DeviceId, Position};
 use countdown_storage::{Condition, Disk, Register, Store};
 use countdown_wire::decode;
@@ -142,6 +142,9 @@ impl Log {
 
     /// Writes a snapshot of `state` in the background, and installs it.
     pub async fn save_state(&self, state: State) -> io::Result<SnapshotFile> {
+        if !state.ledger.is_upgraded() {
+            return Err(io::Error::other("entries of an older format may still follow this state"));
+        }
         let (position, head) = (state.position(), state.head.encode()?);
         let write = move |out: &mut dyn io::Write| state.ledger.write_to(out);
         let snapshot = self.store.write_snapshot(position, head, write).await?;
@@ -180,7 +183,7 @@ impl Log {
 /// Reads a snapshot back, in the background.
 pub async fn load_state(snapshot: &SnapshotFile) -> io::Result<State> {
     let head = Head::decode(&snapshot.info().meta)?;
-    Ok(State { head, ledger: snapshot.read(|input| Ledger::read_from(input)).await? })
+    Ok(State { head, ledger: snapshot.read(|input| Upgradable::read_from(input)).await? })
 }
 
 impl Index {

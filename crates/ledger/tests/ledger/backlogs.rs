@@ -5,19 +5,15 @@ use countdown_model::refill::Verdict::*;
 use crate::world::*;
 
 #[test]
-fn a_small_remainder_is_kept_for_the_next_grant_except_in_the_first_format() {
-    for first_rules in [false, true] {
-        let mut world = World::new();
-        world.ledger.follow_first_rules(first_rules);
-        let cap = world.grant("ann", 1_000);
-        world.fill_window(cap);
-        world.refill("p2", report(cap, 0, 0, 500));
-        world.refill("p3", report(cap, 0, 0, 500));
-        world.pushes();
-        world.refill("p0", report(cap, 48, 0, 48));
-        let pushes = [("p2", 38, Parked), ("p3", 10, Parked)];
-        assert_eq!(world.pushes(), pushes[..1 + usize::from(first_rules)]);
-    }
+fn a_small_remainder_is_kept_for_the_next_grant() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 1_000);
+    world.fill_window(cap);
+    world.refill("p2", report(cap, 0, 0, 500));
+    world.refill("p3", report(cap, 0, 0, 500));
+    world.pushes();
+    world.refill("p0", report(cap, 48, 0, 48));
+    assert_eq!(world.pushes(), [("p2", 38, Parked)]);
 }
 
 #[test]

@@ -1,0 +1,232 @@
+//! Turns a ledger of format 2 into a current one, field by field.
+//!
+//! Parked requests and the results of recent commands are dropped. Only a process that speaks the
+//! old protocol could ask after them, and none can connect.
+
+use countdown_model::command::{Version, Whereabouts};
+use countdown_model::query::{AuditAction, Units};
+
+use crate::audit::{Row, Trail};
+use crate::caps::{Cap, Caps, Subtree};
+use crate::devices::{Device, Devices, Invitation};
+use crate::format2 as old;
+use crate::quotas::Owned;
+use crate::routes::Mirrors;
+use crate::runs::Run;
+use crate::scopes::{Scopes, Stored};
+use crate::shares::{Share, Shares};
+use crate::table::Slot;
+use crate::{Ledger, Totals};
+
+pub(super) fn ledger(old: &old::Ledger) -> Ledger {
+    let mut new = Ledger {
+        devices: devices(&old.devices),
+        shares: shares(&old.shares, &old.devices),
+        scopes: scopes(&old.scopes),
+        caps: caps(&old.caps),
+        runs: old.runs.map(run),
+        audit: trail(&old.audit),
+        totals: Totals {
+            refills: old.totals.refills,
+            served: old.totals.served,
+            forfeited: old.totals.forfeited,
+            ..Totals::default()
+        },
+        ..Ledger::empty(old.group)
+    };
+    for (leaf, _) in old.caps.records().filter(|(_, cap)| cap.window > 0) {
+        place_window(old, leaf, &mut new);
+    }
+    old.runs.iter().for_each(|(run, _)| new.forget_run_if_done(run));
+    new
+}
+
+/// Puts each unit of a leaf's window on a line. A line that had no seat keeps its own. The rest
+/// may be on any seat of the ring, whatever they last reported, so the seats hold it jointly.
+fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Ledger) {
+    let (mut left, mut seats) = (old.caps[leaf].window, Vec::new());
+    for line in &old.caps[leaf].lines {
+        if line.moved.seated {
+            seats.push(Run { holding: line.held(), ..run(&old.runs[line.run]) });
+            continue;
+        }
+        // Only forged vouchers leave lines with more than the window.
+        let held = line.held().min(left);
+        left -= held;
+        if held > 0 {
+            place(new, leaf, line.run, line.id, (line.served, line.returned), held);
+        }
+    }
+    if left > 0 {
+        let stand_in = new.add_stand_in(seats);
+        place(new, leaf, stand_in, 0, (0, 0), left);
+    }
+}
+
+/// Opens a line that holds units which the counts already show as outstanding.
+fn place(new: &mut Ledger, leaf: Slot, run: Slot, id: u64, settled: (u64, u64), held: u64) {
+    let at = new.open_line(leaf, run, id, settled, Default::default());
+    new.line_mut(at).granted += held;
+    new.runs[run].holding += held;
+    new.totals.outstanding += held;
+}
+
+/// With no line yet.
+fn run(old: &old::runs::Run) -> Run {
+    let old::messages::Whereabouts { machine, boot, lock } = old.whereabouts;
+    Run {
+        device: old.device,
+        whereabouts: Whereabouts { machine, boot, lock },
+        superseded: old.superseded,
+        sequence: old.sequence,
+        holding: 0,
+        leaves: Vec::new(),
+        vacant: Vec::new(),
+    }
+}
+
+fn caps(old: &old::caps::Caps) -> Caps {
+    Caps {
+        scramble: old.scramble,
+        table: old.table.map(cap),
+        by_parent: old.by_parent.clone(),
+        by_holder: old.by_holder.clone(),
+        by_id: old.by_id.clone(),
+        revoked: old.revoked.clone(),
+    }
+}
+
+/// With no line yet.
+fn cap(old: &old::caps::Cap) -> Cap {
+    let old::caps::Units { granted, free, delegated, outstanding, served, forfeited, returned } =
+        old.units;
+    Cap {
+        parent: old.parent,
+        holder: old.holder,
+        share: old.share,
+        root: old.root,
+        scope: old.scope,
+        for_mirror: old.for_mirror,
+        pooled: old.pooled,
+        revoked: old.revoked,
+        leaves: old.leaves,
+        units: Units { granted, free, delegated, outstanding, served, forfeited, returned },
+        delegated_to_collected: old.delegated_to_collected,
+        own_served: old.own_served,
+        window: old.window,
+        children: old.children,
+        audit_row: old.audit_row,
+        subtree: Subtree {
+            live: old.subtree.live,
+            served: old.subtree.served,
+            outstanding: old.subtree.outstanding,
+            revoked_outstanding: old.subtree.revoked_outstanding,
+        },
+        ..Cap::default()
+    }
+}
+
+fn devices(old: &old::devices::Devices) -> Devices {
+    let invitation = |(hash, old): (&_, &old::devices::Invitation)| {
+        (*hash, Invitation { name: old.name.clone(), admin: old.admin, by: old.by })
+    };
+    Devices {
+        all: old.all.map(|old| Device {
+            key: old.key,
+            name: old.name.clone(),
+            admin: old.admin,
+            removed: old.removed,
+            invitation: old.invitation,
+            latest_run: old.latest_run,
+            address: old.address.clone(),
+            runs: old.runs.clone(),
+        }),
+        owned: old.owned.map(|old| Owned {
+            shares: old.shares,
+            appointed_bytes: old.appointed_bytes,
+            capabilities: old.capabilities,
+        }),
+        invitations: old.invitations.iter().map(invitation).collect(),
+        reads: old.reads.clone(),
+        removed: old.removed,
+        by_key: old.by_key.clone(),
+        by_name: old.by_name.clone(),
+        invited: old.invited.clone(),
+    }
+}
+
+fn shares(old: &old::shares::Shares, devices: &old::devices::Devices) -> Shares {
+    let share = |old: &old::shares::Share| {
+        let mut mirrors = Mirrors::default();
+        for (peer, scope) in &old.appointments {
+            mirrors.set(*peer, scope, devices[*peer].address.is_some());
+        }
+        let old::messages::Version { root, files, bytes } = old.newest;
+        Share {
+            name: old.name.clone(),
+            owner: old.owner,
+            appointments: old.appointments.clone(),
+            newest: Version { root, files, bytes },
+            mirrors,
+        }
+    };
+    Shares { all: old.all.map(share), by_name: old.by_name.clone(), by_peer: old.by_peer.clone() }
+}
+
+fn scopes(old: &old::scopes::Scopes) -> Scopes {
+    Scopes {
+        table: old.table.map(|old| Stored {
+            scope: old.scope.clone(),
+            bytes: old.bytes,
+            charged_to: old.charged_to,
+            holds: old.holds,
+            users: old.users,
+            ticket: old.ticket,
+        }),
+        by_digest: old.by_digest.clone(),
+        in_use: old.in_use.clone(),
+        history: old.history.clone(),
+        last_ticket: old.last_ticket,
+    }
+}
+
+fn trail(old: &old::audit::Trail) -> Trail {
+    Trail {
+        rows: old.rows.map(row),
+        next_row: old.next_row,
+        by_number: old.by_number.clone(),
+        by_author: old.by_author.clone(),
+    }
+}
+
+fn row(old: &old::audit::Row) -> Row {
+    use old::audit::AuditAction as Old;
+    let action = match old.action {
+        Old::Invited => AuditAction::Invited,
+        Old::Joined => AuditAction::Joined,
+        Old::Removed => AuditAction::Removed,
+        Old::Destroyed => AuditAction::Destroyed,
+        Old::Published => AuditAction::Published,
+        Old::Appointed => AuditAction::Appointed,
+        Old::Dismissed => AuditAction::Dismissed,
+        Old::Granted => AuditAction::Granted,
+        Old::Delegated => AuditAction::Delegated,
+        Old::ToppedUp => AuditAction::ToppedUp,
+        Old::Renewed => AuditAction::Renewed,
+        Old::Revoked => AuditAction::Revoked,
+    };
+    Row {
+        action,
+        position: old.position,
+        at_unix_ms: old.at_unix_ms,
+        by: old.by,
+        device: old.device,
+        invitee: old.invitee.clone(),
+        share: old.share,
+        scope: old.scope,
+        cap: old.cap,
+        parent: old.parent,
+        units: old.units,
+        served: old.served,
+    }
+}

@@ -1,0 +1,62 @@
+//! Units that any of several runs may hold. Only an upgrade from a stored format with rings leaves
+//! such units, and the runs in question can no longer report.
+//!
+//! A stand-in run, which no device can speak for, keeps them in their leaf's window until every one
+//! of those runs is proven dead. Then they are forfeited.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::devices::DeviceRef;
+use crate::runs::Run;
+use crate::table::Slot;
+
+/// For each stand-in, the runs that may still be alive, with what each last said that it held.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StandIns(
+    #[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<Slot, Vec<Run>>,
+);
+
+impl StandIns {
+    pub fn contains(&self, run: Slot) -> bool {
+        self.0.contains_key(&run)
+    }
+
+    /// What the runs of `device` last said that they held of these units.
+    pub fn reported_by(&self, device: DeviceRef) -> u64 {
+        self.0.values().flatten().filter(|run| run.device == device).map(|run| run.holding).sum()
+    }
+}
+
+impl Ledger {
+    /// Adds a stand-in for `runs`, of which there is at least one. Receipts name the first's device.
+    pub(crate) fn add_stand_in(&mut self, runs: Vec<Run>) -> Slot {
+        let stand_in = self.runs.insert(Run { superseded: true, holding: 0, ..runs[0].clone() });
+        self.stand_ins.0.insert(stand_in, runs);
+        stand_in
+    }
+
+    /// Strikes off the dead runs of `device`. Returns the stand-ins that have none left, for the
+    /// caller to forfeit.
+    pub(crate) fn strike_off(
+        &mut self,
+        device: DeviceRef,
+        is_dead: impl Fn(&Run) -> bool,
+    ) -> Vec<Slot> {
+        let struck = |run: &Run| run.device == device && is_dead(run);
+        let mut ended = Vec::new();
+        for (&stand_in, runs) in
+            self.stand_ins.0.clone().iter().filter(|(_, runs)| runs.iter().any(struck))
+        {
+            let left: Vec<Run> = runs.iter().filter(|run| !struck(run)).cloned().collect();
+            if let Some(first) = left.first() {
+                self.runs[stand_in].device = first.device;
+                self.stand_ins.0.insert(stand_in, left);
+            } else {
+                self.stand_ins.0.remove(&stand_in);
+                ended.push(stand_in);
+            }
+        }
+        ended
+    }
+}
