@@ -74,9 +74,11 @@ impl Status {
         let led = answers.iter().flatten().any(|status| status.leader.is_some());
         let electing = 2 * answers.iter().flatten().count() > members.len();
         let peers = if led || electing { peers(&group).await } else { Err(Refusal::NoMajority) };
+        let mut claims = leaders(&members, &answers);
         if group.roster().members != members {
             members = group.roster().members;
             answers = ask(&group, &members).await;
+            claims.extend(leaders(&members, &answers));
         }
 
         let leader = members.iter().zip(&answers).filter_map(|(member, answer)| {
@@ -99,6 +101,13 @@ impl Status {
             withdrawn: if serves { context.library()?.problems()? } else { Vec::new() },
         };
         context.out.lines(&report, report.lines())?;
+        if let Some([one, other]) = rivals(&claims) {
+            Err(Refusal::Unavailable(format!(
+                "the grantors {one:.16} and {other:.16} lead different groups of members, so one of \
+                 them may be unaware of a revocation; if this stays so, stop every grantor that \
+                 was removed or was started from an old copy of its home"
+            )))?;
+        }
         match failure {
             None => Ok(()),
             Some(Refusal::NoMajority) => Err(Refusal::Unavailable(
@@ -158,6 +167,24 @@ impl GrantorRow {
 
 async fn ask(group: &Group, members: &[Endpoint]) -> Vec<Result<ReplicaStatus, Refusal>> {
     join_all(members.iter().map(|member| group.status_of(member))).await
+}
+
+/// A leader, and the voters according to a grantor that is it or follows it.
+type Claim = (DeviceId, Vec<DeviceId>);
+
+fn leaders(members: &[Endpoint], answers: &[Result<ReplicaStatus, Refusal>]) -> Vec<Claim> {
+    let claim = |(member, answer): (&Endpoint, &Result<ReplicaStatus, _>)| {
+        let status = answer.as_ref().ok()?;
+        let itself = (status.role == Role::Leader).then_some(member.device);
+        Some((itself.or(status.leader)?, status.voters.clone()))
+    };
+    members.iter().zip(answers).filter_map(claim).collect()
+}
+
+/// Two leaders of different voters. Of the same voters, only one can commit.
+fn rivals(claims: &[Claim]) -> Option<[DeviceId; 2]> {
+    let mut pairs = claims.iter().flat_map(|one| claims.iter().map(move |other| (one, other)));
+    pairs.find(|(one, other)| one.0 != other.0 && one.1 != other.1).map(|(a, b)| [a.0, b.0])
 }
 
 /// Silent peers first, and then by the units that they hold.

@@ -81,7 +81,8 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
     group.call(Call::AddGrantor(newcomer)).await.map(drop)
 }
 
-/// Removes a grantor, unless that would leave no working majority. Safe to repeat.
+/// Removes a grantor for good, unless that would leave no working majority. Returns once its
+/// tombstone has committed, whether or not the key was still a member. Safe to repeat.
 pub async fn remove(group: &Group, member: DeviceId) -> Result<(), Refusal> {
     group.call(Call::RemoveGrantor(member)).await.map(drop)
 }

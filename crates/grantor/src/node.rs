@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::group::{FromGrantor, Hello, ReplicaStatus, Role, Roster};
-use countdown_model::{Refusal, limits};
+use countdown_model::{GroupId, Refusal, limits};
 use countdown_storage::{Condition, Disk};
 
 use countdown_wire::{Connection, Listener, Turns};
@@ -25,6 +25,9 @@ use crate::{GrantorConfig, devices};
 
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
+/// What a grantor says of itself once it has been told of its tombstone.
+pub const REMOVED: &str = "it was removed from its group and never takes part again; stop it, and \
+                           delete its home";
 
 pub struct Node {
     pub config: GrantorConfig,
@@ -38,7 +41,8 @@ pub struct Node {
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
-    /// The roster as last stored in the home.
+    /// The roster as last stored in the home. One with no members means that this grantor was
+    /// removed, which must outlast the data folder.
     kept: Mutex<Option<Roster>>,
 }
 
@@ -59,7 +63,11 @@ impl Node {
     pub fn new(config: GrantorConfig, consensus: Handle, queries: Handle) -> Self {
         let members = |roster| Arc::new(Members::new(config.network.clone(), roster));
         let phase = Phase {
-            members: config.roster.as_ref().map(members),
+            members: config
+                .roster
+                .as_ref()
+                .filter(|roster| !roster.members.is_empty())
+                .map(members),
             trouble: "it is reading its disk".into(),
             ..Phase::default()
         };
@@ -77,6 +85,46 @@ impl Node {
 
     /// Runs until an error that waiting cannot mend.
     pub async fn live(&self, disk: Arc<dyn Disk>) -> io::Error {
+        if !self.was_removed() {
+            let group = tokio::select! {
+                biased;
+                group = self.told_of_removal() => group,
+                error = self.outlive_disks(disk) => return error,
+            };
+            self.retire(group).await;
+        }
+        self.set_trouble(REMOVED.into());
+        std::future::pending().await
+    }
+
+    pub fn was_removed(&self) -> bool {
+        self.kept.lock().as_ref().is_some_and(|roster| roster.members.is_empty())
+    }
+
+    async fn told_of_removal(&self) -> GroupId {
+        let mut phases = self.phase.subscribe();
+        let _ = phases.wait_for(|phase| phase.members.is_some()).await;
+        let members = self.members().expect("only a grantor that retires forgets its members");
+        let _ = members.removed.subscribe().wait_for(|removed| *removed).await;
+        members.group
+    }
+
+    /// Leaves the group at once, and tries until the home records that.
+    async fn retire(&self, group: GroupId) {
+        let nobody = Roster { group, members: Vec::new() };
+        *self.kept.lock() = Some(nobody.clone());
+        self.set_trouble(REMOVED.into());
+        let mut stored = self.store_roster(&nobody);
+        self.phase.send_modify(|phase| phase.members = None);
+        self.shut_down().await;
+        while let Err(error) = stored {
+            self.set_trouble(format!("{REMOVED} (it cannot record that: {error})"));
+            sleep(REOPEN_AFTER).await;
+            stored = self.store_roster(&nobody);
+        }
+    }
+
+    async fn outlive_disks(&self, disk: Arc<dyn Disk>) -> io::Error {
         let (mut disk, mut vouched) = (Ok(disk), self.config.vouch);
         loop {
             let Err(error) = match disk {
@@ -157,6 +205,7 @@ impl Node {
             term: log.and_then(|log| log.term().ok()).unwrap_or(0),
             applied: 0,
             leader: None,
+            voters: Vec::new(),
             trouble: Some(trouble),
         };
         replica.map_or_else(held_back, |replica| replica.status())
@@ -184,6 +233,7 @@ impl Node {
                     members.group, roster.group
                 ),
             )),
+            None if self.was_removed() => Err(io::Error::other(REMOVED)),
             None => {
                 self.store_roster(roster)?;
                 let members = Arc::new(Members::new(self.config.network.clone(), roster));
@@ -230,7 +280,7 @@ impl Node {
     async fn find_group(&self, log: &Log) -> io::Result<Arc<Members>> {
         let joining = self.joining.lock().await;
         self.phase.send_modify(|phase| phase.log = Some(log.clone()));
-        if let (Some(head), Some(membership)) = (log.head()?, log.membership()?) {
+        if let (Some(head), Some(membership)) = (log.head()?, log.outline()?.memberships.pop()) {
             self.join(&head.roster())?;
             self.members().inspect(|members| members.learn(raft::nodes(&membership)));
         }

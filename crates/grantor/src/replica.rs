@@ -1,6 +1,5 @@
 //! A trusted replica at work: Raft, and the loops around it.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,8 +7,8 @@ use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::group::{ReplicaStatus, Role};
+use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, ServerState};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -27,11 +26,10 @@ use crate::raft::machine::{Core, Machine};
 use crate::raft::network::Dialer;
 use crate::raft::{self, Raft};
 use crate::reads::Rounds;
-use crate::recovery::{self, rule::Trust};
+use crate::recovery::rule::Trust;
 use crate::shortcut::{Shortcut, Tickets};
 
 const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
-const CHECK_MEMBERS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Replica {
     pub raft: Raft,
@@ -142,6 +140,10 @@ impl Replica {
         if self.vouched.load(Relaxed) { Trust::Vouched } else { Trust::Proven }
     }
 
+    pub fn end_vouching(&self) {
+        self.vouched.store(false, Relaxed);
+    }
+
     /// How long to wait before asking the leader again.
     pub fn retry_pause(&self) -> Duration {
         Duration::from_millis(if self.in_majority() { 5 } else { 50 })
@@ -158,11 +160,13 @@ impl Replica {
         let in_majority = self.in_majority();
         let trouble = "it hears no majority; start the other grantors or mend the network, \
                        or stop this one if it was removed";
+        let voters = self.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
         ReplicaStatus {
             role,
             term: self.term(),
             applied: *self.core.position.borrow(),
             leader: self.leader.borrow().filter(|_| in_majority).map(|leader| leader.device),
+            voters,
             trouble: (!in_majority).then(|| trouble.into()),
         }
     }
@@ -208,25 +212,6 @@ impl Replica {
             if is_due && self.core.state.read().ledger.is_upgraded() {
                 let _ = self.raft.trigger().purge_log(position).await;
                 let _ = self.raft.trigger().snapshot().await;
-            }
-        }
-    }
-
-    async fn tend_members(&self, node: &Node) -> io::Error {
-        loop {
-            node.keep_roster(&self.core.roster.borrow().clone());
-            sleep(CHECK_MEMBERS_EVERY).await;
-            if self.in_majority() {
-                self.vouched.store(false, Relaxed);
-            } else {
-                // The leader may be a member that was added while this replica was away.
-                self.members.survey(self.log.last().map(recovery::end_of)).await;
-            }
-            let membership = self.raft.metrics().borrow_watched().membership_config.clone();
-            if self.is_leader() && membership.get_joint_config().len() > 1 {
-                // Whoever began this change may be gone. An empty change finishes it.
-                let finish = ChangeMembers::AddVoterIds(BTreeSet::new());
-                let _ = self.raft.change_membership(finish, false).await;
             }
         }
     }

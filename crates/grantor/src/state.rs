@@ -13,9 +13,12 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, Bundle, Order};
+use crate::members::removals::{Removal, Removals};
 use crate::raft::{self, Entry, LogId, Membership, SnapshotMeta, StoredMembership};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// A head in this format ends before [`Head::removals`].
+const FORMAT_WITHOUT_REMOVALS: u8 = 1;
 
 /// What the log comes to. Cheap to clone.
 #[derive(Clone)]
@@ -33,6 +36,7 @@ pub struct Head {
     pub applied: LogId,
     pub membership: StoredMembership,
     order: Order,
+    pub removals: Removals,
 }
 
 /// What applying an entry has for the devices.
@@ -66,6 +70,7 @@ impl State {
             applied,
             membership: StoredMembership::new(Some(applied), membership),
             order: Order::default(),
+            removals: Removals::default(),
         };
         Ok(Self { head, ledger: ledger.into() })
     }
@@ -78,6 +83,9 @@ impl State {
     pub fn apply(&mut self, entry: &Entry) -> io::Result<Effects> {
         let mut effects = Effects::default();
         match &entry.payload {
+            _ if let Some(removal) = Removal::in_entry(entry)? => {
+                self.head.removals.record(removal)
+            }
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
                 self.head.membership =
@@ -143,6 +151,8 @@ impl Head {
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         match decode(bytes)? {
             (FORMAT, head) => Ok(decode(head)?.0),
+            // An empty map is one zero byte.
+            (FORMAT_WITHOUT_REMOVALS, head) => Ok(decode(&[head, &[0]].concat())?.0),
             (format, _) => Err(unknown_format("a snapshot", format)),
         }
     }

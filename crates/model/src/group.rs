@@ -91,6 +91,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub applied: Position,
     pub leader: Option<DeviceId>,
+    /// The members that vote, by its log. Empty while it is held back.
+    pub voters: Vec<DeviceId>,
     /// Why it is held back or failing, and what an operator can do.
     pub trouble: Option<String>,
 }

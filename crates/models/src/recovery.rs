@@ -241,7 +241,9 @@ impl State {
             leads,
             term: term.into(),
             last,
-            voters: (0..self.replicas.len()).map(voter).collect(),
+            voters: (0..self.replicas.len()).map(device).collect(),
+            named: (0..self.replicas.len()).map(voter).collect(),
+            tombstones: Vec::new(),
         };
         answers.into_iter().map(|(replica, answer)| (device(replica), report(answer))).collect()
     }

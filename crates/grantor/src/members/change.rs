@@ -8,21 +8,28 @@ use std::time::Duration;
 
 use countdown_model::group::Endpoint;
 use countdown_model::{DeviceId, Refusal, escape};
-use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, RaftMetrics};
+use openraft::{ChangeMembers, Precondition, RaftMetrics};
 use tokio::time::timeout;
 
 use super::protocol::{Change, Request, Response};
+use super::removals::{Removal, Stage};
 use super::{Channel, Link};
-use crate::raft::{Membership, Types};
+use crate::raft::{LogId, Membership, Types};
 use crate::recovery::{end_of, rule::Trust};
 use crate::replica::Replica;
 
 /// A group of five with two replacements under way.
-const MOST_MEMBERS: usize = 7;
+const MAX_MEMBERS: usize = 7;
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
 const ASK_AGAIN: Refusal = Refusal::NoMajority;
+
+/// What a change is decided on.
+struct Basis {
+    /// The entry that it began with.
+    begun: LogId,
+    membership: Membership,
+}
 
 impl Replica {
     /// Has the leader make `change`.
@@ -37,30 +44,38 @@ impl Replica {
         }
     }
 
+    /// Changes take turns, and each begins by committing an entry. Whatever an earlier change logged,
+    /// here or under another leader, has been applied by then or never will be.
     pub async fn lead_change(&self, change: Change) -> Result<(), Refusal> {
-        let committed = self.read_index().await.ok_or(ASK_AGAIN)?;
-        let stored = self.raft.metrics().borrow_watched().membership_config.clone();
-        let settled = stored.log_id().is_some_and(|id| id.index <= committed);
-        if !settled || stored.get_joint_config().len() > 1 {
-            return Err(ASK_AGAIN);
-        }
+        let _turn = self.members.changing.lock().await;
+        let begun = self.raft.write_blank().await.map_err(|_| ASK_AGAIN)?.log_id;
+        let membership = self.core.state.read().head.membership.membership().clone();
+        let basis = Basis { begun, membership };
         match change {
-            Change::Add(newcomer) => self.add(newcomer, stored.membership()).await,
-            Change::Remove(device) => self.remove(device, stored.membership()).await,
+            Change::Add(newcomer) => self.add(newcomer, &basis).await,
+            Change::Entomb(device) if basis.membership.get_node(&device).is_some() => Ok(()),
+            Change::Remove(device) | Change::Entomb(device) => self.remove(device, &basis).await,
         }
     }
 
     /// The newcomer is a learner until it has caught up, so the group never waits for its copy.
-    async fn add(&self, newcomer: Endpoint, membership: &Membership) -> Result<(), Refusal> {
-        let device = newcomer.device;
+    async fn add(&self, newcomer: Endpoint, basis: &Basis) -> Result<(), Refusal> {
+        let (device, membership) = (newcomer.device, &basis.membership);
+        if self.removal_of(device).is_some() {
+            return Err(Refusal::Denied(
+                "that key was named in `countdown grantor remove`, and is never added again; \
+                 start the grantor with a new home, and add the key that it prints"
+                    .into(),
+            ));
+        }
         let address = membership.get_node(&device);
-        if address.is_none() && membership.nodes().count() >= MOST_MEMBERS {
-            return Err(Refusal::over_limit("grantors in a group", MOST_MEMBERS));
+        if address.is_none() && membership.nodes().count() >= MAX_MEMBERS {
+            return Err(Refusal::over_limit("grantors in a group", MAX_MEMBERS));
         }
         if address != Some(&newcomer.address) {
             self.probe(&newcomer).await?;
             let node = BTreeMap::from([(device, newcomer.address)]);
-            self.commit(ChangeMembers::SetNodes(node)).await?;
+            self.commit(ChangeMembers::SetNodes(node), basis).await?;
         }
         if membership.voter_ids().any(|voter| voter == device) {
             return Ok(());
@@ -69,18 +84,40 @@ impl Replica {
         let caught_up = |metrics: &RaftMetrics<Types>| matched(metrics, device) >= Some(target);
         let wait = self.raft.wait(Some(CATCH_UP_WAIT));
         wait.metrics(caught_up, "a newcomer catches up").await.map_err(|_| ASK_AGAIN)?;
-        self.commit(ChangeMembers::AddVoterIds(BTreeSet::from([device]))).await
+        self.commit(ChangeMembers::AddVoterIds(BTreeSet::from([device])), basis).await
     }
 
-    async fn remove(&self, device: DeviceId, membership: &Membership) -> Result<(), Refusal> {
-        let leaving = BTreeSet::from([device]);
-        let mut staying: BTreeSet<_> = membership.voter_ids().collect();
-        if membership.get_node(&device).is_none() {
-            return Ok(());
+    /// Takes whichever of the three steps in [`super::removals`] are left.
+    async fn remove(&self, device: DeviceId, basis: &Basis) -> Result<(), Refusal> {
+        let (leaving, membership) = (BTreeSet::from([device]), &basis.membership);
+        let change = if membership.voter_ids().any(|voter| voter == device) {
+            self.prepare_to_lose(device, membership).await?;
+            Some(ChangeMembers::RemoveVoters(leaving))
+        } else {
+            membership.get_node(&device).map(|_| ChangeMembers::RemoveNodes(leaving))
+        };
+        let address = self.last_address(device);
+        let removal = |stage| Removal { device, address: address.clone(), stage };
+        let stage = self.removal_of(device).map(|removal| removal.stage);
+        if stage.is_none() {
+            self.record(removal(Stage::Barred)).await?;
         }
-        if !staying.remove(&device) {
-            return self.commit(ChangeMembers::RemoveNodes(leaving)).await;
+        if let Some(change) = change {
+            self.commit(change, basis).await?;
         }
+        if stage != Some(Stage::Tombstone) {
+            self.record(removal(Stage::Tombstone)).await?;
+        }
+        Ok(())
+    }
+
+    /// Refuses unless the other voters can go on alone. A leader that is to leave hands over.
+    async fn prepare_to_lose(
+        &self,
+        device: DeviceId,
+        membership: &Membership,
+    ) -> Result<(), Refusal> {
+        let staying: BTreeSet<_> = membership.voter_ids().filter(|it| *it != device).collect();
         if staying.is_empty() {
             return Err(Refusal::BadInput("the group's only grantor cannot be removed".into()));
         }
@@ -96,7 +133,7 @@ impl Replica {
             ));
         }
         if device != me {
-            return self.commit(ChangeMembers::RemoveVoters(leaving)).await;
+            return Ok(());
         }
         if let Some(heir) = working.into_iter().max_by_key(|voter| reports[*voter].last) {
             let _ = self.raft.trigger().transfer_leader(*heir).await;
@@ -117,8 +154,30 @@ impl Replica {
         }
     }
 
-    async fn commit(&self, change: ChangeMembers<DeviceId, String>) -> Result<(), Refusal> {
-        self.raft.change_membership(change, false).await.map(drop).map_err(|_| ASK_AGAIN)
+    fn removal_of(&self, device: DeviceId) -> Option<Removal> {
+        self.core.state.read().head.removals.get(device).cloned()
+    }
+
+    fn last_address(&self, device: DeviceId) -> Option<String> {
+        let memberships = self.log.outline().ok()?.memberships;
+        let logged = memberships.iter().rev().find_map(|it| it.get_node(&device).cloned());
+        logged.or_else(|| self.removal_of(device)?.address)
+    }
+
+    async fn record(&self, removal: Removal) -> Result<(), Refusal> {
+        self.raft.client_write(removal.proposal()).await.map(drop).map_err(|_| ASK_AGAIN)
+    }
+
+    /// Fails if another grantor has led since `basis`, since that one may have barred the key.
+    ///
+    /// Each change adds or removes one voter at most, which Raft does in a single entry.
+    async fn commit(
+        &self,
+        change: ChangeMembers<DeviceId, String>,
+        basis: &Basis,
+    ) -> Result<(), Refusal> {
+        let same = Precondition::CommittedLeaderId { committed_leader_id: basis.begun.leader_id };
+        self.raft.change_membership_if(change, false, [same]).await.map(drop).map_err(|_| ASK_AGAIN)
     }
 }
 

@@ -3,7 +3,9 @@
 pub mod change;
 mod link;
 pub mod protocol;
+pub mod removals;
 pub mod server;
+mod tend;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,12 +16,13 @@ use countdown_model::{DeviceId, GroupId};
 use countdown_wire::Network;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub use link::Link;
 use protocol::{Request, Response};
 
-use crate::recovery::rule::{LogEnd, Report};
+use crate::recovery::rule::{self, LogEnd, Report};
 
 const SURVEY_LIMIT: Duration = Duration::from_secs(1);
 
@@ -27,6 +30,10 @@ const SURVEY_LIMIT: Duration = Duration::from_secs(1);
 pub struct Members {
     pub network: Arc<dyn Network>,
     pub group: GroupId,
+    /// Whether one of them has said that this grantor has a tombstone.
+    pub removed: watch::Sender<bool>,
+    /// Held while this grantor leads a change of members.
+    changing: tokio::sync::Mutex<()>,
     addresses: Mutex<BTreeMap<DeviceId, String>>,
     links: Mutex<BTreeMap<(Endpoint, Channel), Link>>,
 }
@@ -41,8 +48,8 @@ pub enum Channel {
 
 impl Members {
     pub fn new(network: Arc<dyn Network>, roster: &Roster) -> Self {
-        let (addresses, links) = Default::default();
-        let members = Self { network, group: roster.group, addresses, links };
+        let (removed, changing, addresses, links) = Default::default();
+        let members = Self { network, group: roster.group, removed, changing, addresses, links };
         members.learn(roster.members.clone());
         members
     }
@@ -99,19 +106,29 @@ impl Members {
             match timeout(SURVEY_LIMIT, self.call(device, Channel::Control, Request::Report)).await
             {
                 Ok(Some(Response::Report(report))) => Some((device, report)),
+                Ok(Some(Response::Removed)) => {
+                    self.removed.send_replace(true);
+                    None
+                }
                 _ => None,
             }
         });
         let reports: BTreeMap<_, _> = join_all(others).await.into_iter().flatten().collect();
         let newer = reports.values().filter(|report| report.last > own);
         if let Some(newest) = newer.max_by_key(|report| report.last) {
-            self.learn(newest.voters.clone());
+            self.learn(rule::awaited([newest]));
         }
         reports
     }
 
     pub fn others(&self) -> Vec<DeviceId> {
         self.addresses.lock().keys().copied().filter(|device| *device != self.me()).collect()
+    }
+
+    /// Like [`Self::learn`], but changes no address that is known already.
+    pub fn introduce(&self, mut members: Vec<Endpoint>) {
+        members.retain(|member| !self.contains(member.device));
+        self.learn(members);
     }
 
     pub fn learn(&self, members: Vec<Endpoint>) {

@@ -22,7 +22,7 @@ use crate::recovery::rule::Report;
 use crate::shortcut::rule::Ticket;
 
 /// Sent ahead of the [`Opening`].
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 const DIAL_LIMIT: Duration = Duration::from_secs(2);
 pub const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
@@ -45,6 +45,8 @@ pub enum Opening {
     Found,
     /// From the founder: the receiver is to copy this group's state as a recovering member does.
     Enlist(Roster),
+    /// From a member: the receiver has a tombstone. Nothing follows.
+    Removed(GroupId),
 }
 
 /// The group that a grantor belongs to.
@@ -93,12 +95,16 @@ pub enum Request {
 pub enum Change {
     Add(Endpoint),
     Remove(DeviceId),
+    /// Like `Remove`, but leaves a key alone that is a member.
+    Entomb(DeviceId),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     /// The receiver is held back, or is not the leader.
     Declined,
+    /// The sender has a tombstone.
+    Removed,
     Done,
     /// With a ticket, the follower asks for [`Request::Stored`].
     Appended(StreamAppendResult<Types>, Option<Ticket>),

@@ -11,7 +11,7 @@ use tokio::task::unconstrained;
 use tokio::time::{Instant, interval, timeout};
 
 use super::protocol::{self, Opening, Request, Response, VERSION};
-use crate::node::Node;
+use crate::node::{Node, REMOVED};
 use crate::raft::{Vote, machine};
 use crate::replica::Replica;
 use crate::{founding, recovery};
@@ -51,6 +51,10 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
             let snapshot = node.log().and_then(|log| log.store.snapshot());
             protocol::send_snapshot(&mut connection, &snapshot.ok_or_else(held_back)?).await
         }
+        Opening::Removed(_) => {
+            node.members().inspect(|members| _ = members.removed.send_replace(true));
+            Ok(())
+        }
         Opening::Inquire => connection.writer.send(&founding::belonging(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
@@ -61,11 +65,15 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
 
 fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> {
     match opening {
+        _ if node.was_removed() => Err(Refusal::Denied(REMOVED.into())),
+        // It is let in to be told so.
+        Opening::Calls(group) if is_of(node, *group) && has_tombstone(node, from) => Ok(()),
         Opening::InstallSnapshot(..) if node.replica().is_none() => {
             Err(Refusal::Unavailable(held_back().to_string()))
         }
         Opening::Calls(group)
         | Opening::InstallSnapshot(group, _)
+        | Opening::Removed(group)
         | Opening::FetchSnapshot(group) => admit_member(node, *group, from),
         Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
             let why = format!("it was not started with `--founder {from}`");
@@ -79,6 +87,16 @@ fn admit_member(node: &Node, group: GroupId, from: DeviceId) -> Result<(), Refus
         Some(members) if members.group == group && members.contains(from) => Ok(()),
         _ => Err(Refusal::Denied("it knows no such member of that group".into())),
     }
+}
+
+fn is_of(node: &Node, group: GroupId) -> bool {
+    node.members().is_some_and(|members| members.group == group)
+}
+
+/// Only a committed one counts here. A grantor that is told answers nobody again, so the tombstone
+/// that excuses it must outlast the loss of a disk.
+fn has_tombstone(node: &Node, device: DeviceId) -> bool {
+    node.replica().is_some_and(|it| it.core.state.read().head.removals.has_tombstone(device))
 }
 
 async fn serve_calls(
@@ -107,7 +125,14 @@ async fn serve_calls(
             flushed = writer.flush(), if hurry => flushed?,
             message = reader.message::<(u64, Request)>(), if room => {
                 let (id, request) = message?;
-                admit_member(node, group, from).map_err(io::Error::other)?;
+                let admitted = admit_member(node, group, from);
+                let surveys = matches!(request, Request::Report);
+                if (surveys || admitted.is_err()) && has_tombstone(node, from) {
+                    hurry = true;
+                    writer.push(&(id, Response::Removed))?;
+                    continue;
+                }
+                admitted.map_err(io::Error::other)?;
                 let replica = node.replica();
                 if let Some(replica) = &replica {
                     hear(replica, from, &request);

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
+use crate::members::removals::{Removal, Removals};
 use crate::state::{Head, State};
 
 /// How much of the log is read at once. More fits a frame only if it is one entry.
@@ -34,6 +35,19 @@ pub struct Log {
     stored: watch::Sender<Option<LogId>>,
 }
 
+/// What the snapshot and the entries say about the group's members, at one instant.
+#[derive(Default)]
+pub struct Outline {
+    /// `None` if the disk is empty.
+    pub last: Option<LogId>,
+    /// The snapshot's, and then each later one, committed or not.
+    pub memberships: Vec<Membership>,
+    /// False also where that is not known.
+    pub latest_is_committed: bool,
+    /// Committed or not.
+    pub removals: Removals,
+}
+
 /// What is known of the entries without reading them.
 #[derive(Default)]
 struct Index {
@@ -41,6 +55,7 @@ struct Index {
     /// The position at which each term's entries start.
     terms: BTreeMap<Position, u64>,
     memberships: BTreeMap<Position, Membership>,
+    removals: BTreeMap<Position, Removal>,
     end: Position,
     witnessed: bool,
     write_time: Duration,
@@ -98,12 +113,27 @@ impl Log {
             || index.id_at(id.index) == Some(id)
     }
 
-    /// The latest membership, committed or not.
-    pub fn membership(&self) -> io::Result<Option<Membership>> {
-        let Some(head) = self.head()? else { return Ok(None) };
+    pub fn outline(&self) -> io::Result<Outline> {
         let index = self.index.lock();
-        let logged = index.memberships.range(head.applied.index..).next_back();
-        Ok(Some(logged.map_or(head.membership.membership(), |(_, latest)| latest).clone()))
+        let Some(Head { applied, membership, mut removals, .. }) = self.head()? else {
+            return Ok(Outline::default());
+        };
+        // A snapshot that was just installed may be ahead of the entries, or at odds with them.
+        let end = if index.id_at(applied.index) == Some(applied) { index.end } else { 0 };
+        let after = applied.index + 1..end.max(applied.index + 1);
+        let logged = index.memberships.range(after.clone());
+        let committed: Option<LogId> = self.register(Register::Committed)?;
+        let committed = committed.filter(|id| index.id_at(id.index) == Some(*id));
+        let latest = logged.clone().next_back().map(|(position, _)| *position);
+        let mut memberships = vec![membership.membership().clone()];
+        memberships.extend(logged.map(|(_, membership)| membership.clone()));
+        index.removals.range(after.clone()).for_each(|(_, it)| removals.record(it.clone()));
+        Ok(Outline {
+            last: Some(after.last().and_then(|last| index.id_at(last)).unwrap_or(applied)),
+            memberships,
+            latest_is_committed: latest <= committed.map(|id| id.index),
+            removals,
+        })
     }
 
     /// Whether it is known that no entry after `position` changes the members.
@@ -169,7 +199,7 @@ impl Log {
         while let page = self.page(index.end..Position::MAX).await?
             && !page.is_empty()
         {
-            page.iter().for_each(|entry| index.push(entry));
+            page.iter().try_for_each(|entry| index.push(entry))?;
         }
         *self.index.lock() = index;
         self.clone().align_with_snapshot().await
@@ -187,7 +217,7 @@ pub async fn load_state(snapshot: &SnapshotFile) -> io::Result<State> {
 }
 
 impl Index {
-    fn push(&mut self, entry: &Entry) {
+    fn push(&mut self, entry: &Entry) -> io::Result<()> {
         let LogId { leader_id, index: position } = entry.log_id;
         if self.terms.last_key_value().is_none_or(|(_, term)| *term != leader_id.term) {
             self.terms.insert(position, leader_id.term);
@@ -195,7 +225,9 @@ impl Index {
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.insert(position, membership.clone());
         }
+        self.removals.extend(Removal::in_entry(entry)?.map(|removal| (position, removal)));
         self.end = position + 1;
+        Ok(())
     }
 
     fn id_at(&self, position: Position) -> Option<LogId> {
@@ -276,7 +308,7 @@ impl RaftLogStorage<Types> for Log {
         let encoded = entries.iter().map(|entry| Ok((entry.log_id.index, encode(entry)?.into())));
         let encoded = encoded.collect::<io::Result<Vec<_>>>()?;
         let mut index = self.index.lock();
-        entries.iter().for_each(|entry| index.push(entry));
+        entries.iter().try_for_each(|entry| index.push(entry))?;
         let (started, stored) = (Instant::now(), self.stored.clone());
         let last = entries.last().map(|entry| entry.log_id);
         self.store.append(encoded, move |result| {
@@ -296,6 +328,7 @@ impl RaftLogStorage<Types> for Log {
         let mut index = self.index.lock();
         index.terms.split_off(&from);
         index.memberships.split_off(&from);
+        index.removals.split_off(&from);
         index.end = index.end.min(from);
         self.store.truncate(from);
         Ok(())
@@ -308,6 +341,7 @@ impl RaftLogStorage<Types> for Log {
         index.terms = index.terms.split_off(&next);
         index.terms.extend(first);
         index.memberships = index.memberships.split_off(&next);
+        index.removals = index.removals.split_off(&next);
         (index.purged, index.end) = (Some(through), index.end.max(next));
         self.store.purge(through.index, encode(&through)?);
         Ok(())

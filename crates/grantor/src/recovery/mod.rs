@@ -11,9 +11,11 @@ use countdown_storage::Condition;
 use tokio::time::{sleep, timeout};
 
 use crate::members::protocol::{Request, Response};
+use crate::members::removals::Stage;
 use crate::members::{Channel, Members};
 use crate::node::Node;
-use crate::raft::{self, LogId, log::Log};
+use crate::raft::log::{Log, Outline};
+use crate::raft::{self, LogId};
 use rule::{LogEnd, Obstacle, Report, Round, Step, Trust};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -38,6 +40,7 @@ pub(crate) async fn recover(
         let own = report(node, log)?;
         let mut round = members.survey(own.last).await;
         round.insert(members.me(), own);
+        members.introduce(rule::awaited(round.values()));
         let copied = match rule::next_step(earlier.take().as_ref(), &round) {
             Step::AskAgain => {
                 earlier = Some(round);
@@ -76,17 +79,19 @@ pub(crate) async fn recover(
 /// What this grantor says of itself to one that is recovering.
 pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
     let replica = node.replica();
-    let voters = match log.membership()? {
-        Some(membership) => raft::voters(&membership),
-        None => node.roster().map(|roster| roster.members).unwrap_or_default(),
-    };
+    let Outline { last, memberships, latest_is_committed, removals } = log.outline()?;
+    let roster = node.roster().map(|roster| roster.members).unwrap_or_default();
+    let voters = memberships.last().map_or_else(|| roster.clone(), raft::voters);
+    let in_force = rule::memberships_in_force(&memberships, latest_is_committed);
     Ok(Report {
         trust: replica.as_ref().map_or(Trust::Recovering, |replica| replica.trust()),
         leads: replica.is_some_and(|replica| replica.is_leader() && replica.in_majority()),
-        // A snapshot that was just installed may be ahead of the entries.
-        last: log.last().max(log.head()?.map(|head| head.applied)).map(end_of),
+        last: last.map(end_of),
         term: log.term()?,
-        voters,
+        voters: voters.iter().map(|voter| voter.device).collect(),
+        // Of two addresses for one key, the later one counts.
+        named: roster.into_iter().chain(in_force.iter().flat_map(raft::nodes)).collect(),
+        tombstones: removals.at(Stage::Tombstone).collect(),
     })
 }
 
@@ -103,7 +108,8 @@ fn advice(obstacle: &Obstacle, has_data: bool) -> String {
                          it, restart this grantor with `--vouch`";
             format!(
                 "it does not vote until it has heard from {}, which may hold a newer log; start \
-                 or reconnect them{}",
+                 or reconnect them, or if other grantors have replaced them, name this one in \
+                 `countdown grantor add`{}",
                 silent.join(" and "),
                 if has_data { vouch } else { "" }
             )

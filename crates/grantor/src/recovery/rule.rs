@@ -2,9 +2,9 @@
 //!
 //! 1. A disk that its witness proves, or that an operator vouches for, is trusted at once.
 //! 2. Otherwise the replica copies an entry that a majority committed without it after its start.
-//! 3. If there is no such majority, it asks every member twice, takes the highest term as voted in,
-//!    and copies the newest log.
-//! 4. If a member does not answer then, it waits.
+//! 3. If there is no such majority, it asks twice every voter and learner that any answer names,
+//!    takes the highest term as voted in, and copies the newest log.
+//! 4. If one of those does not answer, it waits. Only a tombstone in an answer's log excuses one.
 //!
 //! Until it is trusted the replica runs no Raft at all, so it cannot vote, lead or acknowledge.
 
@@ -31,8 +31,13 @@ pub struct Report {
     pub term: u64,
     /// Unflushed entries included. `None` if its disk is empty.
     pub last: Option<LogEnd>,
-    /// By the latest membership in its log.
-    pub voters: Vec<Endpoint>,
+    /// By the latest membership in its log, or by its roster if its disk is empty.
+    pub voters: Vec<DeviceId>,
+    /// Everyone in its roster, and the voters and learners of its [`memberships_in_force`].
+    pub named: Vec<Endpoint>,
+    /// Those in its log or snapshot. A log with a tombstone also holds all that the removed member
+    /// helped to commit, which is why word of a removal from anywhere else excuses nobody.
+    pub tombstones: Vec<DeviceId>,
 }
 
 /// Whether a replica takes part in the group.
@@ -63,7 +68,7 @@ pub enum Step {
 /// Why a replica cannot recover yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Obstacle {
-    /// A majority is trusted, but has no leader yet.
+    /// The trusted members can elect a leader, but have none yet.
     NoLeader,
     /// These members may hold something that no other does.
     Silent(Vec<Endpoint>),
@@ -80,37 +85,65 @@ pub fn at_start(empty: bool, witnessed: bool, vouched: bool) -> Trust {
     }
 }
 
+/// Those of a log's `memberships`, oldest first, under which something may have been committed that
+/// the log lacks. The latest may never commit, and then the one before it still holds.
+pub fn memberships_in_force<M>(memberships: &[M], latest_is_committed: bool) -> &[M] {
+    &memberships[memberships.len().saturating_sub(if latest_is_committed { 1 } else { 2 })..]
+}
+
+/// Who must answer before a log is adopted, each at the address that the newest log gives.
+pub fn awaited<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<Endpoint> {
+    let mut reports: Vec<_> = reports.into_iter().collect();
+    reports.sort_by_key(|report| report.last);
+    let mut named = BTreeMap::new();
+    named.extend(reports.iter().flat_map(|report| &report.named).map(|it| (it.device, it)));
+    for removed in reports.iter().flat_map(|report| &report.tombstones) {
+        named.remove(removed);
+    }
+    named.into_values().cloned().collect()
+}
+
 /// Steps 2 to 4. `earlier` is the round just before, if that one led to [`Step::AskAgain`].
 pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     let leaders = round.iter().filter(|(_, report)| report.leads);
     if let Some((&leader, _)) = leaders.max_by_key(|(_, report)| report.term) {
         return Step::Follow { leader };
     }
-    let reports = || earlier.into_iter().flatten().chain(round);
-    let newest = reports().max_by_key(|(_, report)| report.last);
-    let Some((&from, newest)) = newest else { return Step::Wait(Obstacle::TooManyEmpty) };
-
-    let voters = &newest.voters;
-    let majority = voters.len() / 2 + 1;
-    let answers = || voters.iter().filter_map(|voter| round.get(&voter.device));
-    if answers().filter(|report| report.trust != Trust::Recovering).count() >= majority {
+    if round.keys().any(|candidate| can_be_elected(candidate, round)) {
         return Step::Wait(Obstacle::NoLeader);
     }
-    let unheard = |voter: &&Endpoint| !round.contains_key(&voter.device);
-    let silent: Vec<_> = voters.iter().filter(unheard).cloned().collect();
+    let reports = || earlier.into_iter().flatten().chain(round);
+    let awaited = awaited(reports().map(|(_, report)| report));
+    let silent_in = |round: &Round| -> Vec<_> {
+        awaited.iter().filter(|member| !round.contains_key(&member.device)).cloned().collect()
+    };
+    let silent = silent_in(round);
     if !silent.is_empty() {
         return Step::Wait(Obstacle::Silent(silent));
     }
-    let empty = answers().filter(|report| report.last.is_none()).count();
-    let vouched = answers().any(|report| report.trust == Trust::Vouched);
-    let Some(last) = newest.last.filter(|_| empty < majority || vouched) else {
+    let mostly_empty = |report: &Report| is_majority(&report.voters, round, |it| it.last.is_none());
+    let vouched = round.values().any(|report| report.trust == Trust::Vouched);
+    let newest = reports().filter_map(|(&from, report)| Some((report.last?, from))).max();
+    let Some((last, from)) = newest.filter(|_| vouched || !round.values().any(mostly_empty)) else {
         return Step::Wait(Obstacle::TooManyEmpty);
     };
-    if !earlier.is_some_and(|earlier| voters.iter().all(|v| earlier.contains_key(&v.device))) {
+    if earlier.is_none_or(|earlier| !silent_in(earlier).is_empty()) {
         return Step::AskAgain;
     }
     let term = reports().map(|(_, report)| report.term).fold(last.term, u64::max);
     Step::Adopt { term, from, last }
+}
+
+/// Whether trusted members alone would make `candidate` their leader. Its own log says who votes.
+fn can_be_elected(candidate: &DeviceId, round: &Round) -> bool {
+    let own = &round[candidate];
+    let supports = |voter: &Report| voter.trust != Trust::Recovering && voter.last <= own.last;
+    supports(own) && own.voters.contains(candidate) && is_majority(&own.voters, round, supports)
+}
+
+/// Whether a majority of `voters` have given an answer that passes `test`.
+fn is_majority(voters: &[DeviceId], round: &Round, test: impl Fn(&Report) -> bool) -> bool {
+    2 * voters.iter().filter(|voter| round.get(voter).is_some_and(&test)).count() > voters.len()
 }
 
 #[cfg(test)]
@@ -133,7 +166,9 @@ mod tests {
             leads: false,
             term,
             last: last.map(|(term, position)| LogEnd { term, position }),
-            voters: (0..3).map(member).collect(),
+            voters: (0..3).map(|number| member(number).device).collect(),
+            named: (0..3).map(member).collect(),
+            tombstones: Vec::new(),
         };
         (0..).map(|number| member(number).device).zip(answers.iter().map(report)).collect()
     }
@@ -172,6 +207,27 @@ mod tests {
         assert_eq!(next_step(None, &round), Step::AskAgain);
         let (from, last) = (member(2).device, LogEnd { term: 3, position: 40 });
         assert_eq!(next_step(Some(&round), &round), Step::Adopt { term: 7, from, last });
+    }
+
+    #[test]
+    fn a_member_that_any_answer_names_is_awaited_unless_it_has_a_tombstone() {
+        let (old, new) = ((Recovering, 1, Some((1, 4))), (Recovering, 1, Some((1, 9))));
+        let mut round = round(&[old, new, new]);
+        round.get_mut(&member(0).device).unwrap().named.push(member(3));
+        assert_eq!(next_step(Some(&round), &round), Step::Wait(Obstacle::Silent(vec![member(3)])));
+        round.get_mut(&member(1).device).unwrap().tombstones.push(member(3).device);
+        assert!(matches!(next_step(Some(&round), &round), Step::Adopt { .. }));
+    }
+
+    #[test]
+    fn nobody_waits_for_an_election_that_only_an_untrusted_log_would_allow() {
+        let trusted = (Proven, 1, Some((1, 4)));
+        let recovering = (Recovering, 1, Some((1, 5)));
+        let mut round = round(&[recovering, trusted, trusted, recovering]);
+        for behind in [1, 2] {
+            round.get_mut(&member(behind).device).unwrap().voters.push(member(3).device);
+        }
+        assert!(matches!(next_step(Some(&round), &round), Step::Adopt { .. }));
     }
 
     #[test]

@@ -105,8 +105,8 @@ async fn a_grantor_in_a_real_home_outlives_a_restart() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_founder_that_was_removed_cannot_make_itself_a_member() {
     // The protocol between grantors is private, so its version and two openings are spelled out.
-    const FETCH_SNAPSHOT: (u8, u32) = (1, 2);
-    const ENLIST: (u8, u32) = (1, 5);
+    const FETCH_SNAPSHOT: (u8, u32) = (2, 2);
+    const ENLIST: (u8, u32) = (2, 5);
     let (mut cluster, group) = Cluster::founded(3).await;
     let (secret, heir) = ([9; 32], Group::new(plain(&Identity::generate()), group.roster()));
     let secret_hash = Hash(blake3::hash(&secret).into());

@@ -91,7 +91,7 @@ async fn a_key_that_is_no_member_cannot_speak_as_a_grantor() {
     let (cluster, group) = Cluster::founded(3).await;
     let mut connection = cluster.admin.dial(&cluster.members[0].endpoint).await.unwrap();
     connection.writer.push(&Hello::Replica).unwrap();
-    let (version, calls) = (1_u8, 0_u8);
+    let (version, calls) = (2_u8, 0_u8);
     connection.writer.send(&(version, calls, group.roster().group)).await.unwrap();
     let admitted: Result<(), Refusal> = connection.reader.message().await.unwrap();
     assert!(matches!(admitted, Err(Refusal::Denied(_))));
