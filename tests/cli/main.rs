@@ -4,6 +4,7 @@ mod common;
 
 mod awkward_inputs;
 mod capabilities;
+mod damage;
 mod faults;
 mod full_disk;
 mod gateway;

@@ -40,6 +40,11 @@ impl Blocks {
         })
     }
 
+    /// The offset and length of the read.
+    pub fn range(&self) -> (u64, u32) {
+        (self.span.start * BLOCK_BYTES + self.wanted.start as u64, self.wanted.len() as u32)
+    }
+
     /// Appends the blocks and their proof, having checked both against the file's hash.
     ///
     /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the

@@ -77,13 +77,15 @@ impl Source for Partial {
     }
 }
 
-/// [`Unserved`], or damage that its source has yet to record.
+/// [`Unserved`], or a problem that its source has yet to record.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
     #[error(transparent)]
     Unserved(#[from] Unserved),
     #[error("{0}")]
     Damaged(String),
+    #[error("it cannot be read: {0}")]
+    Unreadable(std::io::Error),
 }
 
 impl Fault {
@@ -93,12 +95,18 @@ impl Fault {
 
     /// What the holder who asked for `operation` is told.
     pub fn told(self, operation: &Operation) -> Unserved {
-        match (self, operation) {
-            (Self::Unserved(unserved), _) => unserved,
-            (_, Operation::Read { path, .. } | Operation::List { path, .. }) => {
-                Refusal::Corrupt(path.clone()).into()
-            }
-            (_, Operation::Manifest { .. }) => Refusal::Corrupt(SharePath::root()).into(),
+        match operation {
+            Operation::Read { path, .. } | Operation::List { path, .. } => self.refusal(path),
+            Operation::Manifest { .. } => self.refusal(&SharePath::root()),
+        }
+    }
+
+    /// What the holder who asked for `path` is told.
+    pub fn refusal(self, path: &SharePath) -> Unserved {
+        match self {
+            Self::Unserved(unserved) => unserved,
+            Self::Damaged(_) => Refusal::Corrupt(path.clone()).into(),
+            Self::Unreadable(_) => Refusal::Unreadable(path.clone()).into(),
         }
     }
 }

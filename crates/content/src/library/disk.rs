@@ -105,7 +105,8 @@ pub(super) fn blames_the_path(error: &io::Error) -> bool {
         || Errno::from_io_error(error) == Some(Errno::LOOP)
 }
 
-/// Running out of memory or descriptors says nothing against a file. Any other error does.
+/// Running out of memory or descriptors says nothing against a file. Any other error of the system
+/// may pass. The rest, such as an early end, come from what was read.
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
         match Errno::from_io_error(&error) {
@@ -113,7 +114,8 @@ impl From<io::Error> for Fault {
                 Refusal::Unavailable(format!("the peer is overloaded ({error}); try later")).into()
             }
             Some(Errno::LOOP) => Self::damaged("a symbolic link has taken its place"),
-            _ => Self::damaged(error),
+            Some(_) => Self::Unreadable(error),
+            None => Self::damaged(error),
         }
     }
 }

@@ -17,8 +17,10 @@ use std::sync::{Arc, Weak};
 
 use countdown_model::{Hash, SharePath};
 use parking_lot::Mutex;
+use rustix::fs::FileType;
+use rustix::io::Errno;
 
-use super::disk::{OpenFile, Tree};
+use super::disk::{OpenFile, Status, Tree};
 use super::layout::{self, Shelf};
 use super::paged::{Paged, Pages};
 use crate::codec::{Format, Reader};
@@ -106,6 +108,19 @@ impl Holding {
         Index { header: &self.header, image: Pages(&self.file, wait) }
     }
 
+    /// Reads the whole record, to see that none of it is damaged.
+    pub fn check_record(&self) -> Result<(), Fault> {
+        self.file.load_all()
+    }
+
+    /// The file at `path`, whether or not this device has a copy.
+    pub fn entry_of(&self, path: &SharePath) -> Result<Option<FileEntry>, Fault> {
+        Ok(match self.index(Wait::Yes).find(path)?.map(|found| found.node.body) {
+            Some(Body::File(entry)) => Some(entry),
+            _ => None,
+        })
+    }
+
     /// The copy of the file at `path`, if this device was found to have one.
     pub fn copy_of(&self, path: &SharePath) -> Result<Option<FileCopy>, Fault> {
         let index = self.index(Wait::Yes);
@@ -147,6 +162,17 @@ impl FileCopy {
     /// Opens the copy of the file that the share calls `path`.
     pub fn open(&self, path: &SharePath) -> io::Result<File> {
         Tree::open(&self.folder)?.entry(self.spelling.as_deref().unwrap_or(path.as_str()))
+    }
+
+    /// Whether no file has its name any more.
+    pub fn is_gone(&self, path: &SharePath) -> bool {
+        match self.open(path).and_then(|file| Status::of(&file)) {
+            Ok(status) => status.kind != FileType::RegularFile,
+            Err(error) => matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO)
+            ),
+        }
     }
 }
 

@@ -122,7 +122,7 @@ impl Run {
         let tree = Tree::open(&folder).map_err(LibraryError::unreadable(&folder))?;
         let shelf = library.layout.shelf(name);
         let _lock = shelf.lock()?;
-        let suspects = problems::list(&shelf)?.into_iter().map(|problem| problem.path).collect();
+        let suspects = problems::list(&shelf)?.into_iter().map(|note| note.problem.path).collect();
         Ok(Self { packs: shelf.packs()?, shelf, folder: folder.into(), tree, suspects, _lock })
     }
 

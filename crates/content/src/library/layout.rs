@@ -84,6 +84,12 @@ impl Layout {
         read_root(&self.binding(share, "newest"))
     }
 
+    /// A share that `root` is bound to. Looks at every binding.
+    pub fn share_of(&self, root: Hash) -> Result<Option<ShareId>, LibraryError> {
+        let (names, suffix) = (names_in(&self.dir.join("bound"))?, format!("-{root}"));
+        Ok(names.iter().find_map(|name| name.strip_suffix(&suffix)?.parse().ok()))
+    }
+
     fn binding(&self, share: ShareId, version: impl std::fmt::Display) -> PathBuf {
         self.dir.join(format!("bound/{share}-{version}"))
     }

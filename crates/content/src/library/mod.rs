@@ -2,6 +2,7 @@
 //! takes to find and prove them.
 
 mod catalog;
+mod copies;
 mod disk;
 mod hashing;
 mod holding;
@@ -11,6 +12,7 @@ mod paged;
 mod problems;
 mod scan;
 mod serve;
+mod served_file;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -112,16 +114,6 @@ impl Library {
         version.metadata().map_err(LibraryError::store(&version))?;
         self.layout.bind(share, root, name)?;
         problems::clear(&shelf)
-    }
-
-    /// What was withdrawn since each share was last shared or adopted, sorted by share and path.
-    pub fn problems(&self) -> Result<Vec<Problem>, LibraryError> {
-        let mut all = Vec::new();
-        for shelf in self.layout.shelves()? {
-            all.extend(problems::list(&shelf)?);
-        }
-        all.sort();
-        Ok(all)
     }
 }
 

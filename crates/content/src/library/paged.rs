@@ -84,6 +84,10 @@ impl Paged {
         Ok(bytes)
     }
 
+    pub fn load_all(&self) -> Result<(), Fault> {
+        (0..self.pages.len() as u64).try_for_each(|number| self.page(number, Wait::Yes).map(drop))
+    }
+
     fn page(&self, number: u64, wait: Wait) -> Result<&[u8], Fault> {
         let slot = self.pages.get(number as usize).ok_or(Truncated)?;
         if let Some(page) = slot.get() {

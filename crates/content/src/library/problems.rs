@@ -2,7 +2,7 @@
 //! restart does not forget it, and sharing again knows to rehash it whatever its stamp says.
 
 use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use countdown_model::{Hash, Name, SharePath};
@@ -10,10 +10,13 @@ use countdown_model::{Hash, Name, SharePath};
 use super::LibraryError;
 use super::layout::{self, Shelf};
 use crate::codec::{Format, Reader};
+use crate::source::Fault;
 
-const FORMAT: Format = Format { magic: *b"CNTDNBAD", version: 1 };
+const FORMAT: Format = Format { magic: *b"CNTDNBAD", version: 2 };
+/// Has no range, so the file's first byte stands for it.
+const FORMAT_1: Format = Format { version: 1, ..FORMAT };
 
-/// A file that is no longer served, because it no longer matches its hash.
+/// A file that is not served for now, because it cannot be read or does not match its hash.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 pub struct Problem {
     pub share: Name,
@@ -27,50 +30,87 @@ pub struct Problem {
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { share, path, reason, .. } = self;
-        write!(
-            f,
-            "`{path}` of {share} is withdrawn: {reason}; repair it, then share or mirror again"
-        )
+        write!(f, "`{path}` of {share} is withdrawn: {reason}; put it back, or share again")
     }
 }
 
-pub(super) fn is_withdrawn(shelf: &Shelf, root: Hash, path: &SharePath) -> bool {
-    note(shelf, root, path).exists()
+/// A problem as it is stored.
+pub(super) struct Note {
+    pub problem: Problem,
+    /// The offset and length of the read that failed.
+    pub range: (u64, u32),
+}
+
+/// The note that withdraws `path`. One that cannot be read withdraws nothing, which is safe, as
+/// every read is checked.
+pub(super) fn find(shelf: &Shelf, root: Hash, path: &SharePath) -> Option<Note> {
+    read(shelf, &note(shelf, root, path)).ok()?
 }
 
 /// Notes and logs a problem, unless it is already noted.
-pub(super) fn withdraw(shelf: &Shelf, root: Hash, path: &SharePath, reason: String) {
-    let note = note(shelf, root, path);
-    let length = (path.as_str().len() as u16).to_le_bytes();
-    let body = [&root.0[..], &length, path.as_str().as_bytes(), reason.as_bytes()].concat();
+pub(super) fn withdraw(
+    shelf: &Shelf,
+    root: Hash,
+    path: &SharePath,
+    (offset, length): (u64, u32),
+    fault: &Fault,
+) {
+    let (note, reason) = (note(shelf, root, path), fault.to_string());
+    let fields: [&[u8]; 6] = [
+        &offset.to_le_bytes(),
+        &length.to_le_bytes(),
+        &root.0,
+        &(path.as_str().len() as u16).to_le_bytes(),
+        path.as_str().as_bytes(),
+        reason.as_bytes(),
+    ];
     // Not synced: if a power cut loses the note, the next read finds the damage again.
     let write = || -> io::Result<()> {
         let mut draft = layout::draft(&note, &FORMAT)?;
-        draft.write_all(&body)?;
+        draft.write_all(&fields.concat())?;
         Ok(draft.persist_noclobber(&note).map(drop)?)
     };
+    let written = write();
     let problem = Problem { share: shelf.name.clone(), path: path.clone(), root, reason };
-    match write() {
+    match written {
         Ok(()) => tracing::warn!("{problem}"),
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         Err(error) => tracing::warn!("{problem} (this could not be recorded: {error})"),
     }
 }
 
-pub(super) fn list(shelf: &Shelf) -> Result<Vec<Problem>, LibraryError> {
-    let problem = |root, path, reason| Problem { share: shelf.name.clone(), path, root, reason };
-    let parse = |body: &[u8]| {
-        let mut body = Reader(body);
+/// Removes the note of a problem that is over.
+pub(super) fn restore(shelf: &Shelf, Problem { share, path, root, .. }: &Problem) {
+    if fs::remove_file(note(shelf, *root, path)).is_ok() {
+        tracing::info!("`{path}` of {share} is no longer withdrawn");
+    }
+}
+
+pub(super) fn list(shelf: &Shelf) -> Result<Vec<Note>, LibraryError> {
+    let unreadable = |error: LibraryError| {
+        let (path, root, reason) = (SharePath::root(), Hash::default(), error.to_string());
+        let problem = Problem { share: shelf.name.clone(), path, root, reason };
+        Some(Note { problem, range: (0, 0) })
+    };
+    Ok(notes(shelf)?.filter_map(|note| read(shelf, &note).unwrap_or_else(unreadable)).collect())
+}
+
+fn read(shelf: &Shelf, note: &Path) -> Result<Option<Note>, LibraryError> {
+    let parse = |mut body: Reader, range| {
         let (root, length) = (Hash(body.array().ok()?), body.u16().ok()?);
         let path =
             SharePath::canonical(str::from_utf8(body.take(length.into()).ok()?).ok()?).ok()?;
-        Some(problem(root, path, String::from_utf8_lossy(body.0).into()))
+        let (share, reason) = (shelf.name.clone(), String::from_utf8_lossy(body.0).into());
+        Some(Note { problem: Problem { share, path, root, reason }, range })
     };
-    let unreadable =
-        |error: LibraryError| Some(problem(Hash::default(), SharePath::root(), error.to_string()));
-    Ok(notes(shelf)?
-        .filter_map(|note| layout::read(&note, &FORMAT, parse).unwrap_or_else(unreadable))
-        .collect())
+    let parse_with_range = |body: &[u8]| {
+        let mut body = Reader(body);
+        let range = (body.u64().ok()?, body.u32().ok()?);
+        parse(body, range)
+    };
+    layout::read(note, &FORMAT, parse_with_range).or_else(|error| {
+        layout::read(note, &FORMAT_1, |body| parse(Reader(body), (0, 1))).map_err(|_| error)
+    })
 }
 
 /// Gives every file another chance. One that is still damaged is withdrawn at its next read.

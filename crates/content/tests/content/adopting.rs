@@ -72,7 +72,7 @@ fn a_copy_that_was_lost_is_missing_again_and_served_once_fetched() {
     let mirror = Device::with(&[("a", b"abc")]);
     let holder = adopt(&mirror, &manifest, &["."]).2;
     fs::remove_file(mirror.folder.join("a")).unwrap();
-    assert_eq!(holder.cat("a"), Err(Refusal::Corrupt(path("a"))));
+    assert_eq!(holder.cat("a"), Err(Refusal::Unreadable(path("a"))));
     assert_eq!(adopt(&mirror, &manifest, &["."]).0, ["a"]);
     mirror.write("a", b"abc");
     assert_eq!(adopt(&mirror, &manifest, &["."]).0, [""; 0]);

@@ -18,6 +18,103 @@ fn corrupt<T>(name: &str) -> Result<T, Refusal> {
     Err(Refusal::Corrupt(path(name)))
 }
 
+fn unreadable<T>(name: &str) -> Result<T, Refusal> {
+    Err(Refusal::Unreadable(path(name)))
+}
+
+#[test]
+fn a_file_or_folder_that_is_away_for_one_read_comes_back_by_itself() {
+    for moved in ["folder/d/a", "folder/d", "folder", "library/shares/reel/0.trees"] {
+        for read_first in [true, false] {
+            let bytes = noise(1, 100_000);
+            let device = Device::with(&[("d/a", &bytes)]);
+            let holder = device.publish().1;
+            let (place, aside) = (device.dir.path().join(moved), device.dir.path().join("aside"));
+            fs::rename(&place, &aside).unwrap();
+            assert_eq!(holder.cat("d/a"), unreadable("d/a"), "{moved}");
+            assert_eq!(device.withdrawn(), ["d/a"]);
+
+            fs::rename(&aside, &place).unwrap();
+            assert!(read_first || device.withdrawn().is_empty());
+            assert_eq!(holder.cat("d/a").unwrap(), bytes);
+            assert_eq!(device.withdrawn(), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_record_that_is_away_for_one_read_comes_back_by_itself() {
+    let device = Device::with(&[("a", b"x")]);
+    let holder = device.publish().1;
+    let record = device.stored(&format!("{}.version", holder.terms.root));
+    fs::rename(&record, device.stored("aside")).unwrap();
+    assert_eq!(holder.cat("a"), unreadable("a"));
+    assert_eq!(device.withdrawn(), ["."]);
+    fs::rename(device.stored("aside"), &record).unwrap();
+    assert_eq!(device.withdrawn(), [""; 0]);
+    assert_eq!(holder.cat("a").unwrap(), "x");
+}
+
+#[test]
+fn a_file_whose_right_bytes_are_put_back_is_served_without_sharing_again() {
+    let bytes = noise(1, 3 * MIB);
+    let device = Device::with(&[("a", &bytes)]);
+    let holder = device.publish().1;
+    flip(&device.folder.join("a"), 2 * MIB as u64);
+    assert_eq!(holder.read("a", 2 * MIB, 1), corrupt("a"));
+    assert_eq!(device.withdrawn(), ["a"]);
+    flip(&device.folder.join("a"), 2 * MIB as u64);
+    assert_eq!(holder.read("a", 0, 9).unwrap().bytes, bytes[..9]);
+    assert_eq!(device.withdrawn(), [""; 0]);
+}
+
+#[test]
+fn what_a_newer_version_overwrote_or_deleted_is_no_damage() {
+    let names = ["changed", "deleted", "now-a-folder"];
+    let device = Device::with(
+        &[names.map(|name| (name, &b"old"[..])).as_slice(), &[("kept", b"old")]].concat(),
+    );
+    let old = device.publish().1;
+    device.write("changed", b"new");
+    fs::remove_file(device.folder.join("deleted")).unwrap();
+    fs::remove_file(device.folder.join("now-a-folder")).unwrap();
+    device.write("now-a-folder/a", b"new");
+    device.publish();
+    for name in names {
+        assert_eq!(old.cat(name), corrupt(name));
+    }
+    assert_eq!(device.withdrawn(), [""; 0]);
+
+    device.write("kept", b"rot");
+    assert_eq!(old.cat("kept"), corrupt("kept"));
+    assert_eq!(device.withdrawn(), ["kept"]);
+}
+
+#[test]
+fn rot_in_an_older_version_that_has_a_folder_of_its_own_is_damage() {
+    let mut device = Device::with(&[("a", b"old")]);
+    let (old, old_copy) = (device.publish().1, device.folder.join("a"));
+    device.folder = device.dir.path().join("second");
+    device.write("a", b"new");
+    device.publish();
+    flip(&old_copy, 0);
+    assert_eq!(old.cat("a"), corrupt("a"));
+    assert_eq!(device.withdrawn(), ["a"]);
+}
+
+#[test]
+fn a_note_in_format_1_is_listed_until_its_file_verifies() {
+    let device = Device::with(&[("a", b"x")]);
+    let root = device.publish().1.terms.root;
+    let note = [&b"CNTDNBAD\x01\0\0\0"[..], &root.0, b"\x01\0a", b"its bytes have changed"];
+    let name = blake3::keyed_hash(&root.0, b"a");
+    fs::write(device.stored(&format!("withdrawn/{name}")), note.concat()).unwrap();
+    device.write("a", b"y");
+    assert_eq!(device.withdrawn(), ["a"]);
+    device.write("a", b"x");
+    assert_eq!(device.withdrawn(), [""; 0]);
+}
+
 #[test]
 fn a_damaged_file_is_withdrawn_whole_until_it_is_repaired_and_shared_again() {
     let bytes = noise(1, 100_000);
@@ -71,7 +168,8 @@ fn a_file_that_is_removed_resized_or_swapped_is_withdrawn_even_while_open() {
         let holder = device.publish().1;
         assert_eq!(holder.cat("a").unwrap(), "same");
         change(&device.folder.join("a"));
-        assert_eq!(holder.cat("a"), corrupt("a"));
+        let refusal = if device.folder.join("a").exists() { corrupt } else { unreadable };
+        assert_eq!(holder.cat("a"), refusal("a"));
         assert_eq!(device.withdrawn(), ["a"]);
     }
 }
@@ -111,7 +209,8 @@ fn a_damaged_tree_gives_no_bytes_and_is_rebuilt_by_sharing_again() {
         let device = Device::with(&[("a", &bytes)]);
         let holder = device.publish().1;
         damage(&device.stored("0.trees"));
-        assert_eq!(holder.read("a", 0, 9), corrupt("a"));
+        let refusal = if device.stored("0.trees").exists() { corrupt } else { unreadable };
+        assert_eq!(holder.read("a", 0, 9), refusal("a"));
         assert_eq!(device.publish().0.hashed_bytes, 100_000);
         assert_eq!(holder.read("a", 0, 9).unwrap().bytes, bytes[..9]);
     }

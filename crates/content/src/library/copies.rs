@@ -1,0 +1,143 @@
+//! Finds a copy of a file that verifies, and judges why there is none.
+//!
+//! | The copy | Holders are told | Withdrawn |
+//! |---|---|---|
+//! | Has other bytes | Corrupt | Yes |
+//! | Is missing, or gives an I/O error | Unreadable | Yes |
+//! | Was overwritten or deleted for a newer version | Corrupt | No: that is no damage |
+//!
+//! A file stays withdrawn only until the range that failed verifies again.
+
+use countdown_model::{Refusal, ShareId, SharePath};
+
+use super::holding::{FileCopy, Holding};
+use super::layout::Shelf;
+use super::problems::{self, Note, Problem};
+use super::served_file::ServedFile;
+use super::{Library, LibraryError};
+use crate::Wait;
+use crate::range::Blocks;
+use crate::source::{Fault, Wanted};
+
+/// [`Library::problems`] stops checking once it has confirmed this many, to bound its work.
+const MAX_CONFIRMED: usize = 64;
+
+/// What became of trying every copy of a file.
+enum Search {
+    Found(ServedFile),
+    /// The fault of the version's own copy.
+    Failed(Fault),
+    Superseded,
+}
+
+impl Library {
+    /// The withdrawn files, sorted by share and path. Each is tried again first, and is no longer
+    /// withdrawn if it has come back or a newer version has replaced it.
+    pub fn problems(&self) -> Result<Vec<Problem>, LibraryError> {
+        let mut all = Vec::new();
+        for shelf in self.layout.shelves()? {
+            for note in problems::list(&shelf)? {
+                if all.len() < MAX_CONFIRMED && self.is_over(&shelf, &note) {
+                    problems::restore(&shelf, &note.problem);
+                } else {
+                    all.push(note.problem);
+                }
+            }
+        }
+        all.sort();
+        Ok(all)
+    }
+
+    /// Opens a file, and appends the wanted blocks. Keeps its note of withdrawal up to date.
+    pub(super) fn open_and_read(
+        &self,
+        share: ShareId,
+        holding: &Holding,
+        wanted: &Wanted,
+        out: &mut Vec<u8>,
+    ) -> Result<ServedFile, Fault> {
+        let (shelf, root, path) = (&holding.shelf, holding.root, wanted.path);
+        if let Some(note) = problems::find(shelf, root, path) {
+            if let Some(fault) = self.retry(share, holding, &note)? {
+                return Err(fault.refusal(path).into());
+            }
+            problems::restore(shelf, &note.problem);
+        }
+        match self.search(share, holding, wanted, out)? {
+            Search::Found(file) => Ok(file),
+            Search::Superseded => Err(Refusal::Corrupt(path.clone()).into()),
+            Search::Failed(fault) => {
+                problems::withdraw(shelf, root, path, wanted.blocks.range(), &fault);
+                Err(fault.refusal(path).into())
+            }
+        }
+    }
+
+    /// False also if that cannot be told.
+    fn is_over(&self, shelf: &Shelf, note: &Note) -> bool {
+        let Ok(holding) = Holding::open(shelf.clone(), note.problem.root) else { return false };
+        if note.problem.path.is_root() {
+            return holding.check_record().is_ok();
+        }
+        let Ok(Some(share)) = self.layout.share_of(holding.root) else { return false };
+        matches!(self.retry(share, &holding, note), Ok(None))
+    }
+
+    /// Reads the range that failed once more. Gives its fault, if there still is one.
+    fn retry(
+        &self,
+        share: ShareId,
+        holding: &Holding,
+        note: &Note,
+    ) -> Result<Option<Fault>, Fault> {
+        let (path, (offset, length)) = (&note.problem.path, note.range);
+        let Some(copy) = holding.copy_of(path)? else { return Ok(None) };
+        let Some(blocks) = Blocks::touched_by(copy.entry, offset, length) else { return Ok(None) };
+        let wanted = Wanted { path, file: copy.entry, blocks };
+        Ok(match self.search(share, holding, &wanted, &mut Vec::new())? {
+            Search::Failed(fault) => Some(fault),
+            Search::Found(_) | Search::Superseded => None,
+        })
+    }
+
+    /// Tries the version's own copy, then the same bytes at the same path in the newest version.
+    /// Those keep an older version served after its folder has moved, or its tree was stored anew.
+    fn search(
+        &self,
+        share: ShareId,
+        holding: &Holding,
+        wanted: &Wanted,
+        out: &mut Vec<u8>,
+    ) -> Result<Search, Fault> {
+        let mut read = |holding: &Holding, copy: &FileCopy| {
+            let file = ServedFile::open(holding, copy, wanted.path)?;
+            file.read(&wanted.blocks, Wait::Yes, out).map(|()| file)
+        };
+        let own = match holding.copy_of(wanted.path)? {
+            None => None,
+            Some(copy) => match read(holding, &copy) {
+                Ok(file) => return Ok(Search::Found(file)),
+                Err(fault @ Fault::Unserved(_)) => return Err(fault),
+                Err(fault) => Some((copy, fault)),
+            },
+        };
+        let newest = self.newest_after(share, holding);
+        if let Some(newest) = &newest
+            && let Ok(Some(copy)) = newest.copy_of(wanted.path)
+            && copy.entry == wanted.file
+            && let Ok(file) = read(newest, &copy)
+        {
+            return Ok(Search::Found(file));
+        }
+        let (copy, fault) = own.ok_or(Refusal::NotHere)?;
+        let superseded = newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
+        Ok(if superseded { Search::Superseded } else { Search::Failed(fault) })
+    }
+}
+
+/// Whether the change from `old` to the `newest` version explains why `old` cannot be read.
+fn supersedes(newest: &Holding, path: &SharePath, old: &FileCopy) -> bool {
+    let changed = newest.entry_of(path).is_ok_and(|entry| entry != Some(old.entry));
+    let overwritten = matches!(newest.copy_of(path), Ok(Some(new)) if new.folder == old.folder);
+    changed && (overwritten || old.is_gone(path))
+}
