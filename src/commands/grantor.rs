@@ -37,6 +37,8 @@ pub enum GrantorCommand {
         /// Its key, a prefix of that, or its address
         member: String,
     },
+    /// Tell this device where grantors are, if they all moved while it could not be told
+    Locate(super::locate::Locate),
     /// Make a new group from a backup. Devices and shares are kept; no capability is
     Restore(super::restore::Restore),
 }
@@ -63,6 +65,7 @@ impl GrantorCommand {
         let is_new = matches!(self, Self::Init { .. } | Self::Restore(_));
         let roster = match self {
             Self::Run(run) => return run.run(context).await,
+            Self::Locate(locate) => return locate.run(context).await,
             Self::Init { members, name } => {
                 if context.home.roster()?.is_some() {
                     let why = "this device already belongs to a group; found with another --home";
@@ -106,7 +109,7 @@ impl Run {
         let scrapes = metrics::Listener::bind(self.metrics).await?;
         let remembered = home.load(daemon::GRANTOR_FILE)?.map(|at: Listening| at.listen);
         let listen = self.listen.or(remembered).unwrap_or(daemon::LOOPBACK.into());
-        let config = GrantorConfig::for_home(home, context.network()?, &listen)?;
+        let config = GrantorConfig::for_home(home, home.with_hints(context.network()?), &listen)?;
         let config = GrantorConfig { founder: self.founder, vouch: self.vouch, ..config };
         let grantor = Grantor::start(config).await;
         let grantor = grantor.with_context(|| format!("cannot start on {}", escape(&listen)))?;

@@ -7,6 +7,7 @@ mod gateway;
 mod grantor;
 mod inspect;
 mod issue;
+mod locate;
 mod mirror;
 mod mount;
 mod read;

@@ -8,6 +8,7 @@ use countdown_client::Client;
 use countdown_content::Problem;
 use countdown_model::group::{Endpoint, ReplicaStatus, Role};
 use countdown_model::query::DeviceView;
+use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{DeviceId, GroupId, Name, Position, Refusal, escape};
 use countdown_wire::Group;
 use futures::future::join_all;
@@ -61,6 +62,8 @@ struct PeerRow {
 #[serde(rename_all = "snake_case")]
 enum PeerState {
     Silent,
+    /// It answers, but cannot reach the grantors, so it gets no units.
+    CutOff,
     Serving,
     Stopped,
     NotProbed,
@@ -196,8 +199,7 @@ async fn peers(group: &Group) -> Result<Vec<PeerRow>, Refusal> {
         let state = match peer.address {
             None if peer.holding == 0 => PeerState::Stopped,
             _ if rank >= PROBES => PeerState::NotProbed,
-            _ if answers(group, &peer).await => PeerState::Serving,
-            _ => PeerState::Silent,
+            _ => probe(group, &peer).await,
         };
         PeerRow { name: peer.name, address: peer.address, state, holding: peer.holding }
     });
@@ -206,9 +208,21 @@ async fn peers(group: &Group) -> Result<Vec<PeerRow>, Refusal> {
     Ok(rows)
 }
 
-/// Whether `peer` serves now. A paused process accepts connections, but completes no handshake.
+/// Whether `peer` runs and can be reached.
 pub async fn answers(group: &Group, peer: &DeviceView) -> bool {
-    let Some(address) = peer.address.clone() else { return false };
-    let endpoint = Endpoint { device: peer.id, address };
-    matches!(timeout(PROBE_LIMIT, group.network().dial(&endpoint)).await, Ok(Ok(_)))
+    probe(group, peer).await != PeerState::Silent
+}
+
+async fn probe(group: &Group, peer: &DeviceView) -> PeerState {
+    let ping = async {
+        let endpoint = Endpoint { device: peer.id, address: peer.address.clone()? };
+        let mut connection = group.network().dial(&endpoint).await.ok()?;
+        connection.writer.send(&ToPeer::Ping).await.ok()?;
+        connection.reader.message().await.ok()
+    };
+    match timeout(PROBE_LIMIT, ping).await {
+        Ok(Some(FromPeer::Pong { cut_off: false })) => PeerState::Serving,
+        Ok(Some(FromPeer::Pong { cut_off: true })) => PeerState::CutOff,
+        _ => PeerState::Silent,
+    }
 }

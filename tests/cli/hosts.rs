@@ -2,7 +2,7 @@
 
 use rustix::process::{Signal, kill_process};
 
-use crate::common::{Device, Process, Ran, Sandbox, noise, write};
+use crate::common::{BINARY, Device, Process, Ran, Sandbox, eventually, noise, write};
 
 #[test]
 fn a_group_is_founded_joined_and_restarted_by_the_documented_commands() {
@@ -82,6 +82,185 @@ fn only_the_founders_key_founds_a_group_and_only_once() {
     let group = admin.json(&init)["group"].clone();
     admin.refused(2, &init);
     assert_eq!(admin.json("status")["group"], group);
+}
+
+#[test]
+fn a_peer_with_nothing_to_do_follows_grantors_that_move_one_by_one() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let mut grantors = start_grantors(&sandbox, &admin, 51..=53);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+    let storage = admit(&sandbox, &admin, "storage");
+    write(sandbox.path("reel/f"), noise("f", 100));
+    storage.ok("share reel --name reel");
+    let cap = storage.ok("grant reel --to admin --reads 10");
+    let _peer = storage.start("serve");
+    // Longer than a link that does not follow its group stays open without work.
+    std::thread::sleep(std::time::Duration::from_secs(16));
+
+    for (n, grantor) in (51..).zip(&mut grantors) {
+        move_grantor(&sandbox, n, grantor);
+        let moved = endpoints(std::slice::from_ref(grantor));
+        assert_eq!(admin.once_available(&format!("grantor add {moved}")).code, 0);
+        let address = moved.split_once('@').unwrap().1;
+        let roster = || std::fs::read_to_string(storage.home.join("group.json")).unwrap();
+        eventually("the peer has the new address", || roster().contains(address).then_some(()));
+    }
+    assert_eq!(admin.once_available(&format!("cat {cap} f")).stdout, noise("f", 100));
+}
+
+#[test]
+fn a_group_that_moved_at_once_is_located_and_until_then_status_calls_its_peer_cut_off() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let mut grantors = start_grantors(&sandbox, &admin, 61..=63);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+    let [storage, idle] = ["storage", "idle"].map(|name| admit(&sandbox, &admin, name));
+    write(sandbox.path("reel/f"), noise("f", 100));
+    storage.ok("share reel --name reel");
+    let cap = storage.ok("grant reel --to idle --reads 10");
+    let _peer = storage.start("serve");
+
+    let old = endpoints(&grantors);
+    grantors.iter_mut().for_each(Process::kill);
+    (61..=63).for_each(|n| forget_witness(&sandbox, n));
+    (61..).zip(&mut grantors).for_each(|(n, grantor)| move_grantor(&sandbox, n, grantor));
+    admin.refused(6, &format!("grantor locate {old}"));
+    let locate = format!("grantor locate {}", endpoints(&grantors));
+    for n in 61..=63 {
+        host(&sandbox, n).ok(&locate);
+    }
+    assert_eq!(admin.ok(&locate), "located 3 grantors");
+    for moved in endpoints(&grantors).split(' ') {
+        assert_eq!(admin.once_available(&format!("grantor add {moved}")).code, 0);
+    }
+    admit(&sandbox, &admin, "newcomer");
+
+    let peer_becomes = |state: &str| {
+        eventually(state, || (admin.json("status")["peers"][0]["state"] == state).then_some(()));
+    };
+    peer_becomes("cut_off");
+    storage.ok(&locate);
+    peer_becomes("serving");
+    idle.ok(&format!("grantor locate {}", endpoints(&grantors[..1])));
+    assert_eq!(idle.once_available(&format!("cat {cap} f")).stdout, noise("f", 100));
+}
+
+#[test]
+fn a_device_that_knows_no_present_grantor_locates_one() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let mut grantors = start_grantors(&sandbox, &admin, 71..=75);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors[..3])));
+    let idle = admit(&sandbox, &admin, "idle");
+    let locate = format!("grantor locate {}", endpoints(&grantors[3..4]));
+    assert_ne!(idle.run(&locate).code, 0, "it belongs to no group yet");
+    for newcomer in endpoints(&grantors[3..]).split(' ') {
+        admin.ok(&format!("grantor add {newcomer}"));
+    }
+    for (n, old) in (71..).zip(&mut grantors[..3]) {
+        admin.ok(&format!("grantor remove {}", host(&sandbox, n).ok("id")));
+        old.kill();
+    }
+    idle.ok(&locate);
+    assert_eq!(idle.json("status")["grantors"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_witness_that_is_deleted_under_its_grantor_still_proves_its_disk() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let mut grantors = start_grantors(&sandbox, &admin, 81..=83);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+    grantors[0].kill();
+    assert_eq!(admin.once_available("invite first").code, 0);
+
+    forget_witness(&sandbox, 82);
+    let is_back = || std::fs::metadata(witness(&sandbox, 82)).ok().filter(|file| file.len() > 0);
+    eventually("the witness is back", is_back);
+    admin.ok("invite second");
+    grantors[1].kill();
+    // Without proof it would wait for the grantor that is down.
+    let _again = host(&sandbox, 82).start("grantor run");
+    assert_eq!(admin.once_available("invite third").code, 0);
+}
+
+#[test]
+fn a_killed_run_is_proven_dead_after_its_machine_is_renamed_and_its_lock_deleted() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let grantors = start_grantors(&sandbox, &admin, 91..=93);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+    share_with_self(&sandbox, &admin);
+    let lock = sandbox.path(format!("runtime/peer-{}.lock", admin.ok("id")));
+
+    let mut first = serve_after(&sandbox, &admin, "hostname first");
+    std::fs::remove_file(&lock).unwrap();
+    eventually("the lock is back", || std::fs::metadata(&lock).ok().filter(|file| file.len() > 0));
+    let cap = strand_units(&admin, &mut first);
+    let _second = serve_after(&sandbox, &admin, "hostname second");
+    let view = admin.json(&format!("show {cap}"));
+    assert!(view["outstanding"] == 0 && view["forfeited"] != 0, "{view}");
+}
+
+#[test]
+fn another_boot_id_in_a_container_proves_no_run_dead() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let grantors = start_grantors(&sandbox, &admin, 101..=103);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+    share_with_self(&sandbox, &admin);
+    let container = |boot: &str| {
+        write(sandbox.path(boot), boot);
+        let hide = "mount -t tmpfs none /sys/class";
+        format!("{hide} && mount --bind {boot} /proc/sys/kernel/random/boot_id")
+    };
+
+    let cap = strand_units(&admin, &mut serve_after(&sandbox, &admin, &container("one")));
+    let _second = serve_after(&sandbox, &admin, &container("two"));
+    let view = admin.json(&format!("show {cap}"));
+    assert!(view["outstanding"] != 0 && view["forfeited"] == 0, "{view}");
+}
+
+/// Serves with a host name and mounts of its own, which `script` first changes.
+fn serve_after(sandbox: &Sandbox, device: &Device, script: &str) -> Process {
+    let script = format!(r#"{script} && exec "$0" --home "$1" serve"#);
+    let mut command = sandbox.command("unshare");
+    Process::start(command.args(["-Urmu", "sh", "-c", &script, BINARY]).arg(&device.home))
+}
+
+/// Kills `peer` while it holds units of the capability that is returned.
+fn strand_units(admin: &Device, peer: &mut Process) -> String {
+    let cap = admin.ok("grant reel --to admin --reads 1000");
+    eventually("the paused peer holds units", || {
+        kill_process(peer.pid(), Signal::CONT).unwrap();
+        admin.bytes(&format!("cat {cap} f"));
+        kill_process(peer.pid(), Signal::STOP).unwrap();
+        // A report that it had already sent commits before this does.
+        admin.ok("grant reel --to admin --reads 1");
+        (admin.json(&format!("show {cap}"))["outstanding"] != 0).then_some(())
+    });
+    peer.kill();
+    cap
+}
+
+fn move_grantor(sandbox: &Sandbox, number: u8, grantor: &mut Process) {
+    grantor.stop();
+    *grantor = host(sandbox, number).start(&format!("grantor run --listen 127.0.8.{number}:0"));
+}
+
+fn witness(sandbox: &Sandbox, number: u8) -> std::path::PathBuf {
+    sandbox.path(format!("runtime/witness-{}", host(sandbox, number).ok("id")))
+}
+
+fn forget_witness(sandbox: &Sandbox, number: u8) {
+    std::fs::remove_file(witness(sandbox, number)).unwrap();
+}
+
+fn admit<'a>(sandbox: &'a Sandbox, admin: &Device, name: &str) -> Device<'a> {
+    let (device, invitation) = (sandbox.device(name), admin.ok(&format!("invite {name}")));
+    assert_eq!(Ran::of(&mut device.command("join"), &invitation).code, 0);
+    device
 }
 
 pub fn host(sandbox: &Sandbox, number: u8) -> Device<'_> {

@@ -62,6 +62,7 @@ pub struct PeerStats {
 }
 
 struct Shared {
+    group: Group,
     till: Till,
     source: Arc<dyn Source>,
     nudge: Notify,
@@ -99,6 +100,7 @@ impl Peer {
         let mut budget = Budget::new(run, Policy::Adaptive, secret);
         budget.on_registered(took);
         let shared = Arc::new(Shared {
+            group: group.clone(),
             till: Till::new(budget),
             source,
             nudge: Notify::new(),

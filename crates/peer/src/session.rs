@@ -165,9 +165,9 @@ impl Session {
                         let (voucher, slip) = budget.leave(now, Leaf { cap, reader }, slip);
                         connection.writer.push(&FromPeer::Left { voucher, slip })?;
                     }
-                    ToPeer::Ping => connection
-                        .writer
-                        .push(&FromPeer::Pong { cut_off: budget.is_cut_off(now) })?,
+                    ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
+                        cut_off: budget.is_cut_off(now) || shared.group.is_cut_off(),
+                    })?,
                     ToPeer::Release { .. } => {}
                     ToPeer::Nudge => shared.nudge.notify_one(),
                 }

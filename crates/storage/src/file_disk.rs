@@ -1,13 +1,13 @@
 //! The real disk: a locked folder, a witness file on tmpfs, and a thread for each lane.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use countdown_model::{DeviceId, escape};
-use countdown_wire::machine;
+use countdown_wire::{RuntimeFile, machine};
 use parking_lot::RwLock;
 
 use crate::format::{self, WITNESS_MAGIC};
@@ -19,7 +19,7 @@ const SIZES: Sizes = Sizes { segment: 16 << 20, cache: 64 << 20, burst: 1 << 20 
 pub struct FileDisk {
     path: PathBuf,
     folder: File,
-    witness: File,
+    witness: RuntimeFile,
     /// What a witness of this format and this boot starts with.
     witness_prefix: Vec<u8>,
     /// Empty once released. A queue holds at most a job or two for each caller that waits on it.
@@ -35,8 +35,9 @@ impl FileDisk {
 
     /// Like `open`, with the witness at a given path, believed only under the same `boot`.
     pub fn with_witness(path: &Path, witness: &Path, boot: &[u8]) -> io::Result<Arc<Self>> {
-        let folder = locked(path, create_folder(path))?;
-        let witness = locked(witness, options().create(true).open(witness))?;
+        let folder = create_folder(path).map_err(|error| explain(path, error))?;
+        let witness = RuntimeFile::lock(witness, |contents, _, _| contents)
+            .map_err(|error| explain(witness, error))?;
         let witness_prefix = [&format::file_header(WITNESS_MAGIC), boot].concat();
         let lanes = Lane::ALL.into_iter().map(start_lane).collect::<io::Result<Vec<_>>>()?.into();
         Ok(Arc::new(Self { path: path.to_owned(), folder, witness, witness_prefix, lanes }))
@@ -77,17 +78,15 @@ impl Disk for FileDisk {
     }
 
     fn witness(&self) -> io::Result<Option<[u8; 16]>> {
-        let mut bytes = vec![0; self.witness_prefix.len() + 16];
-        let length = FileExt::read_at(&self.witness, &mut bytes, 0)?;
-        let mark = bytes[..length].strip_prefix(&self.witness_prefix[..]);
-        Ok(mark.and_then(|mark| mark.try_into().ok()))
+        let (bytes, _) = self.witness.read()?;
+        let mark = bytes.strip_prefix(&self.witness_prefix[..]);
+        Ok(mark.and_then(<[u8]>::first_chunk).copied())
     }
 
     fn set_witness(&self, witness: Option<[u8; 16]>) -> io::Result<()> {
         match witness {
-            // One write within one page: a killed process leaves the old value or the new.
-            Some(mark) => self.witness.write_all_at(&[&self.witness_prefix[..], &mark].concat(), 0),
-            None => self.witness.set_len(0),
+            Some(mark) => self.witness.write(&[&self.witness_prefix[..], &mark].concat()),
+            None => self.witness.clear(),
         }
     }
 
@@ -101,8 +100,9 @@ impl Disk for FileDisk {
 
     fn release(&self) {
         self.lanes.write().clear();
-        // Should this fail, the locks go when the files are closed.
-        drop((self.witness.unlock(), self.folder.unlock()));
+        self.witness.release();
+        // Should this fail, the lock goes when the folder is closed.
+        drop(self.folder.unlock());
     }
 }
 
@@ -134,25 +134,23 @@ fn options() -> OpenOptions {
     options
 }
 
-/// Creates the folder and makes its own name durable.
+/// Creates the folder, makes its own name durable, and locks it.
 fn create_folder(path: &Path) -> io::Result<File> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     File::open(path.join(".."))?.sync_all()?;
-    File::open(path)
+    let folder = File::open(path)?;
+    folder.try_lock()?;
+    Ok(folder)
 }
 
-fn locked(path: &Path, file: io::Result<File>) -> io::Result<File> {
-    let lock = |file: File| match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::Error(error)) => Err(error),
-        Err(TryLockError::WouldBlock) => Err(io::Error::new(
-            io::ErrorKind::ResourceBusy,
-            "this grantor is already running; stop it first",
-        )),
+fn explain(path: &Path, error: io::Error) -> io::Error {
+    let (kind, why) = match error.kind() {
+        io::ErrorKind::WouldBlock => {
+            (io::ErrorKind::ResourceBusy, "this grantor is already running; stop it first".into())
+        }
+        kind => (kind, error.to_string()),
     };
-    file.and_then(lock).map_err(|error| {
-        io::Error::new(error.kind(), format!("{}: {error}", escape(&path.to_string_lossy())))
-    })
+    io::Error::new(kind, format!("{}: {why}", escape(&path.to_string_lossy())))
 }
 
 fn start_lane(lane: Lane) -> io::Result<mpsc::Sender<Job>> {

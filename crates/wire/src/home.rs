@@ -104,7 +104,7 @@ impl Home {
         // Written without fsync, so a crash may leave it empty. That only weakens a second defence.
         let seen = self.load::<Seen>(SEEN_FILE).ok().flatten().filter(|s| s.group == roster.group);
         let seen = seen.map_or(0, |seen| seen.position);
-        Ok(Group::remembering(network, roster, seen, Box::new(self.clone())))
+        Ok(Group::remembering(self.with_hints(network), roster, seen, Box::new(self.clone())))
     }
 
     /// Reads the versioned JSON object in the file `name`, if there is one.

@@ -22,8 +22,8 @@ use super::watch::{Advice, Watch};
 use super::{RefillEvent, Shared};
 use crate::{Connection, Rank, decode};
 
-/// A device is attached only while it has work.
-const IDLE_LIMIT: Duration = Duration::from_secs(15);
+/// After this long without work, a link that follows the group pings, and any other hangs up.
+const IDLE_LIMIT: Duration = Duration::from_secs(5);
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
 const FIRST_HEAD_START: Duration = Duration::from_millis(30);
 /// After one or two times this long, a busy peer moves to another grantor if that is about as near.
@@ -187,9 +187,11 @@ impl Driver {
     fn tend(&mut self, now: Instant) -> Option<Instant> {
         self.expire_calls(now);
         let idle_at = self.last_work + IDLE_LIMIT;
+        let serves = self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
+        self.refilling &= serves;
+        let follows = serves || self.shared.memory.is_some();
         let Some(link) = &mut self.link else {
-            self.refilling &= self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
-            let wanted = self.refilling || !self.calls.is_empty();
+            let wanted = follows || !self.calls.is_empty();
             self.steer(if wanted { Advice::Leave } else { Advice::Stay(None) });
             // A refusal arrives through `turned_away`, which wakes nobody.
             return self.calls.next_due(false).map(|due| due.min(now + FIRST_HEAD_START));
@@ -202,11 +204,15 @@ impl Driver {
             link.watch.on_request(now);
         }
         if self.calls.is_empty() && link.unanswered.is_none() {
-            if now >= idle_at {
-                (self.link, self.search, self.refilling) = (None, None, false);
+            if now >= idle_at && !follows {
+                (self.link, self.search) = (None, None);
                 return None;
+            } else if now >= idle_at && link.watch.heard() < idle_at {
+                link.watch.on_request(now);
+            } else {
+                self.last_work = if now >= idle_at { now } else { self.last_work };
+                link.watch.on_progress(now, false);
             }
-            link.watch.on_progress(now, false);
         }
         let mut advice = link.watch.advise(now);
         if advice == Advice::Ping {
@@ -214,7 +220,7 @@ impl Driver {
             advice = link.watch.advise(now);
         }
         let look_again = match advice {
-            Advice::Stay(until) => until.unwrap_or(idle_at),
+            Advice::Stay(until) => until.unwrap_or(self.last_work + IDLE_LIMIT),
             _ => now + link.watch.patience(),
         };
         let restless =
@@ -239,6 +245,8 @@ impl Driver {
     /// Starts or stops the search for another grantor. The present connection stays until one is
     /// found, so a false alarm costs at most a handshake.
     fn steer(&mut self, advice: Advice) {
+        let mut cut_off = self.shared.cut_off.lock();
+        *cut_off = (advice == Advice::Leave).then(|| cut_off.unwrap_or_else(Instant::now));
         if matches!(advice, Advice::Stay(_)) {
             self.search = None;
             return;

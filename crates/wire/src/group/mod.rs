@@ -20,7 +20,7 @@ use countdown_model::refill::{Batch, Notice};
 use countdown_model::{GroupId, Position, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Network;
 use driver::{Driver, Work};
@@ -67,23 +67,25 @@ struct Shared {
     roster: Mutex<Roster>,
     seen_at_start: Position,
     memory: Option<Box<dyn Memory>>,
+    /// Since when the link has wanted a grantor, and had none that answers.
+    cut_off: Mutex<Option<Instant>>,
 }
 
 impl Group {
     /// A link that knows only `roster`, and stores nothing.
     pub fn new(network: Arc<dyn Network>, roster: Roster) -> Self {
-        Self::over(Shared { network, roster: roster.into(), seen_at_start: 0, memory: None })
+        Self::over(network, roster, 0, None)
     }
 
-    /// A link that refuses the group if its log ends before `seen`.
+    /// A link that refuses the group if its log ends before `seen`. Once used it stays connected,
+    /// so that it hears when grantors move.
     pub fn remembering(
         network: Arc<dyn Network>,
         roster: Roster,
         seen: Position,
         memory: Box<dyn Memory>,
     ) -> Self {
-        let (roster, memory) = (roster.into(), Some(memory));
-        Self::over(Shared { network, roster, seen_at_start: seen, memory })
+        Self::over(network, roster, seen, Some(memory))
     }
 
     /// The network that this device uses.
@@ -94,6 +96,11 @@ impl Group {
     /// The group's members, as last heard.
     pub fn roster(&self) -> Roster {
         self.0.shared.roster.lock().clone()
+    }
+
+    /// Whether no grantor has answered the link for as long as [`Self::status_of`] would wait.
+    pub fn is_cut_off(&self) -> bool {
+        self.0.shared.cut_off.lock().is_some_and(|since| since.elapsed() >= STATUS_LIMIT)
     }
 
     /// Applies `command` at most once. After [`Refusal::NoMajority`] it may yet take effect.
@@ -115,7 +122,7 @@ impl Group {
 
     /// Makes any call, retrying for a few seconds while there is no majority.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
-        let asked = tokio::time::Instant::now();
+        let asked = Instant::now();
         let _slot = self.0.in_flight.acquire().await;
         let (reply, replied) = oneshot::channel();
         self.submit(Work::Call { call, asked, reply });
@@ -137,7 +144,14 @@ impl Group {
         RefillLink { group: self.clone(), events }
     }
 
-    fn over(shared: Shared) -> Self {
+    fn over(
+        network: Arc<dyn Network>,
+        roster: Roster,
+        seen_at_start: Position,
+        memory: Option<Box<dyn Memory>>,
+    ) -> Self {
+        let (roster, cut_off) = (roster.into(), Mutex::default());
+        let shared = Shared { network, roster, seen_at_start, memory, cut_off };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }

@@ -48,6 +48,11 @@ impl Watch {
         (3 * self.round_trip).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
 
+    /// When the grantor last sent anything.
+    pub fn heard(&self) -> Instant {
+        self.heard
+    }
+
     pub fn on_request(&mut self, now: Instant) {
         self.timing |= self.waiting_since.is_none();
         self.waiting_since.get_or_insert(now);
