@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{CapState, CapView, Units};
-use countdown_model::{CapId, Outcome, Refusal};
+use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::net::HostId;
 use crate::{Tally, Verdict, ensure};
@@ -27,6 +27,12 @@ pub struct Checker {
     pub tally: Tally,
     /// Holders whose every capability may have been revoked, later ones included.
     pub suspects: BTreeSet<usize>,
+    /// Acknowledged revocations, each with a position that the log had reached by then.
+    pub revocations: Vec<(Position, CapId)>,
+    /// The highest position in any reply of a grantor.
+    pub position: Position,
+    /// The liar may then be handed units, and use them up without serving.
+    pub liar_is_mirror: bool,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,
     outages: u64,
@@ -101,6 +107,7 @@ impl Checker {
 
     pub fn on_revoked(&mut self, id: CapId, outstanding: u64) {
         self.tally.count("revocations", 1);
+        self.revocations.push((self.position, id));
         let Cap { allowance, receipt, .. } = self.cap(id);
         *receipt = Some(outstanding);
         *allowance = Some(allowance.unwrap_or(u64::MAX).min(outstanding));
@@ -179,9 +186,14 @@ impl Checker {
                 "a child of {row:?} is extra"
             );
             ensure!(row.units.granted <= cap.most, "{row:?} has more than the {} given", cap.most);
-            ensure!(row.units.served <= cap.drawn, "{row:?} was charged for over {}", cap.drawn);
-            let lost = self.most_forfeited(row.id);
-            ensure!(row.units.forfeited <= lost, "{row:?} lost more than dead peers held: {lost}");
+            if !self.liar_is_mirror {
+                let (drawn, lost) = (cap.drawn, self.most_forfeited(row.id));
+                ensure!(row.units.served <= drawn, "{row:?} was charged for over {drawn}");
+                ensure!(
+                    row.units.forfeited <= lost,
+                    "{row:?} lost more than dead peers held: {lost}"
+                );
+            }
             let revoked = row.state == CapState::Revoked;
             ensure!(!revoked || self.may_be_revoked(row.id), "nobody revoked {row:?}");
         }

@@ -10,6 +10,7 @@ use countdown_content::MemorySource;
 use countdown_model::command::Issue;
 use countdown_model::group::Endpoint;
 use countdown_model::query::CapView;
+use countdown_model::read::Operation;
 use countdown_model::{CapId, Name, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Group;
 use futures::future::try_join_all;
@@ -31,6 +32,8 @@ pub struct Cast {
     pub grantors: Vec<HostId>,
     pub peers: Vec<HostId>,
     pub holders: Vec<HostId>,
+    /// A peer that lies in every message.
+    pub liar: Option<HostId>,
     /// It owns the share too.
     pub admin: HostId,
     pub source: Arc<MemorySource>,
@@ -38,7 +41,6 @@ pub struct Cast {
 
 pub struct Holders {
     pub cast: Cast,
-    pub size: usize,
     pub admin: Client,
     pub clients: Vec<Client>,
     /// Every peer serves these.
@@ -48,7 +50,6 @@ pub struct Holders {
     pub net: Net,
     pub dice: Dice,
     pub checker: Arc<Mutex<Checker>>,
-    pub changing_members: AtomicBool,
     calm: AtomicBool,
 }
 
@@ -80,31 +81,25 @@ impl Holders {
                 client.accept(&invitation).await.map(|_| client)
             };
             let clients = try_join_all(cast.holders.iter().copied().map(admit)).await?;
-            try_join_all(cast.peers.iter().copied().map(admit)).await?;
+            try_join_all(cast.peers.iter().copied().chain(cast.liar).map(admit)).await?;
             let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
             cast.source.add(id, all_files())?;
             for &peer in &cast.peers {
                 let scope = Scope::parse(["shot", name(peer).as_str()]).expect("plain paths");
                 admin.appoint(share(), name(peer), scope).await?;
             }
+            if let Some(liar) = cast.liar.filter(|_| !dice.one_in(4)) {
+                checker.lock().liar_is_mirror = true;
+                admin
+                    .appoint(share(), name(liar), Scope::parse(["shot"]).expect("a plain path"))
+                    .await?;
+            }
             Ok::<_, Refusal>((admin, clients))
         };
         let (admin, clients) =
             set_up.await.map_err(|refusal| format!("set-up failed: {refusal}"))?;
-        let (changing_members, calm) = Default::default();
-        Ok(Self {
-            cast,
-            size,
-            admin,
-            clients,
-            files,
-            own_files,
-            net,
-            dice,
-            checker,
-            changing_members,
-            calm,
-        })
+        let calm = Default::default();
+        Ok(Self { cast, admin, clients, files, own_files, net, dice, checker, calm })
     }
 
     pub fn calm_down(&self) {
@@ -115,9 +110,16 @@ impl Holders {
         self.calm.load(Relaxed)
     }
 
-    /// Returns false if a change is under way already.
-    pub fn ask_for_membership_change(&self) -> bool {
-        !self.changing_members.swap(true, Relaxed)
+    /// Removes the liar as destroyed, which frees the windows that it has tied up.
+    pub async fn remove_liar(&self) -> Result<(), Refusal> {
+        let Some(liar) = self.cast.liar else { return Ok(()) };
+        self.admin.remove_device(name(liar), true).await.map(drop)
+    }
+
+    /// A read for those that speak to a peer without the client.
+    pub fn raw_read(&self) -> Operation {
+        let path = self.files[1].0.clone();
+        Operation::Read { path, offset: 0, length: 300, known_entry: false }
     }
 
     pub fn client_of(&self, cap: CapId) -> &Client {
@@ -138,6 +140,7 @@ impl Holders {
         let offset = self.dice.below(bytes.len());
         let length = self.dice.scale(2_000);
         let (cap, asked) = (self.client_of(id).capability(id), Instant::now());
+        let stormy = !self.is_calm();
         let result = match peer {
             Some(peer) => cap.read_from(peer, path, offset as u64, length).await,
             None => cap.read(path, offset as u64, length).await,
@@ -146,6 +149,10 @@ impl Holders {
         if asked.elapsed() > READ_LIMIT {
             let wait = asked.elapsed();
             checker.record(Err(format!("promise 4: a read of {id} took {wait:?}: {result:?}")));
+        }
+        if result.is_err() && peer.is_none() && checker.liar_is_mirror && stormy {
+            checker.tally.count("refused: perhaps by the liar", 1);
+            return result.map(drop);
         }
         let read = result.inspect_err(|refusal| checker.on_refused(id, refusal))?;
         checker.tally.count("reads delivered", 1);

@@ -5,15 +5,19 @@
 //! cluster, the traffic and every fault, so a run that fails does so again.
 //!
 //! A run has three acts: a storm of faults under traffic (`faults`, `traffic`), during which
-//! `checker` watches every reply; then every fault is mended; then `reckoning` demands that the
+//! `checker` watches every reply and `history` every replica;
+//! then every fault is mended; then `reckoning` demands that the
 //! cluster works and that every unit is accounted for and can be spent.
 
 mod checker;
 mod dice;
 mod faults;
+mod history;
 mod holders;
+mod liar;
 mod machine;
 mod net;
+mod operator;
 mod process;
 mod reckoning;
 mod roaming;

@@ -45,11 +45,27 @@ pub struct GrantorJob {
     pub drive: SimDrive,
     pub founder: DeviceId,
     pub snapshot_bytes: u64,
-    /// Earlier copies of its data folder.
-    pub backups: Vec<Image>,
+    pub standing: Standing,
+    pub backups: Vec<Backup>,
     /// Its disk has lost something acknowledged, and it has not yet recovered.
     pub forgetful: bool,
     pub grantor: Arc<Mutex<Option<Grantor>>>,
+}
+
+/// A grantor's place in the group, as the administrator knows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Spare,
+    /// From the first attempt to add it until its removal is acknowledged.
+    Member,
+    Removed,
+}
+
+/// An earlier copy of a grantor's home.
+#[derive(Clone)]
+pub struct Backup {
+    pub data: Image,
+    pub roster: Option<Roster>,
 }
 
 pub struct PeerJob {
@@ -95,12 +111,27 @@ impl Machine {
         if let Job::Grantor(job) = &self.job { Some(job) } else { None }
     }
 
+    pub fn grantor_mut(&mut self) -> &mut GrantorJob {
+        let Job::Grantor(job) = &mut self.job else { panic!("host-{} is a peer", self.host) };
+        job
+    }
+
+    pub fn backup(&self) -> Backup {
+        let data = self.grantor().map(|job| job.drive.image()).unwrap_or_default();
+        Backup { data, roster: self.home.roster.lock().clone() }
+    }
+
     pub fn copy_of(&self) -> Option<usize> {
         if let Job::Peer(job) = &self.job { job.copy_of } else { None }
     }
 
     pub fn is_up(&self) -> bool {
         self.running.is_some()
+    }
+
+    /// Whether it runs, or will start by itself.
+    pub fn is_in_use(&self) -> bool {
+        self.is_up() || self.start_at.is_some()
     }
 
     pub fn is_awake(&self) -> bool {
@@ -174,6 +205,12 @@ impl Machine {
             drop(job.grantor.lock().take());
         }
         (self.running, self.paused) = (None, false);
+    }
+
+    /// Cuts the power, and does not start again by itself.
+    pub fn switch_off(&mut self) {
+        self.kill(false);
+        self.start_at = None;
     }
 
     /// A container reports the boot of the machine that it is on, so neither of the two reboots.

@@ -1,5 +1,6 @@
 //! After the storm: the cluster must work, and every unit must be accounted for and spendable.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::holders::Holders;
-use crate::machine::Machine;
+use crate::machine::{Machine, Standing};
 use crate::world::World;
 use crate::{Verdict, ensure};
 
@@ -22,7 +23,14 @@ const READS_AT_ONCE: usize = 24;
 
 impl World {
     pub fn reckon(&mut self, holders: &Arc<Holders>) -> Verdict {
-        let members = self.perform("a majority", members(holders.clone()))?;
+        let members = self.grantors(Standing::Member).map(|index| self.machines[index].host);
+        let members: Vec<_> = members.collect();
+        self.perform("the roster to name the members", roster(holders.clone(), members.clone()))?;
+        let admin = holders.clone();
+        self.perform(
+            "the liar's removal",
+            async move { eventually(|| admin.remove_liar()).await },
+        )?;
         let at_work = |machine: &Machine| machine.inspect(|g| g.status().trouble.is_none());
         self.wait_until("every grantor to recover", |world| {
             members.iter().all(|&host| at_work(world.machine_at(host)) == Some(true))
@@ -83,14 +91,16 @@ impl World {
     }
 }
 
-/// The hosts of the group's members, once it answers.
-async fn members(holders: Arc<Holders>) -> Verdict<Vec<usize>> {
-    eventually(|| holders.admin.myself()).await?;
-    let members = holders.admin.group().roster().members;
-    let mut hosts = holders.cast.grantors.clone();
-    hosts.retain(|&host| members.contains(&holders.net.endpoint(host)));
-    ensure!(hosts.len() >= holders.size, "the group has shrunk to {members:?}");
-    Ok(hosts)
+/// Waits until the group answers, and names the members that the acknowledged changes have left.
+async fn roster(holders: Arc<Holders>, members: Vec<usize>) -> Verdict {
+    let expected: BTreeSet<_> = members.iter().map(|&host| holders.net.endpoint(host)).collect();
+    loop {
+        eventually(|| holders.admin.myself()).await?;
+        if BTreeSet::from_iter(holders.admin.group().roster().members) == expected {
+            return Ok(());
+        }
+        sleep(POLL).await;
+    }
 }
 
 /// Every holder reads a new capability from every peer: at first it may have to find out that a

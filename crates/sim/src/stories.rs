@@ -30,7 +30,6 @@ fn a_grantor_is_added_though_it_loses_power_at_any_moment_of_that() {
         let (mut world, holders) = founded(seed);
         let spare = world.size;
         // On a slow disk every step of joining is a wait that a power cut can fall into.
-        world.machines[spare].kill(true);
         world.machines[spare].grantor().unwrap().drive.set_latency(Duration::from_millis(60));
         world.machines[spare].start();
         let newcomer = world.net.endpoint(world.machines[spare].host);

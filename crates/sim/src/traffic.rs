@@ -2,19 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use countdown_client::RawPeer;
 use countdown_model::CapId;
 use countdown_model::group::Endpoint;
-use countdown_model::read::{Operation, ToPeer};
+use countdown_model::read::ToPeer;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::checker::lineage;
 use crate::holders::Holders;
-use crate::roaming;
+use crate::{liar, roaming};
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -37,7 +36,9 @@ pub async fn run(holders: Arc<Holders>) {
     if holders.dice.one_in(2) {
         tasks.spawn(roaming::roam(holders.clone()));
     }
-    tasks.spawn(change_members(holders));
+    if let Some(host) = holders.cast.liar {
+        tasks.spawn(liar::run(holders, host));
+    }
     tasks.join_all().await;
 }
 
@@ -76,8 +77,7 @@ async fn hoard(holders: Arc<Holders>) {
         let trick = async {
             let network = holders.client_of(cap).group().network();
             let mut peer = RawPeer::dial(&**network, &some_peer(&holders)).await?;
-            let path = holders.files[1].0.clone();
-            let operation = Operation::Read { path, offset: 0, length: 300, known_entry: false };
+            let operation = holders.raw_read();
             for id in 0..100 {
                 peer.0.writer.push(&ToPeer::Request { id, cap, operation: operation.clone() })?;
             }
@@ -119,33 +119,6 @@ async fn manage(holders: Arc<Holders>) {
             }
         }
         sleep(dice.wait(800)).await;
-    }
-}
-
-/// Adds the grantor that is outside the group, or removes one if none is, whenever the storm asks.
-async fn change_members(holders: Arc<Holders>) {
-    let group = holders.admin.group();
-    let mut outside = Some(holders.cast.grantors[holders.size]);
-    while !holders.is_calm() {
-        sleep(Duration::from_millis(20)).await;
-        if !holders.changing_members.load(Relaxed) {
-            continue;
-        }
-        let host = outside.unwrap_or_else(|| holders.dice.pick(&holders.cast.grantors));
-        let member = holders.net.endpoint(host);
-        loop {
-            tracing::info!(host, adding = outside.is_some(), "changing the members");
-            let changed = match outside {
-                Some(_) => countdown_grantor::add(group, member.clone()).await,
-                None => countdown_grantor::remove(group, member.device).await,
-            };
-            let Err(refusal) = changed else { break };
-            tracing::info!(%refusal, "the members did not change");
-            sleep(Duration::from_millis(100)).await;
-        }
-        outside = outside.xor(Some(host));
-        holders.checker.lock().tally.count("membership changes", 1);
-        holders.changing_members.store(false, Relaxed);
     }
 }
 

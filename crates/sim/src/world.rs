@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_content::MemorySource;
+use countdown_grantor::Grantor;
 use countdown_model::DeviceId;
 use countdown_storage::SimDrive;
 use futures::FutureExt;
@@ -12,9 +13,11 @@ use parking_lot::Mutex;
 use crate::checker::Checker;
 use crate::dice::Dice;
 use crate::faults::Storm;
+use crate::history::History;
 use crate::holders::{Cast, Holders};
-use crate::machine::{GrantorJob, Job, Machine, PeerJob};
+use crate::machine::{GrantorJob, Job, Machine, PeerJob, Standing};
 use crate::net::{HostId, Kind, Net};
+use crate::operator::Pending;
 use crate::process::{self, Process};
 use crate::{Verdict, ensure, traffic};
 
@@ -22,6 +25,8 @@ const STORM_MS: u64 = 6_000;
 /// How long anything may take once nothing is wrong, in simulated time.
 const PATIENCE_MS: u64 = 60_000;
 const HOLDERS: usize = 3;
+/// Grantors that wait to be added. A removed one is never added again.
+const SPARES: usize = 4;
 
 pub struct World {
     /// In milliseconds.
@@ -29,11 +34,14 @@ pub struct World {
     pub dice: Dice,
     pub net: Net,
     pub checker: Arc<Mutex<Checker>>,
-    /// The size of the group as founded. It has one spare machine, and is never made smaller.
+    /// The size of the group as founded. Changes make it one larger or smaller.
     pub size: usize,
+    /// The grantors come first, founders before spares.
     pub machines: Vec<Machine>,
     /// All holders and the administrator. Its clock is true and it never crashes.
     pub holders: Process,
+    pub pending: Option<Pending>,
+    history: History,
     cast: Cast,
     /// Processes take turns of this many milliseconds, which is also the least delay between them.
     tick: u64,
@@ -47,15 +55,17 @@ impl World {
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
         let cast = Cast {
-            grantors: hosts(Kind::Grantor, size + 1),
+            grantors: hosts(Kind::Grantor, size + SPARES),
             peers: hosts(Kind::Peer, 2 + dice.below(3)),
             holders: hosts(Kind::Holder, HOLDERS),
+            liar: dice.one_in(3).then(|| net.add_host(Kind::Liar, key())),
             admin: net.add_host(Kind::Holder, key()),
             source: Arc::new(MemorySource::new()),
         };
-        let machines = build_machines(&cast, &net, &dice);
+        let machines = build_machines(&cast, size, &net, &dice);
         let (holders, tick) = (Process::new("holders", dice.any()), dice.pick(&[1, 2, 2]));
-        Self { now: 0, dice, net, checker, size, machines, holders, cast, tick }
+        let (pending, history) = Default::default();
+        Self { now: 0, dice, net, checker, size, machines, holders, pending, history, cast, tick }
     }
 
     pub fn play(&mut self) -> Verdict {
@@ -70,6 +80,7 @@ impl World {
         storm.mend(self);
         holders.calm_down();
         self.wait_until("the traffic to end", |_| traffic.is_finished())?;
+        self.wait_until("the last change of members", |world| world.pending.is_none())?;
         self.reckon(&holders)
     }
 
@@ -100,9 +111,14 @@ impl World {
             .expect("it runs a grantor or peer")
     }
 
+    /// The indices of the grantors' machines that have `standing`.
+    pub fn grantors(&self, standing: Standing) -> impl Iterator<Item = usize> + Clone {
+        let has_it = move |job: &GrantorJob| job.standing == standing;
+        (0..self.machines.len()).filter(move |&it| self.machines[it].grantor().is_some_and(has_it))
+    }
+
     pub fn set_up(&mut self) -> Verdict<Arc<Holders>> {
-        let grantors = self.machines.iter_mut().filter(|machine| machine.grantor().is_some());
-        grantors.for_each(Machine::start);
+        self.machines[..self.size].iter_mut().for_each(Machine::start);
         self.step()?;
         let (net, dice, checker) = (self.net.clone(), self.dice.clone(), self.checker.clone());
         let founding = Holders::found(self.cast.clone(), self.size, net, dice, checker);
@@ -127,14 +143,32 @@ impl World {
                 machine.start();
             }
         }
-        let awake = self.machines.iter().filter(|m| m.grantor().is_some() && m.is_awake()).count();
+        self.operate();
+        let awake = self.grantors(Standing::Member).filter(|&it| self.machines[it].is_awake());
+        let awake = awake.count();
         self.checker.lock().set_outage(awake <= self.size / 2);
         self.net.step(self.now);
         let tick = Duration::from_millis(self.tick);
         self.machines.iter().for_each(|machine| machine.step(tick));
         self.holders.step(tick);
         process::no_panic()?;
-        self.checker.lock().verdict()
+        self.checker.lock().verdict()?;
+        self.check_grantors()
+    }
+
+    fn check_grantors(&mut self) -> Verdict {
+        let (admin, checker) = (self.net.endpoint(self.cast.admin).device, self.checker.lock());
+        for (index, machine) in self.machines.iter().enumerate() {
+            let host = machine.host;
+            let leaving = self.pending.as_ref().is_some_and(|pending| pending.removes(index));
+            let stays = machine.grantor().is_some_and(|job| job.standing == Standing::Member);
+            let check = |grantor: &Grantor| match grantor.ended().now_or_never() {
+                Some(error) if stays && !leaving => Err(format!("host-{host} has ended: {error}")),
+                _ => self.history.observe(host, grantor, admin, &checker.revocations),
+            };
+            machine.inspect(check).transpose()?;
+        }
+        Ok(())
     }
 
     fn describe(&self) -> String {
@@ -151,14 +185,15 @@ impl World {
 }
 
 /// The grantors' machines, and for each peer its own and one for its copies.
-fn build_machines(cast: &Cast, net: &Net, dice: &Dice) -> Vec<Machine> {
+fn build_machines(cast: &Cast, size: usize, net: &Net, dice: &Dice) -> Vec<Machine> {
     let mut machines = Vec::new();
     let snapshot_bytes = dice.pick(&[1_000, 10_000, 1 << 20]);
-    for &host in &cast.grantors {
+    for (index, &host) in cast.grantors.iter().enumerate() {
         let job = GrantorJob {
             drive: SimDrive::new(dice.any()),
             founder: net.endpoint(cast.admin).device,
             snapshot_bytes,
+            standing: if index < size { Standing::Member } else { Standing::Spare },
             backups: Vec::new(),
             forgetful: false,
             grantor: Arc::default(),

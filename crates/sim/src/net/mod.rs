@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checker::Checker;
 use crate::dice::Dice;
-use tap::Tap;
+use tap::{Overheard, Tap};
 
 /// A machine's number on the network.
 pub type HostId = usize;
@@ -37,6 +37,7 @@ pub enum Kind {
     Grantor,
     Peer,
     Holder,
+    Liar,
 }
 
 /// A fault that lasts. Each may be applied several times over, and ends with its last removal.
@@ -70,6 +71,7 @@ struct Wires {
     /// The ends that have packets on their way to them.
     awaiting: BTreeSet<(LinkId, usize)>,
     trace: u64,
+    overheard: Overheard,
 }
 
 struct Host {
@@ -125,6 +127,7 @@ impl Net {
             next_link: 0,
             awaiting: BTreeSet::new(),
             trace: 0,
+            overheard: Overheard::default(),
         })))
     }
 
@@ -150,6 +153,11 @@ impl Net {
 
     pub fn trace(&self) -> u64 {
         self.0.lock().trace
+    }
+
+    /// Some of the latest messages that honest devices have sent to grantors.
+    pub fn overheard(&self) -> Vec<Vec<u8>> {
+        self.0.lock().overheard.0.iter().flatten().cloned().collect()
     }
 
     pub fn begin(&self, trouble: Trouble) {

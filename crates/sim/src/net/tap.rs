@@ -1,6 +1,6 @@
 //! Reads frames as they are written: to tell the checker what peers serve, and to repeat or spoil some.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use countdown_model::CapId;
@@ -13,7 +13,7 @@ use super::{DIALER, Kind, LinkId, Trouble, Wires};
 use crate::checker::PeerRun;
 
 const LENGTH_BYTES: usize = 4;
-/// How many of a connection's frames are kept for repeating.
+/// How many of a connection's frames are kept for repeating, and how many of a kind for the liar.
 const REMEMBERED: usize = 8;
 
 pub struct Tap {
@@ -21,6 +21,10 @@ pub struct Tap {
     pub run: PeerRun,
     protocol: Protocol,
 }
+
+/// The latest refills, starts of runs and other calls, apart, so that none crowds the others out.
+#[derive(Default)]
+pub struct Overheard(pub [VecDeque<Vec<u8>>; 3]);
 
 enum Protocol {
     Reads {
@@ -31,17 +35,32 @@ enum Protocol {
     Greeting,
     /// With earlier frames from each end.
     Device([Vec<Vec<u8>>; 2]),
-    Replica,
+    /// Between grantors, or from a holder to the liar.
+    Ignored,
 }
 
 impl Tap {
     pub fn between(dialer: Kind, acceptor: Kind) -> Self {
         let protocol = match (dialer, acceptor) {
             (_, Kind::Peer) => Protocol::Reads { asked: BTreeMap::new(), unflushed: Vec::new() },
-            (Kind::Grantor, _) => Protocol::Replica,
+            (Kind::Grantor, _) | (_, Kind::Liar) => Protocol::Ignored,
             _ => Protocol::Greeting,
         };
         Self { run: (0, 0), protocol }
+    }
+}
+
+impl Overheard {
+    fn add(&mut self, message: &[u8]) {
+        let kept = &mut self.0[match decode(message) {
+            Ok((ToGrantor::Refill(_), _)) => 0,
+            Ok((ToGrantor::Call { call: Call::Command(_, Command::StartRun { .. }), .. }, _)) => 1,
+            _ => 2,
+        }];
+        if kept.len() == REMEMBERED {
+            kept.pop_front();
+        }
+        kept.push_back(message.to_vec());
     }
 }
 
@@ -52,8 +71,18 @@ impl Wires {
         let Some(link) = self.links.get_mut(&id) else { return sent.into() };
         let suffers = |trouble| self.troubles.contains(&trouble) && self.dice.one_in(3);
         let (host, mut checker) = (link.ends[from].host, self.checker.lock());
+        let liar_dialled = self.hosts[link.ends[DIALER].host].kind == Kind::Liar;
         for (end, frame) in frames(written) {
             let message = &frame[LENGTH_BYTES..];
+            if let Protocol::Device(_) = link.tap.protocol {
+                if from == DIALER && !liar_dialled {
+                    self.overheard.add(message);
+                } else if from != DIALER
+                    && let Ok((FromGrantor::Reply { position, .. }, _)) = decode(message)
+                {
+                    checker.position = checker.position.max(position);
+                }
+            }
             match &mut link.tap.protocol {
                 Protocol::Reads { asked, .. } if from == DIALER => match decode(message) {
                     Ok((ToPeer::Request { id, cap, .. }, _)) => {
@@ -66,6 +95,9 @@ impl Wires {
                 Protocol::Reads { asked, unflushed } => {
                     let Ok((FromPeer::Served { id }, body)) = decode(message) else { continue };
                     let cap = asked.remove(&id).expect("a peer serves a request at most once");
+                    if liar_dialled {
+                        checker.record(Err(format!("{cap} was served to another than its holder")));
+                    }
                     checker.on_reply_begun(cap);
                     unflushed.push(cap);
                     if suffers(Trouble::Lie(host)) {
@@ -76,7 +108,7 @@ impl Wires {
                 protocol @ Protocol::Greeting => {
                     *protocol = match decode(message) {
                         Ok((Hello::Device { .. }, _)) => Protocol::Device(Default::default()),
-                        _ => Protocol::Replica,
+                        _ => Protocol::Ignored,
                     }
                 }
                 Protocol::Device(earlier) if repeatable(id, from, message) => {
@@ -93,7 +125,7 @@ impl Wires {
                         checker.tally.count("frames repeated", 1);
                     }
                 }
-                Protocol::Device(_) | Protocol::Replica => {}
+                Protocol::Device(_) | Protocol::Ignored => {}
             }
         }
         sent.into()

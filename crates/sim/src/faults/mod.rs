@@ -3,15 +3,18 @@
 //! It keeps to the fault model of the design. Any number of machines may crash, pause or lose
 //! power, but only a minority of grantors may be without some acknowledged write at one time.
 
+mod disks;
+mod members;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::group::Role;
+
 use crate::holders::Holders;
-use crate::machine::{GrantorJob, Job, Machine};
+use crate::machine::Machine;
 use crate::net::Trouble;
 use crate::world::World;
-use countdown_model::group::Role;
-use countdown_storage::Image;
 
 const LONGEST_MS: u64 = 2_000;
 const USUAL_DISK: Duration = Duration::from_millis(1);
@@ -57,24 +60,38 @@ pub enum Fault {
     SlowDisk,
     /// A peer is paused, and a copy of it starts elsewhere.
     CopiedPeer,
-    /// A grantor is added or removed.
+    /// A grantor is added or removed. The administrator may be interrupted.
     Membership,
+    /// A grantor dies, and is removed and replaced.
+    DeadMember,
+    /// A grantor is cut off or reboots in the middle of a change. Then all reboot, and disks are lost.
+    AmbushedChange,
+    /// A removed grantor starts again on an old disk.
+    RemovedReturns,
 }
 
 impl Fault {
     /// Every kind.
     #[rustfmt::skip]
-    pub const ALL: [Fault; 20] = {
+    pub const ALL: [Fault; 23] = {
         use Fault::*;
         [
             Reset, Stall, Delay, Repeat, OneWayCut, Partition, Lie, Pause, ClockJump, Restart, Crash,
             PowerLoss, Blackout, OldDisk, EmptyDisk, DamagedDisk, FullDisk, SlowDisk, CopiedPeer,
-            Membership,
+            Membership, DeadMember, AmbushedChange, RemovedReturns,
         ]
     };
 }
 
 type Remedy = Box<dyn FnOnce(&mut World)>;
+
+/// The next part of a fault that has several. It is dropped if the storm ends first.
+struct Sequel {
+    is_due: Box<dyn Fn(&World) -> bool>,
+    strike: Box<Strike>,
+}
+
+type Strike = dyn FnOnce(&mut Storm, &mut World) -> Option<()>;
 
 pub struct Storm {
     /// Each seed has its own mix: a few kinds that strike often reach states that an even mix of
@@ -85,29 +102,42 @@ pub struct Storm {
     longest: u64,
     next_at: u64,
     remedies: Vec<(u64, Remedy)>,
+    sequels: Vec<Sequel>,
     holders: Arc<Holders>,
 }
 
 impl Storm {
     pub fn new(world: &World, holders: Arc<Holders>) -> Self {
         let dice = &world.dice;
-        let weighted = |fault| std::iter::repeat_n(fault, dice.pick(&[0, 0, 0, 1, 1, 4]));
-        let menu = Fault::ALL.into_iter().flat_map(weighted).chain([Fault::Reset]).collect();
-        let (mean_gap, longest) = (dice.pick(&[30, 80, 250]), dice.pick(&[200, 800, LONGEST_MS]));
-        Self { menu, mean_gap, longest, next_at: world.now + 200, remedies: Vec::new(), holders }
+        // Among all the other faults a group is seldom well for long enough to change often.
+        let changes = [Fault::Membership, Fault::DeadMember, Fault::AmbushedChange];
+        let (menu, mean_gap) = if dice.one_in(4) {
+            let others = (0..3).map(|_| dice.pick(&Fault::ALL));
+            (others.chain(changes).chain([Fault::RemovedReturns]).collect(), 150)
+        } else {
+            let weighted = |fault| std::iter::repeat_n(fault, dice.pick(&[0, 0, 0, 1, 1, 4]));
+            let menu = Fault::ALL.into_iter().flat_map(weighted).chain([Fault::Reset]);
+            (menu.collect(), dice.pick(&[30, 80, 250]))
+        };
+        let (longest, (remedies, sequels)) =
+            (dice.pick(&[200, 800, LONGEST_MS]), Default::default());
+        Self { menu, mean_gap, longest, next_at: world.now + 200, remedies, sequels, holders }
     }
 
     pub fn step(&mut self, world: &mut World) {
         let now = world.now;
+        let _span = tracing::info_span!("at", ms = now).entered();
         for (_, remedy) in self.remedies.extract_if(.., |(at, _)| *at <= now) {
             remedy(world);
+        }
+        for sequel in self.sequels.extract_if(.., |it| (it.is_due)(world)).collect::<Vec<_>>() {
+            (sequel.strike)(self, world);
         }
         if now < self.next_at {
             return;
         }
-        let _span = tracing::info_span!("at", ms = now).entered();
         self.next_at = now + world.dice.below(2 * self.mean_gap) as u64;
-        tend_disks(world);
+        disks::tend(world);
         let fault = world.dice.pick(&self.menu);
         let until = now + world.dice.scale(self.longest);
         if self.strike(fault, world, until).is_some() {
@@ -166,21 +196,38 @@ impl Storm {
             Fault::Crash | Fault::PowerLoss => {
                 kill(world, victim(world, Machine::is_up)?, fault == Fault::Crash, until);
             }
-            Fault::Blackout => {
-                for machine in 0..=world.size {
-                    kill(world, machine, false, world.now + dice.scale(self.longest));
-                }
+            Fault::Blackout => black_out(world, |world| world.now + dice.scale(self.longest)),
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
+                disks::forget(world, fault, until)?
             }
-            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => forget(world, fault, until)?,
             Fault::FullDisk | Fault::SlowDisk => self.strain_disk(world, fault, until)?,
             Fault::CopiedPeer => self.copy_peer(world, until)?,
-            Fault::Membership => self.holders.ask_for_membership_change().then_some(())?,
+            Fault::Membership => self.change_members(world)?,
+            Fault::DeadMember => self.replace_dead_member(world)?,
+            Fault::AmbushedChange => self.ambush_a_change(world)?,
+            Fault::RemovedReturns => self.bring_back_removed(world, until)?,
         }
         Some(())
     }
 
     fn at(&mut self, time: u64, remedy: impl FnOnce(&mut World) + 'static) {
         self.remedies.push((time, Box::new(remedy)));
+    }
+
+    fn when(
+        &mut self,
+        is_due: impl Fn(&World) -> bool + 'static,
+        strike: impl FnOnce(&mut Self, &mut World) -> Option<()> + 'static,
+    ) {
+        self.sequels.push(Sequel { is_due: Box::new(is_due), strike: Box::new(strike) });
+    }
+
+    fn after(
+        &mut self,
+        time: u64,
+        strike: impl FnOnce(&mut Self, &mut World) -> Option<()> + 'static,
+    ) {
+        self.when(move |world| world.now >= time, strike);
     }
 
     fn trouble(&mut self, world: &World, until: u64, troubles: impl IntoIterator<Item = Trouble>) {
@@ -261,31 +308,11 @@ fn kill(world: &mut World, index: usize, power: bool, until: u64) {
     machine.start_at = machine.copy_of().is_none().then_some(until);
 }
 
-/// Kills a grantor and harms its folder, if a majority of disks stays whole.
-fn forget(world: &mut World, fault: Fault, until: u64) -> Option<()> {
-    let forgetful = world.machines.iter().filter_map(Machine::grantor).filter(|job| job.forgetful);
-    let room = forgetful.count() < world.size / 2;
-    let fits = |job: &GrantorJob| (room || job.forgetful) && !job.backups.is_empty();
-    let index = victim(world, |machine| machine.grantor().is_some_and(fits))?;
-    kill(world, index, world.dice.one_in(2), until);
-    let Job::Grantor(job) = &mut world.machines[index].job else { return None };
-    match fault {
-        Fault::OldDisk => job.drive.restore(world.dice.pick_from(&job.backups)?.clone()),
-        Fault::EmptyDisk => job.drive.restore(Image::default()),
-        _ => job.drive.flip_bit(),
-    }
-    job.forgetful = true;
-    Some(())
-}
-
-/// Notes which grantors have recovered, and now and then copies the folder of one that is at work.
-fn tend_disks(world: &mut World) {
-    for machine in &mut world.machines {
-        let at_work = machine.inspect(|grantor| grantor.ledger().is_some()) == Some(true);
-        let Job::Grantor(job) = &mut machine.job else { continue };
-        job.forgetful &= !at_work;
-        if at_work && (job.backups.is_empty() || world.dice.one_in(10)) {
-            job.backups.push(job.drive.image());
+/// Cuts every grantor's power, each until a time of its own.
+fn black_out(world: &mut World, until: impl Fn(&World) -> u64) {
+    for index in 0..world.machines.len() {
+        if world.machines[index].grantor().is_some() && world.machines[index].is_in_use() {
+            kill(world, index, false, until(world));
         }
     }
 }

@@ -1,0 +1,65 @@
+//! Old, empty and damaged disks, within the limit of the design: one in a group of 3, and two in a
+//! group of 5. A removed member counts as one for as long as it is switched on.
+
+use countdown_storage::Image;
+
+use super::{Fault, kill, victim};
+use crate::machine::{GrantorJob, Job, Machine, Standing};
+use crate::world::World;
+
+impl World {
+    pub fn unsound_disks(&self) -> usize {
+        let unsound = |machine: &&Machine| {
+            let stale = |job: &GrantorJob| job.forgetful || job.standing == Standing::Removed;
+            machine.is_in_use() && machine.grantor().is_some_and(stale)
+        };
+        self.machines.iter().filter(unsound).count()
+    }
+
+    pub fn may_lose_a_disk(&self) -> bool {
+        self.unsound_disks() < self.size / 2
+    }
+}
+
+/// Kills a member and harms its folder, if the limit allows.
+pub fn forget(world: &mut World, fault: Fault, until: u64) -> Option<()> {
+    let room = world.may_lose_a_disk();
+    let fits = |job: &GrantorJob| {
+        job.standing == Standing::Member && (room || job.forgetful) && !job.backups.is_empty()
+    };
+    let index = victim(world, |machine| machine.grantor().is_some_and(fits))?;
+    kill(world, index, world.dice.one_in(2), until);
+    let job = world.machines[index].grantor_mut();
+    job.forgetful = true;
+    match fault {
+        Fault::OldDisk => restore_backup(world, index),
+        Fault::EmptyDisk => job.drive.restore(Image::default()),
+        _ => job.drive.flip_bit(),
+    }
+    tracing::info!(host = world.machines[index].host, ?fault, "disk harmed");
+    Some(())
+}
+
+/// Puts back an earlier copy of the grantor's data folder, or of its whole home.
+pub fn restore_backup(world: &mut World, index: usize) {
+    let machine = &mut world.machines[index];
+    let job = machine.grantor_mut();
+    let Some(backup) = world.dice.pick_from(&job.backups).cloned() else { return };
+    job.drive.restore(backup.data);
+    if world.dice.one_in(2) {
+        *machine.home.roster.lock() = backup.roster;
+    }
+}
+
+/// Notes which grantors have recovered, and now and then copies the home of one that is at work.
+pub fn tend(world: &mut World) {
+    for machine in &mut world.machines {
+        let at_work = machine.inspect(|grantor| grantor.ledger().is_some()) == Some(true);
+        let Job::Grantor(job) = &mut machine.job else { continue };
+        job.forgetful &= !at_work;
+        if at_work && (job.backups.is_empty() || world.dice.one_in(10)) {
+            let backup = machine.backup();
+            machine.grantor_mut().backups.push(backup);
+        }
+    }
+}

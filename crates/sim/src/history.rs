@@ -1,0 +1,73 @@
+//! Promise 1 at the replicas: there is one group, with one history, and no revocation leaves it.
+//!
+//! A device may never talk to a second group, so this asks every running grantor for its status and
+//! its ledger, removed ones included.
+
+use std::collections::BTreeMap;
+
+use countdown_grantor::Grantor;
+use countdown_model::group::Role;
+use countdown_model::query::{Answer, CapState, Query};
+use countdown_model::{CapId, DeviceId, Position};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::net::HostId;
+use crate::{Verdict, ensure};
+
+/// Ledgers are compared at every position that is a multiple of this.
+const STRIDE: u64 = 4;
+
+#[derive(Default)]
+pub struct History {
+    leaders: BTreeMap<u64, HostId>,
+    /// The ledger's hash at a position, and the first host that had it.
+    ledgers: BTreeMap<Position, (u64, HostId)>,
+    /// Where each host stood at the last look.
+    positions: BTreeMap<HostId, Position>,
+}
+
+impl History {
+    /// Each of `revocations` is in the log at or before its position. `admin` may see them all.
+    pub fn observe(
+        &mut self,
+        host: HostId,
+        grantor: &Grantor,
+        admin: DeviceId,
+        revocations: &[(Position, CapId)],
+    ) -> Verdict {
+        let status = grantor.status();
+        if status.role == Role::Leader {
+            let (term, first) = (status.term, *self.leaders.entry(status.term).or_insert(host));
+            ensure!(
+                first == host,
+                "promise 1: a second group: host-{first} and host-{host} both lead in term {term}"
+            );
+        }
+        let moved = self.positions.insert(host, status.applied) != Some(status.applied);
+        let due = moved && status.applied.is_multiple_of(STRIDE);
+        let Some((position, ledger)) = due.then(|| grantor.ledger()).flatten() else {
+            return Ok(());
+        };
+        let mut bytes = Vec::new();
+        ledger.write_to(&mut bytes).map_err(|error| error.to_string())?;
+        let hash = xxh3_64(&bytes);
+        let known = self.ledgers.get(&position).copied();
+        if known.is_some_and(|(first, _)| first == hash) {
+            return Ok(());
+        }
+        for &(_, id) in revocations.iter().filter(|(at, _)| *at <= position) {
+            let answer = ledger.query(admin, &Query::Capability(id));
+            let live =
+                matches!(answer, Ok(Answer::Capability(it)) if it.state != CapState::Revoked);
+            ensure!(!live, "promise 1: the revocation of {id} was undone at host-{host}");
+        }
+        if let Some((_, first)) = known {
+            return Err(format!(
+                "promise 1: a second group: host-{first} and host-{host} have different ledgers \
+                 at position {position}"
+            ));
+        }
+        self.ledgers.insert(position, (hash, host));
+        Ok(())
+    }
+}
