@@ -5,13 +5,10 @@ Usage: scripts/fault-scenarios.py SEED [NAME...], after `cargo build --release`.
 target/scenarios. It wants an otherwise idle machine with 32 cores, and exits 0 if all passed.
 """
 
-import contextlib
 import json
 import os
 import subprocess
 import sys
-import tempfile
-import time
 from pathlib import Path
 
 NAMES = ["studio", "refill-storm", "deep-tree", "fan-out", "hostile", "laptops", "hopping"]
@@ -31,25 +28,9 @@ def figures(report):
 
 
 def run_lab(command):
-    """Returns the lab's exit code and errors, and the vouchers that its peer processes honoured.
-
-    The report lacks those. The lab removes the peers' figures as it ends, so they are held open.
-    """
-    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as errors:
-        command = [*command, "--scratch", scratch]
-        lab, held = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=errors), {}
-        while lab.poll() is None:
-            with contextlib.suppress(FileNotFoundError):
-                for path in set(Path(scratch).glob("*/*.stats")) - held.keys():
-                    held[path] = path.open()
-            time.sleep(0.5)
-        vouchers = 0
-        for file in held.values():
-            with file:
-                whole = [line for line in file if line.endswith("\n")]
-            vouchers += json.loads(whole[-1])["stats"]["budget"]["vouchers"] if whole else 0
-        errors.seek(0)
-        return lab.returncode, errors.read()[-200:], vouchers
+    """Returns the lab's exit code and the end of its errors."""
+    lab = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+    return lab.returncode, lab.stderr[-200:]
 
 
 def play(name, seed):
@@ -57,7 +38,7 @@ def play(name, seed):
     (out / "report.json").unlink(missing_ok=True)
     lab, scenario = ROOT / "target/release/countdown-lab", ROOT / f"scenarios/{name}.toml"
     load = os.getloadavg()[0]
-    code, errors, vouchers = run_lab([lab, "run", scenario, "--seed", seed, "--out", out])
+    code, errors = run_lab([lab, "run", scenario, "--seed", seed, "--out", out])
     if not (out / "report.json").exists():
         print(f"{name} {seed}: no report: {errors}", flush=True)
         return False
@@ -69,7 +50,7 @@ def play(name, seed):
     ]
     verdict = "pass" if code == 0 else ", ".join(others[:3]) or errors
     print(f"{name} {seed}: {verdict}")
-    print(f"  {figures(report)}; vouchers {vouchers}; load before {load:.0f}", flush=True)
+    print(f"  {figures(report)}; load before {load:.0f}", flush=True)
     return code == 0
 
 

@@ -11,10 +11,9 @@ use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::{Command, Done, Issue, Version, Whereabouts};
-use countdown_model::refill::{Batch, Notice, Report};
-use countdown_model::ring::{RingReport, SeatWish};
+use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, Hash, Refusal, RunId, Scope};
-use countdown_wire::{Group, RefillEvent};
+use countdown_wire::Group;
 use stage::{Stage, name};
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -57,7 +56,7 @@ fn issue(to: &str, reads: u64, paths: &[&str]) -> Issue {
     Issue { to: vec![name(to)], reads, scope: Scope::parse(paths).ok(), leaves: None }
 }
 
-/// Leaves live, pooled, revoked and renewed capabilities, a run with units out and a wait, and rings.
+/// Leaves live, pooled, revoked and renewed capabilities, and a run with units out and a wait.
 async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     let (owner, passing) = (stage.client("owner")?, TempDir::new()?);
     let [agent, mirror, leaver] = ["agent", "mirror", "leaver"].map(|r| format!("{share}-{r}"));
@@ -87,19 +86,6 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     holder.renew(stuck).await?;
     owner.revoke_holder(name(&leaver)).await?;
     owner.remove_device(name(&leaver), true).await?;
-
-    let rings = Issue { to: vec![name(&agent); 2], ..issue(&agent, 500, &[]) };
-    let rings = owner.grant(name(share), rings).await?;
-    // Each first seat passes on 30 of its 40 units. The second of one ring has taken in 20 of them;
-    // that of the other has died.
-    let seats = [(0, 30, 0), (0, 0, 20), (1, 30, 0), (1, 0, 0)];
-    for (seat, (ring, passed, received)) in seats.into_iter().enumerate() {
-        let device = format!("{share}-seat-{seat}");
-        let peer = join(&device).await?;
-        owner.appoint(name(share), name(&device), Scope::everything()).await?;
-        sit(peer.group(), rings[ring], passed, received).await?;
-    }
-    owner.remove_device(name(&format!("{share}-seat-3")), true).await?;
     Ok(())
 }
 
@@ -111,28 +97,11 @@ async fn start_run(peer: &Group) -> Result<RunId> {
     Ok(run)
 }
 
-/// Starts a run that takes a seat in the ring of `cap`, and then reports vouchers.
-async fn sit(peer: &Group, cap: CapId, passed: u64, received: u64) -> Result<()> {
-    let (run, mut link) = (start_run(peer).await?, peer.refills());
-    let asks = RingReport { seat: SeatWish::Ask(Hash([3; 32])), ..RingReport::default() };
-    for (sequence, ring) in [(1, asks), (2, RingReport { passed, received, seat: SeatWish::Keep })]
-    {
-        let (returned, need) = (ring.passed, if passed > 0 { 40 } else { 0 });
-        let (ring, claim) = (Some(Box::new(ring)), None);
-        let report = Report { cap, line: 1, served: 0, returned, need, want: need, claim, ring };
-        link.send(Batch { run, sequence, reports: vec![report] });
-        let answered = |notice: &Notice| notice.answers == Some(sequence);
-        while !matches!(link.next().await, RefillEvent::Notice(notice) if answered(&notice)) {}
-    }
-    Ok(())
-}
-
 /// Starts a run that needs so many units of each capability, and reports two of each served.
 async fn hold_units(peer: &Group, needs: [(CapId, u64); 2]) -> Result<()> {
     let (run, mut link) = (start_run(peer).await?, peer.refills());
     for (sequence, served) in [(1, 0), (2, 2)] {
         let report = |(cap, need)| Report {
-            ring: None,
             cap,
             line: 1,
             served,

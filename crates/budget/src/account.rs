@@ -4,14 +4,10 @@
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Account {
     granted: u64,
-    /// The part of `granted` that came in vouchers.
-    received: u64,
     /// Set aside for a read whose reply has not yet left.
     taken: u64,
     served: u64,
     returned: u64,
-    /// The part of `returned` that went into vouchers.
-    passed: u64,
 }
 
 impl Account {
@@ -29,19 +25,6 @@ impl Account {
 
     pub fn returned(&self) -> u64 {
         self.returned
-    }
-
-    pub fn received(&self) -> u64 {
-        self.received
-    }
-
-    pub fn passed(&self) -> u64 {
-        self.passed
-    }
-
-    /// The part of `granted` that came from the ledger.
-    pub fn credited(&self) -> u64 {
-        self.granted - self.received
     }
 
     /// Units that a read could take now.
@@ -62,7 +45,7 @@ impl Account {
     /// Learns the ledger's granted total, and returns how many units are new. A late or repeated
     /// total adds none.
     pub fn credit(&mut self, granted: u64) -> u64 {
-        let new = granted.saturating_sub(self.credited());
+        let new = granted.saturating_sub(self.granted);
         self.granted += new;
         new
     }
@@ -84,19 +67,6 @@ impl Account {
     /// A taken unit was not spent after all.
     pub fn put_back(&mut self) {
         self.taken = self.taken.checked_sub(1).expect("only a taken unit is settled");
-    }
-
-    /// Takes in the units of a voucher that was honoured.
-    pub fn receive(&mut self, units: u64) {
-        self.granted += units;
-        self.received += units;
-    }
-
-    /// Gives up free units for a voucher.
-    pub fn pass(&mut self, units: u64) {
-        assert!(units <= self.free(), "only free units are passed");
-        self.returned += units;
-        self.passed += units;
     }
 
     /// Gives up every free unit for good.

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::refill::{Batch, Notice, Terms};
-use countdown_model::ring::{Slip, Voucher};
-use countdown_model::{CapId, DeviceId, Hash, LineId, Refusal, RunId, limits};
+use countdown_model::{CapId, DeviceId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
 use crate::line::{Line, Urgency};
 use crate::pacer::Pacer;
-use crate::seat::Mint;
 use crate::{BudgetStats, Policy, Time};
 
 const MOST_LINES: usize = 1 << 18;
@@ -62,14 +60,13 @@ pub struct Budget<W> {
     send_at: Option<Time>,
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
     pacer: Pacer,
-    mint: Mint,
     woken: VecDeque<(W, Taken)>,
     stats: BudgetStats,
 }
 
 impl<W> Budget<W> {
-    /// An empty budget: a run never inherits a unit. No holder may be able to guess `secret`.
-    pub fn new(run: RunId, policy: Policy, secret: Hash) -> Self {
+    /// An empty budget: a run never inherits a unit.
+    pub fn new(run: RunId, policy: Policy) -> Self {
         Self {
             run,
             policy,
@@ -82,7 +79,6 @@ impl<W> Budget<W> {
             send_at: None,
             timers: BinaryHeap::new(),
             pacer: Pacer::default(),
-            mint: Mint::new(secret),
             woken: VecDeque::new(),
             stats: BudgetStats::default(),
         }
@@ -123,42 +119,6 @@ impl<W> Budget<W> {
         known
     }
 
-    /// The reader's reads move here from another peer, whose units it may be `bringing`. Returns
-    /// whether it is already known to hold the capability.
-    pub fn arrive(&mut self, now: Time, leaf: Leaf, bringing: bool) -> bool {
-        let Ok(id) = self.line_for(leaf).map(|(id, _)| id) else { return false };
-        let line = self.lines.get_mut(&id).expect("the line was just found");
-        line.on_arrival(now, bringing.then(|| self.pacer.round_trip()), &mut self.mint);
-        let known = line.terms.is_some();
-        self.review(now, id);
-        known
-    }
-
-    /// Takes in what the reader has brought from its last peer.
-    pub fn deposit(&mut self, now: Time, leaf: Leaf, voucher: Option<&Voucher>) {
-        let Some(&id) = self.by_leaf.get(&leaf) else { return };
-        let line = self.lines.get_mut(&id).expect("a listed line is kept");
-        self.stats.vouchers += u64::from(line.on_deposit(now, voucher));
-        self.review(now, id);
-    }
-
-    /// The reader moves on, to the peer that issued `slip`. Returns the units to take along, and a
-    /// slip for its return. A peer that is cut off offers none, as units would be stuck here.
-    pub fn leave(
-        &mut self,
-        now: Time,
-        leaf: Leaf,
-        slip: Option<Slip>,
-    ) -> (Option<Voucher>, Option<Slip>) {
-        let Some(&id) = self.by_leaf.get(&leaf) else { return (None, None) };
-        let line = self.lines.get_mut(&id).expect("a listed line is kept");
-        let voucher = line.on_departure(slip);
-        let offers = !self.pacer.is_cut_off(now);
-        let slip = offers.then(|| line.seat.issue_slip(self.run, &mut self.mint)).flatten();
-        self.review(now, id);
-        (voucher, slip)
-    }
-
     /// Whether the grantors have owed an answer for so long that a mirror may do better.
     pub fn is_cut_off(&self, now: Time) -> bool {
         self.pacer.is_cut_off(now)
@@ -195,12 +155,10 @@ impl<W> Budget<W> {
                 continue;
             };
             // No ledger overfills a window, so this update is damaged. The line's timers ask again.
-            if update.granted.saturating_add(line.account.received())
-                > line.account.settled() + limits::WINDOW
-            {
+            if update.granted > line.account.settled() + limits::WINDOW {
                 continue;
             }
-            if update.granted > line.account.credited() {
+            if update.granted > line.account.granted() {
                 self.stats.refills += 1;
                 if let Some((since, _)) = line.waiters.front() {
                     self.stats.refill_wait.record(now.saturating_sub(*since));

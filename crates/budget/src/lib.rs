@@ -1,22 +1,19 @@
 //! A serving peer's cache of units. No I/O and no clock: events and the time go in, and batches and
 //! outcomes are polled out.
 //!
-//! [`Account`] conserves one line's units, and `seat` those that pass between lines. The promises rest
-//! on those two. Everything else decides when to ask and when to give back, and can cost only time.
+//! [`Account`] conserves one line's units, and the promises rest on it. Everything else decides
+//! when to ask and when to give back, and can cost only time.
 
 mod account;
 mod appetite;
 mod cache;
-mod itinerary;
 mod line;
 mod pacer;
 mod policy;
-mod seat;
 mod stats;
 
 pub use account::Account;
 pub use cache::{Budget, Leaf, Taken, Unit};
-pub use itinerary::{Itinerary, Leg};
 pub use policy::Policy;
 pub use stats::{BudgetStats, Histogram};
 

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::refill::{Report, Terms, Update, Verdict};
-use countdown_model::ring::{RingReport, SeatWish, Slip, Voucher};
 use countdown_model::{LineId, Refusal, limits};
 
 use crate::appetite::Appetite;
-use crate::pacer::{BATCHES_IN_FLIGHT, Pacer};
+use crate::pacer::Pacer;
 use crate::policy::{Demand, Stock};
-use crate::seat::{Mint, Seat};
 use crate::{Account, Leaf, Policy, Time};
 
 /// A read is refused once its line has got nowhere for this long.
@@ -29,15 +27,9 @@ const FIRST_BACK_OFF: Duration = Duration::from_millis(10);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
 /// A settled line is kept for its terms.
 const KEEP_TERMS: Duration = Duration::from_secs(20);
-/// Holders forget their slips sooner.
-const KEEP_SEAT: Duration = Duration::from_secs(10);
-/// Reads wait for a voucher as long as a refill would take, within these limits.
-const VOUCHER_WAIT: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(20));
 const KEEP_REFUSAL: Duration = Duration::from_secs(1);
 /// Assumed at the start of each run of reads, until the ledger says what the share is now.
 const FIRST_SHARE: u8 = (limits::WINDOW / 2) as u8;
-/// The same for a reader that brings its units along, and so leaves none elsewhere.
-const CARRIED_SHARE: u8 = (limits::WINDOW * 3 / 4) as u8;
 /// A line that is this far below its full stock tops it up with any batch that leaves. A report costs
 /// the grantors far less than a packet.
 const LEAST_TOP_UP: u64 = 4;
@@ -65,13 +57,6 @@ pub struct Line<W> {
     pub queued: bool,
     /// The time of its entry among the timers.
     pub timer: Option<Time>,
-    pub seat: Seat,
-    /// Until then a voucher is expected, and the ledger is not asked.
-    expecting: Option<Time>,
-    /// The served total that the ledger has answered, and those that it has yet to, by batch. Kept
-    /// only for a seat.
-    confirmed: u64,
-    unconfirmed: VecDeque<(u64, u64)>,
     share: u8,
     /// Only on a distant peer.
     appetite: Option<Appetite>,
@@ -97,8 +82,6 @@ struct Told {
     settled: u64,
     need: u64,
     want: u64,
-    /// The ledger may have it seated.
-    seated: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -118,10 +101,6 @@ impl<W> Line<W> {
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
-            seat: Seat::None,
-            expecting: None,
-            confirmed: 0,
-            unconfirmed: VecDeque::new(),
             share: FIRST_SHARE,
             appetite: None,
             told: Told::default(),
@@ -163,44 +142,6 @@ impl<W> Line<W> {
         self.demand.end();
     }
 
-    /// The reader has come from another peer. Its units follow within `wait`, if that is given.
-    pub fn on_arrival(&mut self, now: Time, wait: Option<Duration>, mint: &mut Mint) {
-        self.demand.on_arrival(now);
-        self.seat.ask(mint);
-        self.share = CARRIED_SHARE;
-        self.expecting = wait.map(|wait| now + wait.clamp(VOUCHER_WAIT.0, VOUCHER_WAIT.1));
-    }
-
-    /// Returns whether there was a good voucher.
-    pub fn on_deposit(&mut self, now: Time, voucher: Option<&Voucher>) -> bool {
-        self.expecting = None;
-        // Forged vouchers must not take the line more than a window past what the ledger has seen.
-        let seen = self.confirmed + self.account.returned();
-        let room = (seen + limits::WINDOW).saturating_sub(self.account.granted());
-        let voucher = voucher.filter(|voucher| u64::from(voucher.units) <= room);
-        let Some(voucher) = voucher.filter(|voucher| self.seat.honour(voucher)) else {
-            return false;
-        };
-        let units = u64::from(voucher.units);
-        self.account.receive(units);
-        // What the ledger was asked for comes on top.
-        self.told.need += units;
-        self.told.want += units;
-        self.demand.on_arrival(now);
-        self.progressed = now;
-        true
-    }
-
-    /// The reader moves on, and takes the free units along if it has a slip for them.
-    pub fn on_departure(&mut self, slip: Option<Slip>) -> Option<Voucher> {
-        self.expecting = None;
-        let spare = self.account.free().saturating_sub(self.demand.on_departure());
-        let units = u8::try_from(spare).ok().filter(|units| *units > 0)?;
-        let voucher = self.seat.sign(slip?, units)?;
-        self.account.pass(spare);
-        Some(voucher)
-    }
-
     /// Takes in the ledger's word. Returns the refusal, if any, for reads that it leaves waiting.
     pub fn on_update(
         &mut self,
@@ -217,15 +158,7 @@ impl<W> Line<W> {
         if current {
             self.told.unanswered = None;
         }
-        while let Some((_, served)) =
-            self.unconfirmed.pop_front_if(|(batch, _)| Some(*batch) <= answers)
-        {
-            self.confirmed = served;
-        }
-        if self.seat.on_word(update.seat, answers) && current {
-            self.told.seated = false;
-        }
-        let granted = update.granted + self.account.received();
+        let granted = update.granted;
         let refusal = match update.verdict {
             Verdict::Recall => {
                 self.recalled = true;
@@ -266,26 +199,21 @@ impl<W> Line<W> {
 
     /// Whether the ledger is known to have no record of the line.
     pub fn is_settled(&self) -> bool {
-        let Told { unanswered, in_doubt, settled, seated, .. } = self.told;
-        let open = in_doubt || seated || self.parked || settled != self.account.granted();
+        let Told { unanswered, in_doubt, settled, .. } = self.told;
+        let open = in_doubt || self.parked || settled != self.account.granted();
         unanswered.is_none() && !open
     }
 
     /// Gives back what the line should not keep.
     pub fn shed(&mut self, now: Time, round_trip: Duration) {
         let idle = self.waiters.is_empty() && now >= self.idle_at(round_trip);
-        if idle && !self.demand.is_away() {
+        if idle {
             self.demand.end();
             self.share = FIRST_SHARE;
         }
-        let unwanted = self.recalled || self.demand.is_away();
-        if idle || self.barred || (unwanted && self.waiters.is_empty()) {
+        if idle || self.barred || (self.recalled && self.waiters.is_empty()) {
             self.account.give_back();
         }
-        if self.barred || now >= self.demand.latest() + KEEP_SEAT {
-            self.seat = Seat::None;
-        }
-        self.expecting.take_if(|until| *until <= now);
     }
 
     /// The read that has waited too long, if there is one, with the reason.
@@ -301,7 +229,7 @@ impl<W> Line<W> {
         let unreported = self.account.settled() - self.told.settled;
         let waits = !self.waiters.is_empty();
         let backs_off = |refused: &Refused| now < refused.until || self.told.unanswered.is_some();
-        let holds_back = self.expecting.is_some() || self.refused.as_ref().is_some_and(backs_off);
+        let holds_back = self.refused.as_ref().is_some_and(backs_off);
         let (asks, tops_up) = if holds_back {
             (false, false)
         } else if self.parked {
@@ -312,13 +240,10 @@ impl<W> Line<W> {
             let asks = (waits && self.need() > self.awaited()) || left < stock.low;
             (asks, left + LEAST_TOP_UP <= stock.full)
         };
-        // The next peer gets no spare units while those that were served here fill the window.
-        let departed = self.demand.is_away() && self.account.taken() == 0;
-        let pressed = departed || waits || self.recalled || self.barred;
+        let pressed = waits || self.recalled || self.barred;
         let emptied = self.account.free() == 0;
         let rechecks = self.recheck_at().is_some_and(|at| at <= now);
-        let left_seat = self.told.seated && self.seat.is_none();
-        if asks || rechecks || left_seat || self.told.in_doubt || (unreported > 0 && pressed) {
+        if asks || rechecks || self.told.in_doubt || (unreported > 0 && pressed) {
             Urgency::Now
         } else if unreported > 0 && emptied {
             Urgency::Soon
@@ -338,17 +263,9 @@ impl<W> Line<W> {
     ) -> Report {
         let (need, settled) = (self.need(), self.account.settled());
         let want = need + self.stock(policy, round_trip).full;
-        let (passed, received) = (self.account.passed(), self.account.received());
-        let ring = RingReport { passed, received, seat: self.seat.wish(sequence) };
-        let (unanswered, seated) = (Some(sequence), ring.seat != SeatWish::None);
-        self.told = Told { unanswered, in_doubt: false, settled, need, want, seated };
+        let unanswered = Some(sequence);
+        self.told = Told { unanswered, in_doubt: false, settled, need, want };
         self.recalled &= self.account.taken() > 0;
-        if self.unconfirmed.len() == BATCHES_IN_FLIGHT {
-            self.unconfirmed.pop_front();
-        }
-        if seated {
-            self.unconfirmed.push_back((sequence, self.account.served()));
-        }
         Report {
             cap: self.leaf.cap,
             line: id,
@@ -357,28 +274,18 @@ impl<W> Line<W> {
             need,
             want,
             claim: self.terms.is_none().then(|| Box::new(self.leaf.reader)),
-            ring: (ring != RingReport::default()).then(|| Box::new(ring)),
         }
     }
 
     /// When the line next needs attention unasked.
     pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
-        if let Some(until) = self.expecting {
-            return until;
-        }
         if let Some(overdue) = self.overdue_at(pacer) {
             let retry = self.refused.as_ref().map(|refused| refused.until);
             let sooner = [retry, self.recheck_at()].into_iter().flatten().filter(|at| *at > now);
             return sooner.fold(overdue, Time::min);
         }
         let idle = self.idle_at(pacer.round_trip());
-        if idle > now {
-            idle
-        } else if self.seat.is_none() {
-            self.forget_at().max(now + KEEP_REFUSAL)
-        } else {
-            self.demand.latest() + KEEP_SEAT
-        }
+        if idle > now { idle } else { self.forget_at().max(now + KEEP_REFUSAL) }
     }
 
     pub fn may_be_forgotten(&self, now: Time) -> bool {

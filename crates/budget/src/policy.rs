@@ -19,10 +19,6 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 const MOST_PATIENCE: Duration = Duration::from_millis(50);
 /// The least and the most units that one refill of spare units asks for.
 const REFILL: (u64, u64) = (10, 24);
-/// The next peer, not the ledger, relieves a line whose reader brings its units along.
-const CARRIED_PATIENCE: Duration = Duration::from_millis(100);
-/// The bursts that such a line keeps in stock, and the units that it asks for at a time.
-const CARRIED: (u64, u64) = (4, 16);
 /// Older reads count for half once a run has this many.
 const MEMORY: u32 = 256;
 
@@ -49,12 +45,6 @@ pub struct Demand {
     latest: Time,
     /// The run before this one was more than a lone read.
     habit: bool,
-    /// The reader takes its units along when it moves, and its runs here count as one.
-    carries: bool,
-    /// It has moved on.
-    away: bool,
-    /// The next read is the first since it came back.
-    fresh: bool,
 }
 
 /// The free units that a line should have.
@@ -70,15 +60,11 @@ impl Demand {
     pub fn on_read(&mut self, now: Time) {
         let pause = now.saturating_sub(self.latest);
         self.latest += pause;
-        let resumed = std::mem::take(&mut self.away) | std::mem::take(&mut self.fresh);
         if self.announced > 0 {
             self.announced -= 1;
             return;
         }
-        if resumed && self.reads > 0 {
-            self.span += self.span / self.pauses.max(1);
-            self.pauses += 1;
-        } else if self.reads > 0 {
+        if self.reads > 0 {
             self.span += pause;
             self.pauses += u32::from(pause > SAME_BURST);
         }
@@ -91,23 +77,6 @@ impl Demand {
     pub fn on_announcement(&mut self, now: Time, reads: u8) {
         self.latest = self.latest.max(now);
         self.announced = self.announced.saturating_add(reads);
-        (self.fresh, self.away) = (self.fresh || self.away, false);
-    }
-
-    /// The reader has come from another peer.
-    pub fn on_arrival(&mut self, now: Time) {
-        self.latest = self.latest.max(now);
-        (self.carries, self.fresh, self.away) = (true, self.fresh || self.away, false);
-    }
-
-    /// The reader moves on. Returns how many reads it has still announced here.
-    pub fn on_departure(&mut self) -> u64 {
-        self.away = self.announced == 0;
-        self.announced.into()
-    }
-
-    pub fn is_away(&self) -> bool {
-        self.away
     }
 
     /// Forgets the run, so that the line asks only for reads that wait.
@@ -123,14 +92,9 @@ impl Demand {
 
     /// The pause after which the run counts as over.
     pub fn patience(&self, round_trip: Duration) -> Duration {
-        let most = if self.carries { CARRIED_PATIENCE } else { MOST_PATIENCE };
-        let most = most.max(round_trip * 5 / 2);
+        let most = MOST_PATIENCE.max(round_trip * 5 / 2);
         let usual = (self.span + GUESSED_PAUSE) / (self.pauses + 1);
-        if self.announced > 0 || self.carries {
-            most
-        } else {
-            (PAUSES_TO_END * usual).clamp(LEAST_PATIENCE, most)
-        }
+        if self.announced > 0 { most } else { (PAUSES_TO_END * usual).clamp(LEAST_PATIENCE, most) }
     }
 
     /// What the line should keep, given its `share` of the window.
@@ -138,7 +102,6 @@ impl Demand {
         let share = u64::from(share);
         match (policy, u64::from(self.announced)) {
             (Policy::NoCache, _) => Stock::default(),
-            _ if self.away => Stock::default(),
             (_, 0) => self.guess(share, round_trip),
             (_, announced) if announced <= share => Stock { full: announced, low: announced },
             _ => Stock { full: share, low: share * 3 / 4 },
@@ -148,16 +111,12 @@ impl Demand {
     /// A lone read earns no stock, and nor does a run that may well end before a refill returns.
     fn guess(&self, share: u64, round_trip: Duration) -> Stock {
         let (reads, span) = (u64::from(self.reads), self.span + GUESSED_PAUSE);
-        if !self.carries && (reads + u64::from(self.habit) < 2 || span < round_trip) {
+        if reads + u64::from(self.habit) < 2 || span < round_trip {
             return Stock::default();
         }
         let per_round_trip = reads * round_trip.as_micros() as u64 / span.as_micros() as u64;
         let burst = reads / u64::from(self.pauses + 1);
-        // What is left here when the reader moves must see it through a refill at the next peer.
-        let (low, refill) = match self.carries {
-            true => (2 * per_round_trip + CARRIED.0 * burst, CARRIED.1),
-            false => (2 * per_round_trip + burst / 2, reads.clamp(REFILL.0, REFILL.1)),
-        };
+        let (low, refill) = (2 * per_round_trip + burst / 2, reads.clamp(REFILL.0, REFILL.1));
         let full = (low + refill).min(share);
         Stock { full, low: low.max(1).min(full - full / 8) }
     }

@@ -16,8 +16,6 @@ pub struct BudgetStats {
     pub timed_out: u64,
     /// Grants of at least one unit.
     pub refills: u64,
-    /// Vouchers taken in.
-    pub vouchers: u64,
     pub reports: u64,
     pub batches: u64,
     /// From need to usable budget, for each refill that a read waited for.

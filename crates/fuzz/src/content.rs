@@ -9,7 +9,6 @@ use countdown_content::{
 };
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::ring::{Slip, Voucher};
 use countdown_model::{CapId, DeviceId, Hash, Scope, SharePath};
 
 use crate::{encode, take};
@@ -57,13 +56,7 @@ pub fn to_peer_seeds() -> Vec<Vec<u8>> {
     let operations = reads().chain(lists()).chain([Operation::Manifest { offset: 0 }]);
     let requests = operations.map(|operation| ToPeer::Request { id: 1, cap, operation });
     let others = [ToPeer::Announce { cap, reads: 3 }, ToPeer::Cancel { id: 1 }, ToPeer::Ping];
-    let slip = Slip { ring: 1, run: 2, serial: 3 };
-    let moves = [
-        ToPeer::Arrive { cap, bringing: true },
-        ToPeer::Leave { cap, slip: Some(slip) },
-        ToPeer::Deposit { cap, voucher: Some(Voucher { slip, units: 4, seal: Hash([5; 32]) }) },
-    ];
-    let messages = requests.chain(others).chain([ToPeer::Nudge]).chain(moves);
+    let messages = requests.chain(others).chain([ToPeer::Nudge]);
     messages.flat_map(|message| scopes().map(|scope| encode(&(scope, &message)))).collect()
 }
 

@@ -9,7 +9,6 @@ use countdown_model::group::{Call, FromGrantor, Hello, Reply, Roster, ToGrantor}
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
 use countdown_model::query::Query;
 use countdown_model::refill::{Batch, Report};
-use countdown_model::ring::{RingReport, SeatWish};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
 
 use crate::{encode, take};
@@ -27,7 +26,7 @@ struct World {
     ledger: Ledger,
     position: u64,
     cap: CapId,
-    /// One with enough units for a ring.
+    /// One with enough units for spare ones.
     ample: CapId,
     run: RunId,
 }
@@ -72,25 +71,17 @@ pub fn to_grantor_seeds() -> Vec<Vec<u8>> {
     conversations().map(|frames| frames.iter().flat_map(encode).collect()).collect()
 }
 
-/// A greeting, then frames for a peer that has a read waiting. It never holds more than a window,
-/// nor does one whose reader brings it its own units.
+/// A greeting, then frames for a peer that has a read waiting. It never holds more than a window.
 pub fn from_grantor(input: &[u8]) -> bool {
-    hear(input, WORLD.cap, false) & hear(input, WORLD.ample, true)
+    hear(input, WORLD.cap) & hear(input, WORLD.ample)
 }
 
-fn hear(mut input: &[u8], cap: CapId, roams: bool) -> bool {
-    let mut budget = Budget::new(WORLD.run, Policy::default(), Hash([7; 32]));
+fn hear(mut input: &[u8], cap: CapId) -> bool {
+    let mut budget = Budget::new(WORLD.run, Policy::default());
     let (leaf, mut now, mut accepted) = (Leaf { cap, reader: key(HOLDER) }, Time::ZERO, false);
-    let mut slip = None;
     take::<Hello>(&mut input);
     while let Some(message) = take(&mut input) {
         accepted = true;
-        if roams {
-            let voucher;
-            (voucher, slip) = budget.leave(now, leaf, slip);
-            budget.arrive(now, leaf, false);
-            budget.deposit(now, leaf, voucher.as_ref());
-        }
         let at_once = budget.take(now, leaf, || ());
         budget.poll_batch(now);
         if let FromGrantor::Notice { notice, .. } = message {
@@ -160,20 +151,16 @@ impl World {
     }
 }
 
-/// Each kind of call, between a refill that parks and one that settles. Beside those, a line takes a
-/// seat and then reports vouchers.
+/// Each kind of call, between a refill that parks and one that settles. Beside those, a line of an
+/// ample count gives some units back.
 fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     let World { cap, ample, run, .. } = *WORLD;
     let refill = move |sequence, served, need| {
         let claim = Some(Box::new(key(HOLDER)));
-        let report =
-            Report { cap, line: 1, served, returned: 0, need, want: need, claim, ring: None };
-        let seat = if served == 0 { SeatWish::Ask(Hash([3; 32])) } else { SeatWish::Keep };
-        let (passed, received) = (served / 2, served / 4);
-        let ring = Some(Box::new(RingReport { passed, received, seat }));
-        let seated =
-            Report { cap: ample, served: received, returned: passed, ring, ..report.clone() };
-        (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report, seated] }))
+        let report = Report { cap, line: 1, served, returned: 0, need, want: need, claim };
+        let other =
+            Report { cap: ample, served: served / 4, returned: served / 2, ..report.clone() };
+        (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report, other] }))
     };
     let commands = admission(3).into_iter().chain([
         (OWNER, publish()),

@@ -51,7 +51,6 @@ fn may_wait(notice: &Notice) -> bool {
 #[cfg(test)]
 mod tests {
     use countdown_model::refill::Update;
-    use countdown_model::ring::SeatWord;
     use countdown_model::{CapId, Position};
 
     use super::*;
@@ -63,8 +62,8 @@ mod tests {
         answers: Option<u64>,
         verdict: Verdict,
     ) -> Vec<Position> {
-        let (cap, seat) = (CapId([1; 8]), SeatWord::None);
-        let update = Update { cap, line: 1, granted: 0, share: 0, verdict, terms: None, seat };
+        let cap = CapId([1; 8]);
+        let update = Update { cap, line: 1, granted: 0, share: 0, verdict, terms: None };
         let notice = Notice { run: 1, answers, superseded: false, updates: vec![update] };
         let position_of = |message| match message {
             FromGrantor::Notice { position, .. } => position,

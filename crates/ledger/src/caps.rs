@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::devices::DeviceRef;
 use crate::ids::Scramble;
 use crate::lines::Line;
-use crate::ring::Ring;
 use crate::scopes::ScopeRef;
 use crate::table::{Found, Slot, Table};
 
@@ -32,7 +31,7 @@ pub struct Cap {
     /// The part of `units.delegated` that collected children spent.
     pub delegated_to_collected: u64,
     pub own_served: u64,
-    /// The sum of what `lines` hold, and of what is on its way between them.
+    /// The sum of what `lines` hold.
     pub window: u64,
     /// Its directory as a leaf.
     pub lines: Vec<Line>,
@@ -44,9 +43,6 @@ pub struct Cap {
     pub subtree: Subtree,
     /// The audit row of its issue.
     pub audit_row: u64,
-    /// A snapshot stores it apart.
-    #[serde(skip)]
-    pub ring: Option<Box<Ring>>,
 }
 
 /// Sums over a capability and everything derived from it.
@@ -107,13 +103,6 @@ impl Subtree {
 impl Settlement {
     pub fn total(&self) -> u64 {
         self.served + self.returned + self.forfeited
-    }
-
-    /// As much of it as `most` allows, served units first.
-    pub fn within(self, most: u64) -> Self {
-        let served = self.served.min(most);
-        let forfeited = self.forfeited.min(most - served);
-        Self { served, forfeited, returned: self.returned.min(most - served - forfeited) }
     }
 }
 

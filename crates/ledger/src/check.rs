@@ -8,7 +8,6 @@ use countdown_model::query::Units;
 use crate::Ledger;
 use crate::caps::{Cap, Subtree};
 use crate::policy::LEAST_LEFTOVER;
-use crate::ring::Moved;
 use crate::table::Slot;
 
 macro_rules! ensure {
@@ -78,16 +77,9 @@ impl Ledger {
             for line in &cap.lines {
                 let held = line.granted.checked_sub(line.served);
                 let held = held.and_then(|rest| rest.checked_sub(line.returned));
-                // In a ring, a line may have passed on more than it has yet reported.
-                let most = if cap.ring.is_some() { COUNT } else { WINDOW };
-                let held = held.filter(|held| *held <= most);
+                let held = held.filter(|held| *held <= WINDOW);
                 ensure!(held.is_some(), "a line's totals are impossible");
                 sum += u128::from(line.held());
-                let Moved { passed, received, .. } = line.moved;
-                ensure!(
-                    passed <= line.returned && received <= line.granted,
-                    "a line moved too much"
-                );
             }
         }
         ensure!(sum <= COUNT.into(), "a subtree's sums are out of range");
@@ -141,7 +133,7 @@ impl Ledger {
 
     fn check_lines(&self, slot: Slot, cap: &Cap) -> Result<(), &'static str> {
         for line in &cap.lines {
-            ensure!(line.is_active() || line.moved.seated, "a settled line is still open");
+            ensure!(line.is_active(), "a settled line is still open");
             let run = self.runs.get(line.run).ok_or("a line outlived its run")?;
             ensure!(run.leaves.get(line.entry as usize) == Some(&Some(slot)), "a line is unlisted");
             let Some(parked) = line.parked else { continue };
@@ -161,11 +153,8 @@ impl Ledger {
                 }
             }
         }
-        let seated = cap.lines.iter().any(|line| line.moved.seated);
-        ensure!(cap.ring.is_some() || !seated, "a seat outlived its ring");
-        ensure!(cap.ring.is_some() || cap.in_transit() == Some(0), "its window is miscounted");
-        let may_be_empty = cap.ring.as_ref().is_none_or(|ring| ring.forged);
-        ensure!(may_be_empty || seated || cap.in_transit().is_none(), "its ring is empty");
+        let held: u64 = cap.lines.iter().map(|line| line.held()).sum();
+        ensure!(held == cap.window, "its window is miscounted");
         ensure!(cap.window <= WINDOW, "its window is overfull");
         let parked = cap.lines.iter().filter(|line| line.parked.is_some()).count();
         ensure!(parked == cap.parked as usize, "its parked lines are miscounted");

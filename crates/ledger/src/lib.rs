@@ -26,7 +26,6 @@ mod quotas;
 mod refill;
 mod requests;
 mod revoke;
-mod ring;
 mod routes;
 mod runs;
 mod scopes;

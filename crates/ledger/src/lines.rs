@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::caps::Settlement;
 use crate::parking::Parked;
-use crate::ring::Moved;
 use crate::table::Slot;
 
 /// One leaf's units at one run, as running totals.
@@ -23,9 +22,6 @@ pub struct Line {
     pub parked: Option<Parked>,
     /// It was sent a recall, and has had no unit since.
     pub recalled: bool,
-    /// A snapshot stores it apart.
-    #[serde(skip)]
-    pub moved: Moved,
 }
 
 /// Where a line is. Valid until a line of that leaf is closed.
@@ -38,11 +34,6 @@ pub struct LineRef {
 impl Line {
     pub fn held(&self) -> u64 {
         self.granted - self.served - self.returned
-    }
-
-    /// The total that its updates name.
-    pub fn granted_here(&self) -> u64 {
-        self.granted - self.moved.received
     }
 
     /// A parked line has no unit to spare.
@@ -76,7 +67,6 @@ impl Ledger {
         run: Slot,
         id: LineId,
         (served, returned): (u64, u64),
-        moved: Moved,
     ) -> LineRef {
         let entry = self.runs[run].add_line(leaf);
         let granted = served + returned;
@@ -92,15 +82,14 @@ impl Ledger {
             returned,
             parked: None,
             recalled: false,
-            moved,
         });
         self.totals.lines += 1;
         LineRef { leaf, index: lines.len() - 1 }
     }
 
-    /// Forgets the line if it holds nothing, waits for nothing and has no seat.
+    /// Forgets the line if it holds nothing and waits for nothing.
     pub(crate) fn close_if_settled(&mut self, at: LineRef) {
-        if !self.line(at).is_active() && !self.line(at).moved.seated {
+        if !self.line(at).is_active() {
             let line = self.caps[at.leaf].lines.swap_remove(at.index);
             self.runs[line.run].remove_line(line.entry);
             self.totals.lines -= 1;
@@ -133,18 +122,8 @@ impl Ledger {
         line.returned += settlement.returned;
         line.granted -= settlement.forfeited;
         self.runs[line.run].holding -= total;
-        self.release(at.leaf, settlement)
-    }
-
-    /// Takes units out of a leaf's window. Says whether any line may be waiting for this.
-    pub(crate) fn release(&mut self, slot: Slot, settlement: Settlement) -> bool {
+        let slot = at.leaf;
         let leaf = &mut self.caps[slot];
-        // Only forged vouchers can make it more than the window.
-        let settlement = settlement.within(leaf.window);
-        let total = settlement.total();
-        if total == 0 {
-            return false;
-        }
         leaf.window -= total;
         leaf.own_served += settlement.served;
         self.devices.reads[leaf.holder] += settlement.served;

@@ -25,11 +25,10 @@ impl Ledger {
         let update = Update {
             cap: self.caps.id(at.leaf),
             line: line.id,
-            granted: line.granted_here(),
+            granted: line.granted,
             share: 0,
             verdict,
             terms: None,
-            seat: self.seat_word(at),
         };
         outbox.updates.insert((line.run, at.leaf, line.id), update);
     }

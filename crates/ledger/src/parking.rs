@@ -48,15 +48,12 @@ impl Ledger {
         let leaf = &self.caps[at.leaf];
         let line = &leaf.lines[at.index];
         let same_run = leaf.lines.iter().filter(|other| other.run == line.run);
-        // Seats take turns with one share.
-        let other_seats = (leaf.lines.iter().enumerate())
-            .filter(|(index, other)| other.moved.seated && *index != at.index);
         let ask = Ask {
             need: need.saturating_sub(line.granted),
             want: want.saturating_sub(line.granted),
-            held: same_run.map(|line| line.held()).sum::<u64>().min(leaf.window),
+            held: same_run.map(|line| line.held()).sum(),
             window: leaf.window,
-            lines: (leaf.lines.len() - other_seats.count()) as u64,
+            lines: leaf.lines.len() as u64,
             free: supply.free,
             surplus: supply.surplus,
             contended: supply.contended,
@@ -65,10 +62,6 @@ impl Ledger {
         let allowance = policy::allow(ask);
         if allowance.units > 0 {
             self.hand_out(at, allowance.units);
-            // No recall reaches a unit that has gone into a voucher.
-            if supply.queued {
-                self.dissolve_ring(at.leaf, outbox);
-            }
         }
         if allowance.units >= ask.need {
             if supply.contended {
@@ -128,7 +121,6 @@ impl Ledger {
         }
         if on.is_none() {
             self.recall(at.leaf, outbox);
-            self.suspect_ring(at.leaf, outbox);
         }
     }
 
@@ -141,7 +133,6 @@ impl Ledger {
             let drawing = |cap: &Cap| cap.pooled && cap.units.outstanding > 0;
             for leaf in self.caps.subtree(count, drawing) {
                 self.recall(leaf, outbox);
-                self.dissolve_ring(leaf, outbox);
             }
         }
     }
@@ -194,8 +185,7 @@ impl Ledger {
             // Attending a line takes a pass over all, so those that would get nothing are left out.
             let due = lines.iter().filter_map(|line| {
                 let parked = line.parked.filter(|it| it.on.is_none() && it.ticket > last)?;
-                let (held, need) =
-                    (line.held().min(*window), parked.need.saturating_sub(line.granted));
+                let (held, need) = (line.held(), parked.need.saturating_sub(line.granted));
                 let gains = need == 0 || policy::room(*window, held, need, granted) > 0;
                 gains.then_some(parked.ticket)
             });

@@ -3,16 +3,14 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use countdown_model::limits::{LINES_HELD, WINDOW};
+use countdown_model::limits::LINES_HELD;
 use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
-use countdown_model::ring::{RingReport, SeatWish, SeatWord};
 use countdown_model::{DeviceId, ShareId};
 
 use crate::Ledger;
 use crate::caps::Settlement;
 use crate::lines::{Line, LineRef};
 use crate::outbox::Outbox;
-use crate::ring::Moved;
 use crate::table::{Found, Slot};
 
 /// No honest total comes near this, and sums of totals below it cannot overflow.
@@ -107,10 +105,9 @@ impl Ledger {
         if verdict == Verdict::Open && pushed.is_some_and(|push| push.verdict == Verdict::Recall) {
             verdict = Verdict::Recall;
         }
-        let seat = self.offer_seat(at, ring_of(report).seat, barred.is_none());
-        let granted = self.line(at).granted_here();
+        let granted = self.line(at).granted;
         self.close_if_settled(at);
-        Update { cap: report.cap, line: report.line, granted, share, verdict, terms, seat }
+        Update { cap: report.cap, line: report.line, granted, share, verdict, terms }
     }
 
     /// Books the report's totals and lets parked lines have what that frees. Returns the report's
@@ -124,26 +121,14 @@ impl Ledger {
     ) -> Option<(LineRef, bool)> {
         let run = reporter.run;
         let is_it = |line: &Line| line.run == run && line.id == report.line;
-        let ring = ring_of(report);
         let settled = report.served.checked_add(report.returned)?;
         let mut woke = false;
         if let Some(at) = self.find_line(leaf, is_it) {
-            let (settlement, passed, received) = changes(self.line(at), report)?;
+            let settlement = settlement(self.line(at), report)?;
             if self.line(at).parked.is_some() {
                 self.line_mut(at).parked.as_mut()?.need = report.need;
             }
-            if self.line(at).moved.seated {
-                self.book_moves(at, passed, received);
-                self.line_mut(at).moved.seated = ring.seat != SeatWish::None;
-            }
-            if settlement.total() > self.caps[leaf].window {
-                self.condemn_ring(leaf, &mut reporter.outbox);
-            }
-            // What a run holds may be all that keeps another of its lines waiting.
-            let waits =
-                |line: &Line| line.run == run && line.id != report.line && line.parked.is_some();
-            let unblocks = passed > 0 && self.find_line(leaf, waits).is_some();
-            if !(self.settle(at, settlement) | self.end_ring_if_empty(leaf) | unblocks) {
+            if !self.settle(at, settlement) {
                 return Some((at, false));
             }
             // Waking closes the lines that it finds exhausted, which may move or close this one.
@@ -153,13 +138,12 @@ impl Ledger {
             }
         } else {
             let open = self.caps[leaf].lines.iter().filter(|line| line.run == run).count();
-            let possible = ring.passed <= report.returned && ring.received <= settled;
-            if !possible || settled > LARGEST_TOTAL || open >= LINES_PER_RUN || !reporter.may_open {
+            if settled > LARGEST_TOTAL || open >= LINES_PER_RUN || !reporter.may_open {
                 return None;
             }
         }
         let totals = (report.served, report.returned);
-        Some((self.open_line(leaf, run, report.line, totals, Moved::at_opening(ring)), woke))
+        Some((self.open_line(leaf, run, report.line, totals), woke))
     }
 
     fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {
@@ -175,33 +159,22 @@ impl Ledger {
 
     fn unchanged(&self, run: Slot, leaf: Slot, report: &Report, verdict: Verdict) -> Update {
         match self.find_line(leaf, |line| line.run == run && line.id == report.line) {
-            Some(at) => Update { granted: self.line(at).granted_here(), ..closed(report, verdict) },
+            Some(at) => Update { granted: self.line(at).granted, ..closed(report, verdict) },
             None => closed(report, verdict),
         }
     }
 }
 
-fn ring_of(report: &Report) -> &RingReport {
-    report.ring.as_deref().unwrap_or(&RingReport { passed: 0, received: 0, seat: SeatWish::None })
-}
-
-/// What the line has settled, passed and received since its last report, unless that is impossible.
-fn changes(line: &Line, report: &Report) -> Option<(Settlement, u64, u64)> {
-    let ring = ring_of(report);
-    let passed = ring.passed.checked_sub(line.moved.passed)?;
-    let received = ring.received.checked_sub(line.moved.received)?;
+/// What the line has settled since its last report, unless that is impossible.
+fn settlement(line: &Line, report: &Report) -> Option<Settlement> {
     let served = report.served.checked_sub(line.served)?;
-    let returned = report.returned.checked_sub(line.returned)?.checked_sub(passed)?;
-    let granted = line.granted.checked_add(received)?;
-    let held = granted.checked_sub(report.served.checked_add(report.returned)?)?;
-    let may_move = line.moved.seated && held <= WINDOW && granted <= LARGEST_TOTAL;
-    let settlement = Settlement { served, returned, forfeited: 0 };
-    (may_move || (passed, received) == (0, 0)).then_some((settlement, passed, received))
+    let returned = report.returned.checked_sub(line.returned)?;
+    let is_possible = served.checked_add(returned)? <= line.held();
+    is_possible.then_some(Settlement { served, returned, forfeited: 0 })
 }
 
 /// The answer for a line that the ledger does not have: settled at the peer's own totals.
 fn closed(report: &Report, verdict: Verdict) -> Update {
-    let settled = report.served.saturating_add(report.returned);
-    let (granted, seat) = (settled.saturating_sub(ring_of(report).received), SeatWord::None);
-    Update { cap: report.cap, line: report.line, granted, share: 0, verdict, terms: None, seat }
+    let granted = report.served.saturating_add(report.returned);
+    Update { cap: report.cap, line: report.line, granted, share: 0, verdict, terms: None }
 }

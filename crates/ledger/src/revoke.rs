@@ -118,8 +118,8 @@ impl Ledger {
         let mut held = BTreeMap::<DeviceRef, u64>::new();
         for &top in tops.iter().filter(|top| self.caps[**top].subtree.outstanding > 0) {
             for leaf in self.caps.subtree(top, |cap| cap.subtree.outstanding > 0) {
-                for (line, units) in self.caps[leaf].holdings().filter(|(_, units)| *units > 0) {
-                    *held.entry(self.runs[line.run].device).or_default() += units;
+                for line in self.caps[leaf].lines.iter().filter(|line| line.held() > 0) {
+                    *held.entry(self.runs[line.run].device).or_default() += line.held();
                 }
             }
         }

@@ -164,7 +164,6 @@ impl Ledger {
         for run in self.devices[device].runs.clone() {
             self.for_each_line(run, |ledger, at| {
                 if ledger.caps[at.leaf].share == share && !ledger.caps[at.leaf].revoked {
-                    ledger.change_key(at, outbox);
                     ledger.turn_away(at, Verdict::NotAppointed, outbox);
                 }
             });
@@ -183,7 +182,6 @@ impl Ledger {
     fn supersede(&mut self, run: Slot, outbox: &mut Outbox) {
         self.runs[run].superseded = true;
         self.for_each_line(run, |ledger, at| {
-            ledger.change_key(at, outbox);
             if ledger.line(at).parked.is_some() {
                 ledger.turn_away(at, Verdict::NotAppointed, outbox);
             }
@@ -193,25 +191,14 @@ impl Ledger {
     /// Ends a superseded run that can serve no more.
     fn forfeit(&mut self, run: Slot, outbox: &mut Outbox) {
         self.for_each_line(run, |ledger, at| {
-            if ledger.line(at).moved.seated {
-                ledger.bury_seat(at);
-            }
             let forfeited = ledger.line(at).held();
-            let mut awaited = ledger.settle(at, Settlement { forfeited, ..Default::default() });
+            let awaited = ledger.settle(at, Settlement { forfeited, ..Default::default() });
             ledger.close_if_settled(at);
-            awaited |= ledger.end_ring_if_empty(at.leaf);
             if awaited {
                 ledger.wake(at.leaf, outbox);
             }
         });
         self.forget_run_if_done(run);
-    }
-
-    /// The line's run is no longer trusted, so nor is a key that it knows.
-    fn change_key(&mut self, at: LineRef, outbox: &mut Outbox) {
-        if self.line(at).moved.seated {
-            self.dissolve_ring(at.leaf, outbox);
-        }
     }
 
     fn for_each_line(&mut self, run: Slot, mut visit: impl FnMut(&mut Self, LineRef)) {

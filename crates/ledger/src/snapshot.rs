@@ -1,4 +1,4 @@
-//! The stored form: a magic, a version, the state and its rings in postcard, and their BLAKE3 hash.
+//! The stored form: a magic, a version, the state in postcard, and their BLAKE3 hash.
 
 use std::io::{self, BufWriter, Read, Write};
 
@@ -6,17 +6,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
 use crate::Ledger;
-use crate::caps::Cap;
-use crate::ring::{Moved, Ring};
-use crate::table::Slot;
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Covers the layout of the state, and every rule that replicas replay from the log.
 const VERSION: u32 = 3;
 const BUFFER_BYTES: usize = 256 << 10;
-
-/// For each leaf whose units have moved between lines: its ring, and the part of each line.
-type Rings = Vec<(Slot, Option<Box<Ring>>, Vec<Moved>)>;
 
 impl Ledger {
     /// Writes the whole state. Replicas that applied the same entries write the same bytes.
@@ -25,7 +19,7 @@ impl Ledger {
         writer.write_all(&VERSION.to_le_bytes())?;
         let mut hashing = Hashing { writer, hasher: blake3::Hasher::new(), fault: None };
         let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut hashing);
-        let encoded = postcard::to_io(&(self, self.rings()), &mut buffered).map(drop);
+        let encoded = postcard::to_io(self, &mut buffered).map(drop);
         drop(buffered);
         let Hashing { mut writer, hasher, fault } = hashing;
         fault.map_or(encoded.map_err(io::Error::other), Err)?;
@@ -47,28 +41,9 @@ impl Ledger {
             );
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
-        let (mut ledger, rings): (Self, Rings) = envelope.decode()?;
-        ledger.put_rings(rings).ok_or_else(|| damaged("a ring does not fit its leaf"))?;
+        let ledger: Self = envelope.decode()?;
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
-    }
-
-    fn rings(&self) -> Rings {
-        let moved = self.caps.records().filter(|(_, cap)| {
-            cap.ring.is_some() || cap.lines.iter().any(|line| line.moved != Moved::default())
-        });
-        let parts = |cap: &Cap| cap.lines.iter().map(|line| line.moved).collect();
-        moved.map(|(slot, cap)| (slot, cap.ring.clone(), parts(cap))).collect()
-    }
-
-    fn put_rings(&mut self, rings: Rings) -> Option<()> {
-        for (slot, ring, parts) in rings {
-            self.caps.get(slot).filter(|cap| cap.lines.len() == parts.len())?;
-            let cap = &mut self.caps[slot];
-            cap.ring = ring;
-            cap.lines.iter_mut().zip(parts).for_each(|(line, moved)| line.moved = moved);
-        }
-        Some(())
     }
 }
 

@@ -9,7 +9,6 @@ pub mod limits;
 pub mod query;
 pub mod read;
 pub mod refill;
-pub mod ring;
 
 mod backoff;
 mod ids;

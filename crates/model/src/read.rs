@@ -3,7 +3,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ring::{Slip, Voucher};
 use crate::{CapId, Refusal, SharePath};
 
 /// One frame from a holder.
@@ -22,14 +21,6 @@ pub enum ToPeer {
     Ping,
     /// The peer's appointments may have changed. Unanswered.
     Nudge,
-    /// The holder's reads move here from another peer. If it is `bringing` that peer's units, a
-    /// [`ToPeer::Deposit`] follows. Unanswered.
-    Arrive { cap: CapId, bringing: bool },
-    /// The holder's reads move on, to the peer that issued the slip. Answered at once by
-    /// [`FromPeer::Left`].
-    Leave { cap: CapId, slip: Option<Slip> },
-    /// What the last peer had to spare, if anything. Unanswered.
-    Deposit { cap: CapId, voucher: Option<Voucher> },
 }
 
 /// What one unit pays for.
@@ -61,9 +52,4 @@ pub enum FromPeer {
     },
     /// The peer is about to close this connection.
     Closing(Refusal),
-    /// The units to take along, and a slip for the holder's return.
-    Left {
-        voucher: Option<Voucher>,
-        slip: Option<Slip>,
-    },
 }

@@ -5,7 +5,7 @@
 //!
 //! - The ledger ignores a batch whose `sequence` is not above the run's highest, and answers every
 //!   report of any other batch with exactly one update, in order.
-//! - The ledger forgets a line once `granted == served + returned`, unless it is parked or seated. A
+//! - The ledger forgets a line once `granted == served + returned`, unless it is parked. A
 //!   later report reopens it at `granted = served + returned`, which is the total that it closed with.
 //! - The peer forgets a line only when the answer to its last report shows it settled.
 
@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ring::{RingReport, SeatWord};
 use crate::{CapId, DeviceId, Hash, LineId, RunId, Scope, ShareId};
 
 /// What one run of a peer has to say about all its lines.
@@ -41,8 +40,6 @@ pub struct Report {
     /// The reader's key, while the peer lacks the capability's terms. If it is not the holder's, the
     /// answer is [`Verdict::NotYours`] and nothing changes; otherwise the answer carries the terms.
     pub claim: Option<Box<DeviceId>>,
-    /// Left out by a line that wants no seat and has moved no unit.
-    pub ring: Option<Box<RingReport>>,
 }
 
 /// What one committed log entry means for one run.
@@ -61,13 +58,12 @@ pub struct Notice {
 pub struct Update {
     pub cap: CapId,
     pub line: LineId,
-    /// Units granted to the line so far, vouchers apart. The peer keeps the highest figure seen.
+    /// Units granted to the line so far. The peer keeps the highest figure seen.
     pub granted: u64,
     /// How many units the line may hold before it should stop asking for spare ones.
     pub share: u8,
     pub verdict: Verdict,
     pub terms: Option<Arc<Terms>>,
-    pub seat: SeatWord,
 }
 
 /// What a line should do next.

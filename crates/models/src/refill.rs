@@ -1,7 +1,7 @@
 //! The refill protocol: the production ledger, and the production budget of two serving peers.
 //!
 //! Every message that was ever sent may arrive at any later time, any number of times or never.
-//! A peer that takes no step is paused, cut off or crashed. The same goes for vouchers.
+//! A peer that takes no step is paused, cut off or crashed.
 //!
 //! Left out: Raft (a commit is atomic and stays), sockets and content. Reads come 36 at a time,
 //! their replies leave together, and time moves only in pauses that outlast every timer.
@@ -9,13 +9,11 @@
 mod group;
 mod known;
 mod peer;
-mod ring;
 
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done, Whereabouts};
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Notice, Verdict};
-use countdown_model::ring::{Slip, Voucher};
 use countdown_model::{CapId, Hash, RunId};
 use stateright::{Model, Property};
 
@@ -44,8 +42,6 @@ pub struct Bounds {
     /// Restarts after a crash, and copies started beside a run that lives on.
     pub starts: u8,
     pub revocations: u8,
-    /// Moves of the reader between peers. With any, both peers start in one ring.
-    pub moves: u8,
 }
 
 /// A mistake to plant around the production code.
@@ -79,9 +75,6 @@ pub struct State {
     /// All that were ever sent, sorted by print.
     batches: Vec<Known<Entry>>,
     notices: Vec<Known<Notice>>,
-    vouchers: Vec<Known<Voucher>>,
-    /// The newest from each device.
-    slips: [Option<Slip>; 2],
     left: Bounds,
     served: u64,
     /// Once revoked: the receipt's figure, and `served` at that moment.
@@ -107,9 +100,6 @@ pub enum Action {
     Hear(usize, Known<Notice>),
     Commit(Known<Entry>),
     Revoke,
-    /// The reader leaves this run for the other device.
-    Move(usize),
-    Deposit(usize, Voucher),
     AnswerUncommitted(Known<Entry>),
     WriteOff(usize),
 }
@@ -143,7 +133,6 @@ impl Refill {
             Event::Pause => 2,
             Event::Reconnect => 3,
             Event::Notice(notice) => notice.print,
-            Event::Arrive | Event::Leave(_) | Event::Deposit(_) => Known::plain(&event).print,
         };
         let (peer, batch) = self.events.get(run.peer.print, input, || run.peer.after(&event));
         run.peer = peer;
@@ -220,24 +209,19 @@ impl Model for Refill {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let (runs, batches, notices, vouchers, slips, served, revoked) = Default::default();
+        let (runs, batches, notices, served, revoked) = Default::default();
         let (group, left) = (self.founded.clone(), self.bounds);
-        let mut state =
-            State { group, runs, batches, notices, vouchers, slips, left, served, revoked };
+        let mut state = State { group, runs, batches, notices, left, served, revoked };
         for device in 0..PEERS.len() {
             self.start(&mut state, device, None, false).expect("a first run starts");
-        }
-        if self.bounds.moves > 0 {
-            self.form_ring(&mut state);
         }
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for run in 0..state.runs.len() {
-            use Action::{Burst, Copy, Deposit, Move, Pause, Reply, Restart};
-            actions.extend([Burst, Reply, Pause, Restart, Copy, Move].map(|action| action(run)));
-            actions.extend(state.vouchers.iter().map(|voucher| Deposit(run, **voucher)));
+            use Action::{Burst, Copy, Pause, Reply, Restart};
+            actions.extend([Burst, Reply, Pause, Restart, Copy].map(|action| action(run)));
             actions
                 .extend((self.bug == Some(Bug::ReclaimOnTimeout)).then_some(Action::WriteOff(run)));
         }
@@ -265,11 +249,6 @@ impl Model for Refill {
                 self.happen(&mut state, run, Event::Pause);
             }
             Action::Hear(run, notice) => self.happen(&mut state, run, Event::Notice(notice)),
-            Action::Move(run) => {
-                spend(&mut state.left.moves)?;
-                self.leave(&mut state, run);
-            }
-            Action::Deposit(run, voucher) => self.happen(&mut state, run, Event::Deposit(voucher)),
             Action::Restart(run) => {
                 spend(&mut state.left.starts)?;
                 let old = state.runs.remove(run);
@@ -307,32 +286,29 @@ impl Model for Refill {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
+        vec![
             Property::<Self>::always(PROMISE_2, |model, state| {
                 let most = WINDOW * if model.bounds.pooled { 2 } else { 1 };
                 state.revoked.is_none_or(|(receipt, then)| state.served - then <= receipt.min(most))
             }),
             Property::<Self>::always(PROMISE_3, |model, state| state.served <= model.bounds.count),
             Property::<Self>::always("the ledger passes its check", |_, state| state.group.sound),
+            Property::<Self>::always("peers hold no more than the window", |model, state| {
+                let held: u64 = state.runs.iter().map(|run| run.peer.holding).sum();
+                model.bug.is_some() || held <= state.group.ledger.totals().outstanding
+            }),
             Property::<Self>::always(NOTHING_STRANDED, |model, state| {
                 let runs = state.runs.iter().map(|run| run.peer.print);
                 let runs =
                     runs.fold(state.served.into(), |all: u128, run| all.rotate_left(7) ^ run);
                 model.healings.get(state.group.print, runs, || model.heals(state))
             }),
-        ];
-        if self.bounds.moves > 0 {
-            properties.extend(ring::properties());
-            return properties;
-        }
-        properties.extend([
             Property::<Self>::sometimes("a line is parked", |_, s| s.has_said(Verdict::Parked)),
             Property::<Self>::sometimes("a line is recalled", |_, s| s.has_said(Verdict::Recall)),
             Property::<Self>::sometimes("all lines close after a read", |_, state| {
                 state.served > 0 && state.group.ledger.totals().lines == 0
             }),
-        ]);
-        properties
+        ]
     }
 }
 

@@ -11,13 +11,9 @@ const PLENTY: Bounds = Bounds {
     pauses: 0,
     starts: 0,
     revocations: 0,
-    moves: 0,
 };
 /// Fewer units than two bursts need.
 const SCARCE: Bounds = Bounds { count: 50, ..PLENTY };
-
-/// Two seated peers, and a reader that moves once.
-const RING: Bounds = Bounds { moves: 1, bursts: 1, batches: 3, ..PLENTY };
 
 fn holds(bounds: Bounds) {
     println!("{} states within {bounds:?}", verify(Refill::new(bounds, None)));
@@ -56,32 +52,6 @@ fn a_restart_or_a_copy_of_a_paused_peer_adds_no_units() {
 #[test]
 fn a_revocation_binds_restarted_and_copied_peers() {
     holds(Bounds { starts: 1, revocations: 1, batches: 2, ..PLENTY });
-}
-
-#[test]
-fn a_voucher_is_bound_by_a_revocation() {
-    holds(Bounds { revocations: 1, ..RING });
-}
-
-#[test]
-fn units_that_go_there_and_back_are_spent_once() {
-    holds(Bounds { moves: 2, batches: 4, ..RING });
-}
-
-#[test]
-fn a_ring_outlasts_timers_at_any_moment() {
-    holds(Bounds { pauses: 1, ..RING });
-}
-
-#[test]
-fn a_restart_or_a_copy_at_either_end_of_a_voucher_adds_no_units() {
-    holds(Bounds { starts: 1, ..RING });
-}
-
-#[test]
-#[ignore = "a long search"]
-fn a_revocation_binds_a_ring_with_a_dead_seat() {
-    holds(Bounds { starts: 1, revocations: 1, ..RING });
 }
 
 #[test]

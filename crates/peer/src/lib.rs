@@ -15,7 +15,7 @@ use countdown_content::Source;
 use countdown_model::command::{Command, Done, Whereabouts};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
-use countdown_model::{Hash, Outcome, Refusal, RunId, escape, limits};
+use countdown_model::{Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Group, Listener};
 pub use lock::MachineLock;
 use serde::{Deserialize, Serialize};
@@ -96,8 +96,7 @@ impl Peer {
             group.refills()
         };
         let (run, took) = register(&group, whereabouts, advertised).await?;
-        let secret = Hash(std::array::from_fn(|_| group.network().random() as u8));
-        let mut budget = Budget::new(run, Policy::Adaptive, secret);
+        let mut budget = Budget::new(run, Policy::Adaptive);
         budget.on_registered(took);
         let shared = Arc::new(Shared {
             group: group.clone(),

@@ -154,17 +154,6 @@ impl Session {
                         let known = budget.announce(now, Leaf { cap, reader }, reads);
                         self.wrong_guesses += u32::from(!known);
                     }
-                    ToPeer::Arrive { cap, bringing } => {
-                        let known = budget.arrive(now, Leaf { cap, reader }, bringing);
-                        self.wrong_guesses += u32::from(!known);
-                    }
-                    ToPeer::Deposit { cap, voucher } => {
-                        budget.deposit(now, Leaf { cap, reader }, voucher.as_ref());
-                    }
-                    ToPeer::Leave { cap, slip } => {
-                        let (voucher, slip) = budget.leave(now, Leaf { cap, reader }, slip);
-                        connection.writer.push(&FromPeer::Left { voucher, slip })?;
-                    }
                     ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
                         cut_off: budget.is_cut_off(now) || shared.group.is_cut_off(),
                     })?,

@@ -55,24 +55,16 @@ fn cases() -> Vec<Case> {
             add("no-cache", run, burst, Setting { policy: Policy::NoCache, ..adaptive });
             add("adaptive", run, burst, adaptive);
             add("announced", run, burst, Setting { lead, ..adaptive });
-            add("carried", run, burst, Setting { carried: true, ..adaptive });
         }
     }
-    for (side, carried) in [("adaptive", false), ("carried", true)] {
-        let near = Setting { round_trip: Duration::from_millis(2), carried, ..Setting::default() };
-        for each in CAPACITIES {
-            let batch_cost = Duration::from_secs(1) / (each * PEERS);
-            add(&format!("{side} busy {each}"), RUNS[0], 4, Setting { batch_cost, ..near });
-        }
-        for each in REPORT_CAPACITIES {
-            let (report_cost, stall) = (Duration::from_secs(1) / (each * 2 * PEERS), true);
-            add(
-                &format!("{side} stall {each}"),
-                RUNS[1],
-                4,
-                Setting { report_cost, stall, ..near },
-            );
-        }
+    let near = Setting { round_trip: Duration::from_millis(2), ..Setting::default() };
+    for each in CAPACITIES {
+        let batch_cost = Duration::from_secs(1) / (each * PEERS);
+        add(&format!("adaptive busy {each}"), RUNS[0], 4, Setting { batch_cost, ..near });
+    }
+    for each in REPORT_CAPACITIES {
+        let (report_cost, stall) = (Duration::from_secs(1) / (each * 2 * PEERS), true);
+        add(&format!("adaptive stall {each}"), RUNS[1], 4, Setting { report_cost, stall, ..near });
     }
     cases
 }

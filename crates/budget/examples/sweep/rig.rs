@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use countdown_budget::{Budget, BudgetStats, Itinerary, Leaf, Leg, Policy, Taken, Time};
+use countdown_budget::{Budget, BudgetStats, Leaf, Policy, Taken, Time};
 use countdown_check::plan::PlannedRead;
 use countdown_check::{Histogram, Plan};
-use countdown_model::Hash;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::ring::{Slip, Voucher};
 
 use crate::grantor::Grantor;
 
@@ -33,8 +31,6 @@ pub struct Setting {
     pub policy: Policy,
     /// How long before each run its agent announces it.
     pub lead: Option<Duration>,
-    /// Whether agents carry their units from peer to peer.
-    pub carried: bool,
     /// Whether 30% of the peers freeze when the warm-up ends. Agents turn to others at once.
     pub dark: bool,
 }
@@ -51,14 +47,7 @@ pub struct Figures {
 }
 
 enum Event {
-    /// The agent sends a read.
-    Send(usize),
-    /// The agent hears that the peer was left.
-    Left(usize, u64, Leg<usize>, Option<Voucher>, Option<Slip>),
     Read(Leaf),
-    Arrive(Leaf, bool),
-    Leave(usize, u64, Leg<usize>, Option<Slip>),
-    Deposit(Leaf, Option<Voucher>),
     Announce(Leaf, u8),
     Batch(Batch),
     Notice(Notice),
@@ -75,7 +64,6 @@ pub struct Rig {
     grantor: Grantor,
     busy_until: Time,
     peers: Vec<(Budget<(Time, Leaf)>, Time)>,
-    agents: Vec<(Leaf, Itinerary<usize>)>,
     waits: Histogram,
     starved: BTreeSet<[u8; 8]>,
     backlogged_at: Time,
@@ -85,9 +73,7 @@ impl Rig {
     pub fn play(plan: &Plan, setting: Setting) -> Figures {
         let mut grantor = Grantor::new();
         let peers = (0..crate::PEERS as u8)
-            .map(|index| {
-                (Budget::new(grantor.add_peer(index), setting.policy, Hash([index; 32])), Time::MAX)
-            })
+            .map(|index| (Budget::new(grantor.add_peer(index), setting.policy), Time::MAX))
             .collect();
         let leaves: Vec<Leaf> = plan.agents.iter().map(|_| grantor.grant(1 << 30)).collect();
         let mut rig = Self {
@@ -99,7 +85,6 @@ impl Rig {
             grantor,
             busy_until: Time::ZERO,
             peers,
-            agents: leaves.iter().map(|leaf| (*leaf, Itinerary::default())).collect(),
             waits: Histogram::default(),
             starved: BTreeSet::new(),
             backlogged_at: Time::ZERO,
@@ -140,7 +125,7 @@ impl Rig {
                 self.add(at, choose(self, at), Event::Announce(leaf, run.len() as u8));
             }
             for at in run.iter().map(|read| Time::from_micros(read.at)) {
-                self.add(at, choose(self, at), Event::Send(agent as usize));
+                self.add(at + HOP, choose(self, at), Event::Read(leaf));
             }
         }
     }
@@ -158,7 +143,7 @@ impl Rig {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 < end) {
             let ((now, _), (peer, event)) = next.remove_entry();
             self.now = now;
-            if matches!(event, Event::Batch(_) | Event::Left(..)) || !self.is_dark(peer, now) {
+            if matches!(event, Event::Batch(_)) || !self.is_dark(peer, now) {
                 self.handle(peer, event);
             }
         }
@@ -168,18 +153,6 @@ impl Rig {
         let (now, arrival) = (self.now, self.now + self.setting.round_trip / 2);
         let (budget, timer) = &mut self.peers[peer];
         match event {
-            Event::Send(agent) => return self.send(agent, peer),
-            Event::Left(agent, number, leg, voucher, slip) => {
-                self.add(now + HOP, leg.to, Event::Deposit(self.agents[agent].0, voucher));
-                self.agents[agent].1.on_left(number, &leg.from, slip);
-                return self.proceed(agent);
-            }
-            Event::Arrive(leaf, bringing) => drop(budget.arrive(now, leaf, bringing)),
-            Event::Deposit(leaf, voucher) => budget.deposit(now, leaf, voucher.as_ref()),
-            Event::Leave(agent, number, leg, slip) => {
-                let (voucher, slip) = budget.leave(now, self.agents[agent].0, slip);
-                self.add(now + HOP, peer, Event::Left(agent, number, leg, voucher, slip));
-            }
             Event::Read(leaf) => {
                 if let Some(taken) = budget.take(now, leaf, || (now, leaf)) {
                     self.finish(peer, (now, leaf), taken);
@@ -215,24 +188,6 @@ impl Rig {
         if let Some(at) = budget.poll_timeout().map(|at| at.max(now)).filter(|at| at < timer) {
             *timer = at;
             self.add(at, peer, Event::Timer);
-        }
-    }
-
-    fn send(&mut self, agent: usize, peer: usize) {
-        let (leaf, itinerary) = &mut self.agents[agent];
-        let (leaf, at) = (*leaf, self.now + HOP);
-        if self.setting.carried
-            && let Some(bringing) = itinerary.on_read(&peer, self.now, || false)
-        {
-            self.add(at, peer, Event::Arrive(leaf, bringing));
-        }
-        self.add(at, peer, Event::Read(leaf));
-        self.proceed(agent);
-    }
-
-    fn proceed(&mut self, agent: usize) {
-        if let Some((number, leg, slip)) = self.agents[agent].1.poll_leg(self.now) {
-            self.add(self.now + HOP, leg.from, Event::Leave(agent, number, leg, slip));
         }
     }
 

@@ -10,8 +10,7 @@ use countdown_model::command::{Command, Done, Issue};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::Units;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::ring::{Slip, Voucher};
-use countdown_model::{Hash, Refusal, RunId};
+use countdown_model::{Refusal, RunId};
 
 use crate::grantor::Grantor;
 
@@ -89,27 +88,6 @@ impl Cluster {
     pub fn fail(&mut self, run: usize) {
         let Run { budget, taken, .. } = &mut self.runs[run];
         taken.drain(..).for_each(|(_, unit)| budget.put_back(self.now, unit));
-    }
-
-    pub fn arrive(&mut self, run: usize, leaf: usize, bringing: bool) {
-        self.runs[run].budget.arrive(self.now, self.leaves[leaf].leaf, bringing);
-    }
-
-    pub fn leave(
-        &mut self,
-        run: usize,
-        leaf: usize,
-        slip: Option<Slip>,
-    ) -> (Option<Voucher>, Option<Slip>) {
-        self.runs[run].budget.leave(self.now, self.leaves[leaf].leaf, slip)
-    }
-
-    /// Returns whether the voucher was honoured.
-    pub fn deposit(&mut self, run: usize, leaf: usize, voucher: Option<Voucher>) -> bool {
-        let budget = &mut self.runs[run].budget;
-        let before = budget.stats().vouchers;
-        budget.deposit(self.now, self.leaves[leaf].leaf, voucher.as_ref());
-        budget.stats().vouchers > before
     }
 
     pub fn revoke(&mut self, leaf: usize) -> u64 {
@@ -221,8 +199,7 @@ impl Cluster {
 
 impl Run {
     fn new(id: RunId, peer: u8, machine: u8) -> Self {
-        let secret = Hash(blake3::hash(&id.to_le_bytes()).into());
-        Self { budget: Budget::new(id, Policy::Adaptive, secret), taken: vec![], id, peer, machine }
+        Self { budget: Budget::new(id, Policy::Adaptive), taken: vec![], id, peer, machine }
     }
 }
 

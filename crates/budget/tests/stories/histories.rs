@@ -1,12 +1,10 @@
-//! Random histories of rings: a holder that cheats, a network that loses, repeats and reorders, and
+//! Random histories of a reader that moves about, a network that loses, repeats and reorders, and
 //! peers that crash, are superseded and are dismissed.
 
-use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 
 use countdown_model::Refusal;
 use countdown_model::command::Command;
-use countdown_model::ring::{Slip, Voucher};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -23,26 +21,18 @@ struct History {
     favourite: usize,
     /// Where each leaf is read now.
     at: Vec<usize>,
-    /// The newest, by run and leaf.
-    slips: BTreeMap<(usize, usize), Slip>,
-    /// All that were ever written, with the run and the leaf that each is for.
-    vouchers: Vec<(usize, usize, Voucher)>,
-    honoured: Vec<Voucher>,
 }
 
 #[test]
-fn no_history_of_a_ring_breaks_a_promise_or_strands_a_unit() {
+fn no_history_breaks_a_promise_or_strands_a_unit() {
     let seeds = std::env::var("COUNTDOWN_HISTORIES").map_or(SEEDS, |seeds| seeds.parse().unwrap());
     let play =
         |seed| catch_unwind(|| History::play(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
-    let honoured: u64 = (0..seeds).map(play).sum();
-    println!("{honoured} vouchers were honoured");
-    assert!(honoured > 5 * seeds);
+    (0..seeds).for_each(play);
 }
 
 impl History {
-    /// Returns how many vouchers were honoured.
-    fn play(seed: u64) -> u64 {
+    fn play(seed: u64) {
         let mut history = Self::new(seed);
         for _ in 0..history.pick(&[100, 300, 600]) {
             history.step();
@@ -57,7 +47,6 @@ impl History {
         }
         history.drain();
         history.idle();
-        history.honoured.len() as u64
     }
 
     fn new(seed: u64) -> Self {
@@ -65,14 +54,13 @@ impl History {
         let count = [150, 250, 400, 800][dice.random_range(..4usize)];
         let pooled = &[600, 200][..dice.random_range(..3usize)];
         let (cluster, calm) = (Cluster::new(count, pooled), dice.random_range(1..9));
-        let (slips, vouchers, honoured) = Default::default();
-        Self { cluster, dice, calm, favourite: 0, at: vec![0; 3], slips, vouchers, honoured }
+        Self { cluster, dice, calm, favourite: 0, at: vec![0; 3] }
     }
 
     fn step(&mut self) {
         let (run, leaf) =
             (self.below(self.cluster.runs.len()), self.below(self.cluster.leaves.len()));
-        // Rings thrive only while one leaf is read for a while, a few reads at a time.
+        // Spare units pile up only while one leaf is read for a while, a few reads at a time.
         if self.below(15) == 0 {
             self.favourite = leaf;
         }
@@ -84,10 +72,8 @@ impl History {
             50..60 => self.cluster.read(run, leaf, reads),
             60..110 => self.cluster.reply(run),
             110..120 => self.cluster.fail(run),
-            120..135 => self.move_to(run, leaf),
-            135..210 => self.move_to((self.at[leaf] + 1 + usize::from(flag)) % PEERS, leaf),
-            210..220 => self.cluster.arrive(run, leaf, flag),
-            220..240 => self.show_any_voucher(run, leaf),
+            120..135 => self.at[leaf] = run,
+            135..240 => self.at[leaf] = (self.at[leaf] + 1 + usize::from(flag)) % PEERS,
             240..340 => self.meddle(),
             340..384 => {
                 let time = self.pick(&[1, 1, 1, 1, 1, 3, 3, 3, 12, 12, 110, 300]);
@@ -113,46 +99,6 @@ impl History {
         }
     }
 
-    /// Mostly as the client does it.
-    fn move_to(&mut self, to: usize, leaf: usize) {
-        let from = std::mem::replace(&mut self.at[leaf], to);
-        let slip = match self.below(12) {
-            0 => self.pick_from(self.slips.values().copied().collect()),
-            _ => self.slips.get(&(to, leaf)).copied(),
-        };
-        self.cluster.arrive(to, leaf, slip.is_some());
-        let (voucher, slip) = self.cluster.leave(from, leaf, slip);
-        self.slips.extend(slip.map(|slip| ((from, leaf), slip)));
-        self.vouchers.extend(voucher.map(|voucher| (to, leaf, voucher)));
-        if self.below(6) > 0 {
-            self.deposit(to, leaf, voucher);
-        }
-    }
-
-    fn show_any_voucher(&mut self, other_run: usize, other_leaf: usize) {
-        let recent = self.vouchers.iter().rev().take(8).copied().collect();
-        let Some((run, leaf, voucher)) = self.pick_from(recent) else { return };
-        let slip = self.slips.get(&(run, leaf)).copied().unwrap_or(voucher.slip);
-        let (run, leaf, voucher) = self.pick(&[
-            (run, leaf, voucher),
-            (run, leaf, voucher),
-            (other_run, leaf, voucher),
-            (run, other_leaf, voucher),
-            (run, leaf, Voucher { units: voucher.units + 1, ..voucher }),
-            (run, leaf, Voucher { slip, ..voucher }),
-        ]);
-        self.deposit(run, leaf, Some(voucher));
-    }
-
-    fn deposit(&mut self, run: usize, leaf: usize, voucher: Option<Voucher>) {
-        if self.cluster.deposit(run, leaf, voucher) {
-            let voucher = voucher.unwrap();
-            assert!(self.vouchers.iter().any(|written| written.2 == voucher), "nobody wrote it");
-            assert!(!self.honoured.contains(&voucher), "it is honoured twice");
-            self.honoured.push(voucher);
-        }
-    }
-
     /// Loses, repeats or delivers any one message.
     fn meddle(&mut self) {
         let at = self.below(self.cluster.network.len().max(1));
@@ -165,7 +111,7 @@ impl History {
         self.cluster.deliver(message);
     }
 
-    /// A fence after a revocation must not have to wait for seats to time out.
+    /// A fence after a revocation must not have to wait for lines to time out.
     fn heal(&mut self) {
         let cluster = &mut self.cluster;
         cluster.runs.iter_mut().for_each(|run| run.budget.resynchronise(cluster.now));
@@ -183,7 +129,7 @@ impl History {
         assert!(self.cluster.runs.iter().all(|run| run.budget.is_settled()));
     }
 
-    /// One peer can spend all that is left under the root, though the holder keeps every seat warm.
+    /// One peer can spend all that is left under the root, though the holder keeps every line warm.
     fn drain(&mut self) {
         let run = self.below(PEERS);
         let cluster = &mut self.cluster;
@@ -209,9 +155,5 @@ impl History {
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
-    }
-
-    fn pick_from<T: Copy>(&mut self, choices: Vec<T>) -> Option<T> {
-        (!choices.is_empty()).then(|| self.pick(&choices))
     }
 }

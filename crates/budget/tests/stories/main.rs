@@ -4,8 +4,6 @@ mod backlogs;
 mod cluster;
 mod grantor;
 mod histories;
-mod itinerary;
-mod rings;
 mod world;
 
 use countdown_budget::{Leaf, Policy};
@@ -244,4 +242,19 @@ fn a_line_tops_its_stock_up_with_a_batch_that_leaves_anyway() {
     assert!(alone <= 400 / 16 && refills <= alone, "{alone} {refills}");
     let (batches, refills) = batches_and_refills(&mut world, true);
     assert!(batches <= 100 + 2 && refills >= 400 / 8, "{batches} {refills}");
+}
+
+#[test]
+fn a_peer_that_is_appointed_again_serves_though_its_first_answer_is_a_recall() {
+    let mut cluster = cluster::Cluster::new(1_000, &[]);
+    cluster.read(0, 0, 1);
+    cluster.exchange();
+    cluster.grantor.appoint(0, false);
+    cluster.read(1, 0, 70);
+    cluster.exchange();
+    cluster.grantor.appoint(0, true);
+    cluster.now += 20 * MS;
+    cluster.read(0, 0, 1);
+    cluster.exchange();
+    assert_eq!(cluster.runs[0].taken.len(), 2);
 }

@@ -120,7 +120,7 @@ impl World {
 impl Peer {
     fn new(run: RunId, policy: Policy) -> Self {
         Self {
-            budget: Budget::new(run, policy, countdown_model::Hash([7; 32])),
+            budget: Budget::new(run, policy),
             mute: false,
             deaf: false,
             history: Vec::new(),

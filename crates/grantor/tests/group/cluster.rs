@@ -230,8 +230,7 @@ pub async fn start_run(group: &Group) -> RunId {
 /// Batch number `sequence` of a run that serves each unit that it gets, and asks for one more.
 pub fn refill(run: RunId, cap: CapId, sequence: u64) -> ToGrantor {
     let (served, need) = (sequence - 1, sequence);
-    let report =
-        Report { cap, line: 1, served, returned: 0, need, want: need, claim: None, ring: None };
+    let report = Report { cap, line: 1, served, returned: 0, need, want: need, claim: None };
     ToGrantor::Refill(Batch { run, sequence, reports: vec![report] })
 }
 

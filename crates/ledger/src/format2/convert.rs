@@ -65,7 +65,7 @@ fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Ledger) {
 
 /// Opens a line that holds units which the counts already show as outstanding.
 fn place(new: &mut Ledger, leaf: Slot, run: Slot, id: u64, settled: (u64, u64), held: u64) {
-    let at = new.open_line(leaf, run, id, settled, Default::default());
+    let at = new.open_line(leaf, run, id, settled);
     new.line_mut(at).granted += held;
     new.runs[run].holding += held;
     new.totals.outstanding += held;

@@ -57,7 +57,7 @@ pub fn remove(device: &str, destroyed: bool) -> Command {
 
 /// A report on line 1 that wants no spare units.
 pub fn report(cap: CapId, served: u64, returned: u64, need: u64) -> Report {
-    Report { cap, line: 1, served, returned, need, want: need, claim: None, ring: None }
+    Report { cap, line: 1, served, returned, need, want: need, claim: None }
 }
 
 pub fn bytes(ledger: &Ledger) -> Vec<u8> {

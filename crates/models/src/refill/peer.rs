@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use countdown_budget::{Budget, Leaf, Policy, Time, Unit};
+use countdown_model::RunId;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::ring::{Slip, Voucher};
-use countdown_model::{Hash, RunId};
 
 use super::known::Known;
 
@@ -23,9 +22,6 @@ pub enum Event {
     Pause,
     Reconnect,
     Notice(Known<Notice>),
-    Arrive,
-    Leave(Option<Slip>),
-    Deposit(Voucher),
 }
 
 #[derive(Debug)]
@@ -37,9 +33,6 @@ pub struct Peer {
     pub taken: u64,
     /// Those, and the free ones.
     pub holding: u64,
-    pub honoured: u64,
-    /// Its answer, if the last event was a departure.
-    pub left: (Option<Voucher>, Option<Slip>),
 }
 
 /// A peer after an event, and the batch that the event made it send.
@@ -55,8 +48,7 @@ impl Peer {
     }
 
     fn replay(run: RunId, leaf: Leaf, history: Vec<Event>) -> Stepped {
-        let secret = Hash(blake3::hash(&run.to_le_bytes()).into());
-        let (mut budget, mut left) = (Budget::new(run, Policy::default(), secret), (None, None));
+        let mut budget = Budget::new(run, Policy::default());
         let (mut now, mut units, mut batch) = (Time::ZERO, Vec::<Unit>::new(), None);
         for event in &history {
             match event {
@@ -67,9 +59,6 @@ impl Peer {
                 Event::Pause => now += PAUSE,
                 Event::Reconnect => budget.resynchronise(now),
                 Event::Notice(notice) => budget.handle_notice(now, Notice::clone(notice)),
-                Event::Arrive => drop(budget.arrive(now, leaf, false)),
-                Event::Leave(slip) => left = budget.leave(now, leaf, *slip),
-                Event::Deposit(voucher) => budget.deposit(now, leaf, Some(voucher)),
             }
             batch = budget.poll_batch(now);
             let woken = std::iter::from_fn(|| budget.poll_woken());
@@ -78,8 +67,7 @@ impl Peer {
         let text = format!("{now:?} {leaf:?} {budget:?}");
         let without_stats = text.split("stats:").next().unwrap_or_default();
         let (taken, holding) = (units.len() as u64, budget.holding());
-        let honoured = budget.stats().vouchers;
-        let peer = Self { run, leaf, history, taken, holding, honoured, left };
+        let peer = Self { run, leaf, history, taken, holding };
         (Known::new(peer, without_stats.as_bytes()), batch.map(Known::plain))
     }
 }

@@ -19,7 +19,7 @@ use super::door;
 use crate::{Identity, Rank};
 
 /// The version of everything on the wire. Ends that differ fail in the handshake.
-const PROTOCOL: &[u8] = b"countdown/2";
+const PROTOCOL: &[u8] = b"countdown/3";
 /// What precedes the 32 bytes of an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 

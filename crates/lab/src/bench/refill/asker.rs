@@ -148,7 +148,7 @@ impl Asker {
         let report = |&index: &usize| {
             let Line { cap, served, .. } = self.lines[index];
             let (line, need) = (index as u64, served + UNITS);
-            Report { cap, line, served, returned: 0, need, want: need, claim: None, ring: None }
+            Report { cap, line, served, returned: 0, need, want: need, claim: None }
         };
         let mut reports: Vec<_> = lines.iter().map(report).collect();
         let kept = self.giving_back.len().saturating_sub(BATCH_LINES - reports.len());
@@ -218,5 +218,5 @@ pub async fn start_run(group: &Group) -> Result<RunId> {
 }
 
 fn held(cap: CapId, returned: u64) -> Report {
-    Report { cap, line: HELD, served: 0, returned, need: 1, want: 1, claim: None, ring: None }
+    Report { cap, line: HELD, served: 0, returned, need: 1, want: 1, claim: None }
 }
