@@ -1,6 +1,9 @@
 """A refusal never looks like a missing file, a short read or the end of a file."""
 
+import errno
 import os
+import resource
+import shutil
 import signal
 
 import pytest
@@ -94,3 +97,38 @@ def test_a_missing_program_is_not_a_missing_file(tmp_path):
     with pytest.raises(OSError, match="COUNTDOWN_BINARY") as raised:
         CountdownFileSystem(binary=tmp_path / "absent")
     assert not isinstance(raised.value, FileNotFoundError)
+
+
+def test_a_program_that_vanishes_is_not_a_missing_file(cluster, share, tmp_path):
+    (tmp_path / "program").symlink_to(os.path.abspath(shutil.which(cluster.binary)))
+    fs = CountdownFileSystem(binary=tmp_path / "program")
+    (tmp_path / "program").unlink()
+    with pytest.raises(OSError, match="cannot run"):
+        fs.exists(f"{share({'f': b'x'})}/f")
+
+
+def test_a_file_that_is_away_is_a_connection_error_until_it_is_back(share, fs, source, tmp_path):
+    path = f"{share({'f': b'x'})}/f"
+    (source / "f").rename(tmp_path / "aside")
+    with pytest.raises(UnavailableError):
+        fs.cat(path)
+    (tmp_path / "aside").rename(source / "f")
+    assert fs.cat(path) == b"x"
+
+
+def test_a_fault_of_this_machine_keeps_its_own_errno(share, fs):
+    path = f"{share({'f': bytes(MIB)})}/f"
+    with open("/dev/full", "wb", buffering=0) as full, pytest.raises(OSError) as raised:
+        fs.get_file(path, outfile=full)
+    assert raised.value.errno == errno.ENOSPC
+
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    # The open file takes the only idle connection, so the next read needs a new one.
+    fs.close()
+    with fs.open(path), pytest.raises(OSError) as raised:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            fs.cat_file(path)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert raised.value.errno == errno.EMFILE

@@ -7,7 +7,7 @@ import subprocess
 from dataclasses import dataclass
 from typing import Any
 
-from countdown._errors import refusal
+from countdown._errors import cannot_run, refusal
 
 StrPath = str | os.PathLike[str]
 
@@ -37,7 +37,11 @@ class Device:
 
     def run(self, *words: str) -> Any:
         """Runs a subcommand, and returns its result or raises its refusal."""
-        ran = subprocess.run(self.command(*words), stdin=subprocess.DEVNULL, capture_output=True)
+        command = self.command(*words)
+        try:
+            ran = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+        except OSError as error:
+            raise cannot_run(error) from error
         if ran.returncode != 0:
             raise refusal(ran.stderr)
         return json.loads(ran.stdout)

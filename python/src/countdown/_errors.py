@@ -1,4 +1,4 @@
-"""The six outcomes as exceptions."""
+"""The outcomes as exceptions."""
 
 import errno
 import json
@@ -13,7 +13,7 @@ class ExhaustedError(PermissionError):
 
 
 class UnavailableError(ConnectionError):
-    """No majority of the grantors, or no peer, answers. Try later."""
+    """No majority of the grantors answers, or no peer that can read the file. Try later."""
 
 
 class CorruptError(OSError):
@@ -27,6 +27,13 @@ _OS_ERRORS: dict[str, tuple[type[OSError], int]] = {
     "unavailable": (UnavailableError, errno.EIO),
     "corrupt": (CorruptError, errno.EIO),
 }
+
+
+def cannot_run(error: OSError) -> OSError:
+    """The exception for a program that did not start, which must not look like a refusal."""
+    if isinstance(error, (FileNotFoundError, PermissionError)):
+        return OSError(f"cannot run countdown: {error}")
+    return error
 
 
 def refusal(report: bytes) -> Exception:

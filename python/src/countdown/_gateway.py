@@ -13,14 +13,15 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 from countdown._device import Device
-from countdown._errors import UnavailableError, refusal
+from countdown._errors import UnavailableError, cannot_run, refusal
 
 # Past this many, the gateway that was used least recently is stopped. It restarts on demand.
 MOST_GATEWAYS = 32
 MOST_IDLE_CONNECTIONS = 16
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
 SILENCE_SECONDS = 120
-BROKEN = (OSError, http.client.HTTPException)
+# Any other OSError, such as having no descriptor left, is a fault of this machine.
+BROKEN = (ConnectionError, TimeoutError, http.client.HTTPException)
 
 
 class Reply:
@@ -103,17 +104,7 @@ class Gateway:
     def _keep_process(self, command: list[str]) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
         try:
-            with subprocess.Popen(
-                command,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                # A buffer has a lock, which a fork would copy while this thread holds it.
-                bufsize=0,
-                env={**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"},
-                # Ctrl-C at a prompt is not meant for it.
-                start_new_session=True,
-            ) as process:
+            with _spawn(command) as process:
                 assert process.stdout is not None
                 first = process.stdout.readline()
                 if not first.startswith(b'{"url"'):
@@ -167,6 +158,23 @@ class Gateways:
     def _start_afresh(self) -> None:
         self._lock = threading.Lock()
         self._all: OrderedDict[tuple[Device, str], Gateway] = OrderedDict()
+
+
+def _spawn(command: list[str]) -> "subprocess.Popen[bytes]":
+    try:
+        return subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            # A buffer has a lock, which a fork would copy while another thread holds it.
+            bufsize=0,
+            env={**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"},
+            # Ctrl-C at a prompt is not meant for it.
+            start_new_session=True,
+        )
+    except OSError as error:
+        raise cannot_run(error) from error
 
 
 def lost(cause: object) -> UnavailableError:
