@@ -8,10 +8,10 @@
 use countdown_model::Hash;
 
 use crate::BLOCK_BYTES;
-use crate::checked::ReadAt;
 use crate::range::{LEAF_BLOCKS, merge, subtree};
 use crate::shape::{Span, VALUE_BYTES, Value};
 use crate::source::Fault;
+use crate::verified_tree::ReadAt;
 
 const LEAF_BYTES: u64 = LEAF_BLOCKS * BLOCK_BYTES;
 pub(crate) const TILE_LEAVES: u64 = 64;

@@ -22,7 +22,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod checked;
+mod block_mac;
 mod codec;
 mod entry;
 mod file_tree;
@@ -32,11 +32,11 @@ mod listing;
 mod manifest;
 mod memory;
 mod path_proof;
-mod print;
 mod range;
 mod shape;
 mod source;
 mod survey;
+mod verified_tree;
 mod verify;
 
 pub use entry::{Entry, FileEntry, Kind};

@@ -9,10 +9,10 @@ use countdown_model::refill::Terms;
 use countdown_model::{Hash, Refusal, ShareId, SharePath};
 use parking_lot::RwLock;
 
-use crate::checked::{Checked, ReadAt};
 use crate::file_tree::FileTree;
 use crate::index::Image;
 use crate::source::{self, Admitted};
+use crate::verified_tree::{ReadAt, VerifiedTree};
 use crate::{FileEntry, Manifest, Source, Unserved, Wait};
 
 /// A source for tests and simulation. It never blocks, starts no thread and draws no randomness:
@@ -28,7 +28,7 @@ struct Stored {
 }
 
 struct File {
-    checked: Checked,
+    checked: VerifiedTree,
     bytes: Bytes,
     tree: Vec<u8>,
 }
@@ -85,7 +85,7 @@ impl File {
         let (size, mut tree) = (bytes.len() as u64, Vec::new());
         let leaves: Vec<_> = FileTree::of(size).hash_leaves(0, &bytes).collect();
         let hash = FileTree::finish(FileTree::of(size).write_groups(&leaves, &mut tree), &mut tree);
-        Self { checked: Checked::new(FileEntry { size, hash }), bytes, tree }
+        Self { checked: VerifiedTree::new(FileEntry { size, hash }), bytes, tree }
     }
 }
 

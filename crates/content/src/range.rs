@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 
-use crate::checked::{Checked, ReadAt};
 use crate::codec::Reader;
 use crate::shape::{Span, Value};
 use crate::source::Fault;
+use crate::verified_tree::{ReadAt, VerifiedTree};
 use crate::{BadProof, FileEntry};
 
 /// The unit in which file bytes are proven. A reply is widened to whole blocks.
@@ -51,7 +51,7 @@ impl Blocks {
     /// range is read whole the first time.
     pub fn write(
         &self,
-        checked: &Checked,
+        checked: &VerifiedTree,
         read: impl ReadAt,
         stored: impl ReadAt,
         out: &mut Vec<u8>,
@@ -79,7 +79,7 @@ impl Blocks {
     fn load(
         &self,
         loaded: Span,
-        checked: &Checked,
+        checked: &VerifiedTree,
         read: impl ReadAt,
         stored: &impl ReadAt,
         bytes: &mut [u8],
@@ -102,7 +102,7 @@ impl Blocks {
 
     fn prove(
         &self,
-        checked: &Checked,
+        checked: &VerifiedTree,
         stored: &impl ReadAt,
         out: &mut Vec<u8>,
     ) -> Result<(), Fault> {

@@ -14,13 +14,13 @@ use tokio::time::sleep;
 /// The server buffers a chunk or two. Were they whole blocks, each hang-up would waste a unit more.
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Long enough for a local reader to take the headers and hang up.
-const MOMENT: Duration = Duration::from_millis(20);
+const HANG_UP_DELAY: Duration = Duration::from_millis(20);
 
 /// What is left to send.
 pub struct Pieces {
     file: OpenFile,
     queue: VecDeque<Piece>,
-    hesitate: bool,
+    delay_start: bool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -32,7 +32,7 @@ pub enum Piece {
 
 impl Pieces {
     pub fn new(file: OpenFile, pieces: Vec<Piece>, permit: OwnedSemaphorePermit) -> Self {
-        Self { file, queue: pieces.into(), hesitate: false, _permit: permit }
+        Self { file, queue: pieces.into(), delay_start: false, _permit: permit }
     }
 
     /// The length of the whole body.
@@ -55,22 +55,22 @@ impl Pieces {
     }
 
     /// Gives the reader a moment to hang up before anything is fetched.
-    pub fn hesitate(&mut self) {
-        self.hesitate = true;
+    pub fn delay_start(&mut self) {
+        self.delay_start = true;
     }
 
     /// A refusal breaks the connection short of the promised length.
     pub fn into_body(self) -> Body {
         Body::from_stream(futures::stream::try_unfold(self, |mut pieces| async move {
-            if std::mem::take(&mut pieces.hesitate) {
-                sleep(MOMENT).await;
+            if std::mem::take(&mut pieces.delay_start) {
+                sleep(HANG_UP_DELAY).await;
             }
             match pieces.next().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
                 Err(refusal) => {
                     tracing::warn!("a reply of `{}` was cut short: {refusal}", pieces.file.path());
                     // The server drops what it has buffered when a body fails, headers included.
-                    sleep(MOMENT).await;
+                    sleep(HANG_UP_DELAY).await;
                     Err(refusal)
                 }
             }

@@ -53,7 +53,7 @@ pub async fn reply(
         None => pieces.prime().await?,
         // Probes read nothing, so a frame that follows one that was read is really wanted.
         Some(Frame { previous: Some(previous) }) if blocks.has(&previous, 0) => {}
-        Some(_) => pieces.hesitate(),
+        Some(_) => pieces.delay_start(),
     }
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let length = [(header::CONTENT_LENGTH, pieces.length())];

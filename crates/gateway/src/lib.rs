@@ -35,7 +35,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 /// Each holds a block in memory.
-const MOST_RESPONSES: usize = 1_024;
+const MAX_RESPONSES: usize = 1_024;
 /// Whatever the kernel buffers for a reader that then hangs up was paid for in vain.
 const SEND_BUFFER_BYTES: u32 = 256 << 10;
 
@@ -43,10 +43,10 @@ const SEND_BUFFER_BYTES: u32 = 256 << 10;
 pub struct Gateway {
     listener: TcpListener,
     base_url: String,
-    site: Arc<Site>,
+    shared: Arc<Shared>,
 }
 
-struct Site {
+struct Shared {
     blocks: BlockReader,
     /// The first part of every path.
     secret: String,
@@ -68,11 +68,11 @@ impl Gateway {
         socket.set_nodelay(true)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        let listener = socket.listen(MOST_RESPONSES as u32)?;
+        let listener = socket.listen(MAX_RESPONSES as u32)?;
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
-        let responses = Arc::new(Semaphore::new(MOST_RESPONSES));
-        Ok(Self { listener, base_url, site: Arc::new(Site { blocks, secret, responses }) })
+        let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
+        Ok(Self { listener, base_url, shared: Arc::new(Shared { blocks, secret, responses }) })
     }
 
     /// The URL of the capability's top folder, ending in a slash. It is a secret.
@@ -82,33 +82,33 @@ impl Gateway {
 
     /// Answers requests until it is dropped.
     pub async fn serve(self) -> io::Result<()> {
-        axum::serve(self.listener, Router::new().fallback(respond).with_state(self.site)).await
+        axum::serve(self.listener, Router::new().fallback(respond).with_state(self.shared)).await
     }
 }
 
-async fn respond(State(site): State<Arc<Site>>, request: Request) -> Response {
-    let mut response = answer(&site, &request.into_parts().0)
+async fn respond(State(shared): State<Arc<Shared>>, request: Request) -> Response {
+    let mut response = answer(&shared, &request.into_parts().0)
         .await
-        .inspect_err(|refusal| site.blocks.learn(refusal))
+        .inspect_err(|refusal| shared.blocks.learn(refusal))
         .unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }
 
-async fn answer(site: &Site, request: &Parts) -> Result<Response, Refusal> {
-    let path = guard::admit(request, &site.secret)?;
+async fn answer(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
+    let path = guard::admit(request, &shared.secret)?;
     if !matches!(request.method, Method::GET | Method::HEAD) {
         let refusal = refusal::reply(Refusal::BadInput("the gateway is read-only".into()));
         let allow = [(header::ALLOW, "GET, HEAD")];
         return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, refusal).into_response());
     }
-    let permit = site.responses.clone().try_acquire_owned().map_err(|_| {
-        Refusal::Unavailable(format!("the gateway has {MOST_RESPONSES} replies open; try later"))
+    let permit = shared.responses.clone().try_acquire_owned().map_err(|_| {
+        Refusal::Unavailable(format!("the gateway has {MAX_RESPONSES} replies open; try later"))
     })?;
     match request.uri.query().unwrap_or("") {
-        "" => file::reply(&site.blocks, path, request, permit).await,
-        "stat" => listing::stat(&site.blocks, &path).await,
-        "list" => listing::list(&site.blocks, &path).await,
+        "" => file::reply(&shared.blocks, path, request, permit).await,
+        "stat" => listing::stat(&shared.blocks, &path).await,
+        "list" => listing::list(&shared.blocks, &path).await,
         other => Err(Refusal::BadInput(format!(
             "`?{}` is not `?stat` or `?list`; write a `?` in a name as %3F",
             escape(other)

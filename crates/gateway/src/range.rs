@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 /// A request for more is refused.
-const MOST_RANGES: usize = 256;
+const MAX_RANGES: usize = 256;
 
 /// The byte ranges that a request names, before the file's size is known.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ impl Wanted {
         }
         let specs = str::from_utf8(specs).unwrap_or("").split(',').map(str::trim);
         let specs: Option<Vec<Spec>> = specs.filter(|s| !s.is_empty()).map(Spec::parse).collect();
-        Some(Self(specs.filter(|specs| specs.len() <= MOST_RANGES).unwrap_or_default()))
+        Some(Self(specs.filter(|specs| specs.len() <= MAX_RANGES).unwrap_or_default()))
     }
 
     /// Where the reply will start, if that does not depend on the file's size.

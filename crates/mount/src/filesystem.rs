@@ -25,9 +25,9 @@ use crate::reader::Reader;
 use crate::sequences::Sequences;
 
 /// How long the kernel may keep names and attributes. A version never changes.
-const FOR_GOOD: Duration = Duration::from_secs(365 * 24 * 3600);
+const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Reads that the kernel may have waiting here on behalf of read-ahead.
-const MOST_BACKGROUND_READS: u16 = 64;
+const MAX_BACKGROUND_READS: u16 = 64;
 /// The client ends every call that makes no progress. This is for a mount whose own process is
 /// stopped: kernels that can will then fail its calls.
 const KERNEL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -92,7 +92,7 @@ impl fuser::Filesystem for Filesystem {
         let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DO_READDIRPLUS;
         // A kernel that lacks any of these is only slower, or more patient.
         config.add_capabilities(wanted & config.capabilities()).ok();
-        config.set_max_background(MOST_BACKGROUND_READS).ok();
+        config.set_max_background(MAX_BACKGROUND_READS).ok();
         config.set_request_timeout(KERNEL_TIMEOUT).ok();
         Ok(())
     }
@@ -104,7 +104,7 @@ impl fuser::Filesystem for Filesystem {
         };
         self.answer(|state| async move {
             match state.look_up(parent, &name).await {
-                Ok(attributes) => reply.entry(&FOR_GOOD, &attributes, Generation(0)),
+                Ok(attributes) => reply.entry(&CACHE_TTL, &attributes, Generation(0)),
                 Err(errno) => reply.error(errno),
             }
         });
@@ -118,7 +118,7 @@ impl fuser::Filesystem for Filesystem {
         match self.state.node(inode) {
             Ok((_, kind)) => {
                 let attributes = self.state.inodes.lock().attributes(inode, kind);
-                reply.attr(&FOR_GOOD, &attributes);
+                reply.attr(&CACHE_TTL, &attributes);
             }
             Err(errno) => reply.error(errno),
         }
@@ -211,7 +211,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.answer(|state| async move {
             let add = |Row { name, attributes, next }: Row| {
-                let full = reply.add(next, name, &FOR_GOOD, &attributes, Generation(0));
+                let full = reply.add(next, name, &CACHE_TTL, &attributes, Generation(0));
                 if full { Added::No } else { Added::Inode }
             };
             match state.list(at, from, add).await {
@@ -262,9 +262,9 @@ impl State {
     }
 
     fn read_on_from(&self, file: &OpenFile) {
-        let stakes = self.sequences.lock().on_read_whole(file.path(), file.entry().size);
-        for stake in stakes {
-            tokio::spawn(stake.fetch(self.blocks.clone()));
+        let prefetches = self.sequences.lock().on_read_whole(file.path(), file.entry().size);
+        for prefetch in prefetches {
+            tokio::spawn(prefetch.fetch(self.blocks.clone()));
         }
     }
 

@@ -28,7 +28,7 @@ use fuser::{Config, MountOption, Notifier, Session, SessionACL};
 use tokio::task::spawn_blocking;
 
 use crate::filesystem::{Filesystem, State};
-use crate::point::Janitor;
+use crate::point::Unmounter;
 pub use crate::point::{MountPoint, unmount};
 
 /// These only copy cached blocks to the kernel. Whatever has to wait goes to the tokio runtime.
@@ -38,7 +38,7 @@ const THREADS: usize = 4;
 pub struct Mount {
     session: Session<Filesystem>,
     state: Arc<State>,
-    janitor: Janitor,
+    unmounter: Unmounter,
 }
 
 /// Who may read a mount, and so spend its capability.
@@ -62,25 +62,25 @@ impl Mount {
             MountOption::FSName(blocks.capability().id().to_string()),
             MountOption::Subtype(point::SUBTYPE.into()),
         ];
-        let janitor = Janitor::hire(point)?;
+        let unmounter = Unmounter::spawn(point)?;
         let state = Arc::new(State::new(blocks));
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
-        Ok(Self { session, state, janitor })
+        Ok(Self { session, state, unmounter })
     }
 
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut session, state, janitor } = self;
-        let mut unmounter = session.unmount_callable();
+        let Self { mut session, state, unmounter } = self;
+        let mut detacher = session.unmount_callable();
         let purging = tokio::spawn(purge_when_revoked(state, session.notifier()));
         let ended = tokio::select! {
             biased;
-            () = stop => spawn_blocking(move || unmounter.unmount()).await,
+            () = stop => spawn_blocking(move || detacher.unmount()).await,
             ended = spawn_blocking(move || session.run()) => ended,
         };
         purging.abort();
         ended??;
-        janitor.dismiss()
+        unmounter.cancel()
     }
 }
 

@@ -12,20 +12,20 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
 /// A folder is listed once this many of its files were paid for but not opened.
-const GLANCES_BEFORE_LISTING: usize = 2;
+const UNOPENED_BEFORE_LISTING: usize = 2;
 /// Past this many folders the counts start again, which only delays a listing.
-const MOST_FOLDERS: usize = 4_096;
+const MAX_FOLDERS: usize = 4_096;
 
 /// Looks up names under one capability.
 pub struct Names {
     blocks: BlockReader,
     /// For each folder, its files that were looked up at a cost and not opened since.
-    glances: Mutex<HashMap<SharePath, Vec<SharePath>>>,
+    unopened: Mutex<HashMap<SharePath, Vec<SharePath>>>,
 }
 
 impl Names {
     pub fn new(blocks: BlockReader) -> Self {
-        Self { blocks, glances: Mutex::default() }
+        Self { blocks, unopened: Mutex::default() }
     }
 
     /// What is at `path`. Names that are known already are never refused, since programs take a
@@ -36,13 +36,13 @@ impl Names {
         }
         self.blocks.check()?;
         let folder = path.parent().unwrap_or_default();
-        if self.glances.lock().get(&folder).map_or(0, Vec::len) >= GLANCES_BEFORE_LISTING {
+        if self.unopened.lock().get(&folder).map_or(0, Vec::len) >= UNOPENED_BEFORE_LISTING {
             let listed = self.blocks.capability().list(&folder).await?;
             return listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()));
         }
         match self.blocks.open(path).await {
             Ok(file) => {
-                self.note_glance(folder, path);
+                self.note_unopened(folder, path);
                 Ok(Kind::File(file.entry()))
             }
             // The first block of a well-formed path is bad input only if it is a folder.
@@ -53,16 +53,16 @@ impl Names {
 
     /// The unit that the look-up of `path` cost was not wasted.
     pub fn note_opened(&self, path: &SharePath) {
-        if let Some(glances) = self.glances.lock().get_mut(&path.parent().unwrap_or_default()) {
-            glances.retain(|glanced| glanced != path);
+        if let Some(unopened) = self.unopened.lock().get_mut(&path.parent().unwrap_or_default()) {
+            unopened.retain(|other| other != path);
         }
     }
 
-    fn note_glance(&self, folder: SharePath, path: &SharePath) {
-        let mut glances = self.glances.lock();
-        if glances.len() >= MOST_FOLDERS {
-            glances.clear();
+    fn note_unopened(&self, folder: SharePath, path: &SharePath) {
+        let mut unopened = self.unopened.lock();
+        if unopened.len() >= MAX_FOLDERS {
+            unopened.clear();
         }
-        glances.entry(folder).or_default().push(path.clone());
+        unopened.entry(folder).or_default().push(path.clone());
     }
 }

@@ -12,11 +12,11 @@ use rustix::io::Errno;
 
 /// The mount table shows the type `fuse.countdown`.
 pub const SUBTYPE: &str = "countdown";
-/// A killed mount's janitor gets this many polls to clear it before its successor does.
-const JANITOR_POLLS: u32 = 50;
-const JANITOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A killed mount's unmounter gets this many polls to clear it before its successor does.
+const UNMOUNTER_POLLS: u32 = 50;
+const UNMOUNTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Unless it is sent a line, unmounts a folder that no longer answers once stdin is closed.
-const JANITOR_SCRIPT: &str = r#"read -r _ || stat -f "$FOLDER" || exec "$@" "$FOLDER""#;
+const UNMOUNTER_SCRIPT: &str = r#"read -r _ || stat -f "$FOLDER" || exec "$@" "$FOLDER""#;
 
 /// An empty folder, by its real path.
 #[derive(Clone, Debug)]
@@ -24,7 +24,7 @@ pub struct MountPoint(PathBuf);
 
 /// A process that outlives this one to unmount after it. FUSE's own `auto_unmount` does not work
 /// for ordinary users before fusermount3 3.15.
-pub struct Janitor(Child);
+pub struct Unmounter(Child);
 
 impl MountPoint {
     /// Makes `folder` if it is missing, and clears a dead mount from it. One that is in use or not
@@ -62,17 +62,17 @@ pub fn unmount(folder: &Path) -> io::Result<()> {
     }
 }
 
-impl Janitor {
-    pub fn hire(point: &MountPoint) -> io::Result<Self> {
+impl Unmounter {
+    pub fn spawn(point: &MountPoint) -> io::Result<Self> {
         let mut shell = Command::new("sh");
-        shell.args(["-c", JANITOR_SCRIPT, "janitor"]).args(detach_words());
+        shell.args(["-c", UNMOUNTER_SCRIPT, "unmounter"]).args(detach_words());
         // In a group of its own, so that a signal to the mount's group spares it.
         shell.env("FOLDER", point.path()).current_dir("/").process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 
-    /// Sends it away with nothing to do.
-    pub fn dismiss(mut self) -> io::Result<()> {
+    /// Ends it without unmounting.
+    pub fn cancel(mut self) -> io::Result<()> {
         if let Some(mut stdin) = self.0.stdin.take() {
             // If it is gone already, so much the better.
             stdin.write_all(b"\n").ok();
@@ -81,14 +81,14 @@ impl Janitor {
     }
 }
 
-/// Leaves the work to the dead mount's janitor if there is one, or it might unmount the next.
+/// Leaves the work to the dead mount's unmounter if there is one, or it might unmount the next.
 fn clear_dead_mount(folder: &Path) -> io::Result<()> {
-    for _ in 0..JANITOR_POLLS {
+    for _ in 0..UNMOUNTER_POLLS {
         let answer = rustix::fs::statfs(folder);
         if !matches!(answer, Err(Errno::NOTCONN | Errno::CONNABORTED)) || !is_mounted(folder)? {
             return Ok(());
         }
-        std::thread::sleep(JANITOR_POLL_INTERVAL);
+        std::thread::sleep(UNMOUNTER_POLL_INTERVAL);
     }
     detach(folder)
 }

@@ -16,8 +16,8 @@ from countdown._device import Device
 from countdown._errors import UnavailableError, cannot_run, refusal
 
 # Past this many, the gateway that was used least recently is stopped. It restarts on demand.
-MOST_GATEWAYS = 32
-MOST_IDLE_CONNECTIONS = 16
+MAX_GATEWAYS = 32
+MAX_IDLE_CONNECTIONS = 16
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
 SILENCE_SECONDS = 120
 # Any other OSError, such as having no descriptor left, is a fault of this machine.
@@ -58,8 +58,10 @@ class Gateway:
         self._idle: list[http.client.HTTPConnection] = []
         self._started: Future[tuple[subprocess.Popen[bytes], str]] = Future()
         command = device.command("gateway", "--", cap)
-        self._keeper = threading.Thread(target=self._keep_process, args=[command], daemon=True)
-        self._keeper.start()
+        self._parent_thread = threading.Thread(
+            target=self._run_process, args=[command], daemon=True
+        )
+        self._parent_thread.start()
 
     def get(self, target: str, headers: dict[str, str]) -> Reply:
         """Sends one request, once the process listens. Raises why it could not start."""
@@ -78,7 +80,7 @@ class Gateway:
 
     def keep(self, connection: http.client.HTTPConnection) -> None:
         """Takes back a connection that has no reply pending."""
-        if len(self._idle) < MOST_IDLE_CONNECTIONS:
+        if len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(connection)
         else:
             connection.close()
@@ -90,18 +92,18 @@ class Gateway:
     def is_running(self) -> bool:
         """Whether it is starting or serving."""
         failed = self._started.done() and self._started.exception() is not None
-        return self._keeper.is_alive() and not failed
+        return self._parent_thread.is_alive() and not failed
 
     def stop(self) -> None:
         """Ends the process, which holds nothing but a cache."""
         if self._started.exception() is None:
             self._started.result()[0].kill()
-        self._keeper.join()
+        self._parent_thread.join()
         with suppress(IndexError):
             while True:
                 self._idle.pop().close()
 
-    def _keep_process(self, command: list[str]) -> None:
+    def _run_process(self, command: list[str]) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
         try:
             with _spawn(command) as process:
@@ -150,7 +152,7 @@ class Gateways:
             if gateway is None or not gateway.is_running():
                 gateway = Gateway(device, cap)
             self._all[device, cap] = gateway
-            oldest = self._all.popitem(last=False)[1] if len(self._all) > MOST_GATEWAYS else None
+            oldest = self._all.popitem(last=False)[1] if len(self._all) > MAX_GATEWAYS else None
         if oldest is not None:
             oldest.stop()
         return gateway

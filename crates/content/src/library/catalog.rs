@@ -4,21 +4,23 @@ use std::io;
 
 use countdown_model::{Hash, Refusal, Scope, ShareId};
 
-use super::holding::Holding;
-use super::layout::Shelf;
+use super::layout::ShareDir;
+use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::index::Image;
 use crate::source::Fault;
 use crate::{Manifest, Measure, Wait};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
-pub struct Catalog(Holding);
+pub struct Catalog(StoredVersion);
 
 impl Library {
     /// The catalog of a bound version. Refused as [`Refusal::NotHere`] if there is none.
     pub fn catalog(&self, share: ShareId, root: Hash) -> Result<Catalog, LibraryError> {
-        let shelf = self.layout.bound(share, root)?.ok_or(Refusal::NotHere)?;
-        Holding::open(shelf.clone(), root).map(Catalog).map_err(|f| unusable(&shelf, root, f))
+        let share_dir = self.layout.bound(share, root)?.ok_or(Refusal::NotHere)?;
+        StoredVersion::open(share_dir.clone(), root)
+            .map(Catalog)
+            .map_err(|f| unusable(&share_dir, root, f))
     }
 
     /// The whole manifest of a bound version. Refused as [`Refusal::NotHere`] if there is none.
@@ -47,10 +49,10 @@ impl Catalog {
     }
 
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
-        result.map_err(|fault| unusable(&self.0.shelf, self.0.root, fault))
+        result.map_err(|fault| unusable(&self.0.share_dir, self.0.root, fault))
     }
 }
 
-fn unusable(shelf: &Shelf, root: Hash, fault: Fault) -> LibraryError {
-    LibraryError::store(&shelf.version(root))(io::Error::other(fault))
+fn unusable(share_dir: &ShareDir, root: Hash, fault: Fault) -> LibraryError {
+    LibraryError::store(&share_dir.version(root))(io::Error::other(fault))
 }

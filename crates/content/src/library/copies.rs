@@ -10,10 +10,10 @@
 
 use countdown_model::{Refusal, ShareId, SharePath};
 
-use super::holding::{FileCopy, Holding};
-use super::layout::Shelf;
+use super::layout::ShareDir;
 use super::problems::{self, Note, Problem};
 use super::served_file::ServedFile;
+use super::stored_version::{FileCopy, StoredVersion};
 use super::{Library, LibraryError};
 use crate::Wait;
 use crate::range::Blocks;
@@ -35,10 +35,10 @@ impl Library {
     /// withdrawn if it has come back or a newer version has replaced it.
     pub fn problems(&self) -> Result<Vec<Problem>, LibraryError> {
         let mut all = Vec::new();
-        for shelf in self.layout.shelves()? {
-            for note in problems::list(&shelf)? {
-                if all.len() < MAX_CONFIRMED && self.is_over(&shelf, &note) {
-                    problems::restore(&shelf, &note.problem);
+        for share_dir in self.layout.share_dirs()? {
+            for note in problems::list(&share_dir)? {
+                if all.len() < MAX_CONFIRMED && self.is_over(&share_dir, &note) {
+                    problems::restore(&share_dir, &note.problem);
                 } else {
                     all.push(note.problem);
                 }
@@ -52,49 +52,51 @@ impl Library {
     pub(super) fn open_and_read(
         &self,
         share: ShareId,
-        holding: &Holding,
+        version: &StoredVersion,
         wanted: &Wanted,
         out: &mut Vec<u8>,
     ) -> Result<ServedFile, Fault> {
-        let (shelf, root, path) = (&holding.shelf, holding.root, wanted.path);
-        if let Some(note) = problems::find(shelf, root, path) {
-            if let Some(fault) = self.retry(share, holding, &note)? {
+        let (share_dir, root, path) = (&version.share_dir, version.root, wanted.path);
+        if let Some(note) = problems::find(share_dir, root, path) {
+            if let Some(fault) = self.retry(share, version, &note)? {
                 return Err(fault.refusal(path).into());
             }
-            problems::restore(shelf, &note.problem);
+            problems::restore(share_dir, &note.problem);
         }
-        match self.search(share, holding, wanted, out)? {
+        match self.search(share, version, wanted, out)? {
             Search::Found(file) => Ok(file),
             Search::Superseded => Err(Refusal::Corrupt(path.clone()).into()),
             Search::Failed(fault) => {
-                problems::withdraw(shelf, root, path, wanted.blocks.range(), &fault);
+                problems::withdraw(share_dir, root, path, wanted.blocks.range(), &fault);
                 Err(fault.refusal(path).into())
             }
         }
     }
 
     /// False also if that cannot be told.
-    fn is_over(&self, shelf: &Shelf, note: &Note) -> bool {
-        let Ok(holding) = Holding::open(shelf.clone(), note.problem.root) else { return false };
+    fn is_over(&self, share_dir: &ShareDir, note: &Note) -> bool {
+        let Ok(version) = StoredVersion::open(share_dir.clone(), note.problem.root) else {
+            return false;
+        };
         if note.problem.path.is_root() {
-            return holding.check_record().is_ok();
+            return version.check_record().is_ok();
         }
-        let Ok(Some(share)) = self.layout.share_of(holding.root) else { return false };
-        matches!(self.retry(share, &holding, note), Ok(None))
+        let Ok(Some(share)) = self.layout.share_of(version.root) else { return false };
+        matches!(self.retry(share, &version, note), Ok(None))
     }
 
     /// Reads the range that failed once more. Gives its fault, if there still is one.
     fn retry(
         &self,
         share: ShareId,
-        holding: &Holding,
+        version: &StoredVersion,
         note: &Note,
     ) -> Result<Option<Fault>, Fault> {
         let (path, (offset, length)) = (&note.problem.path, note.range);
-        let Some(copy) = holding.copy_of(path)? else { return Ok(None) };
+        let Some(copy) = version.copy_of(path)? else { return Ok(None) };
         let Some(blocks) = Blocks::touched_by(copy.entry, offset, length) else { return Ok(None) };
         let wanted = Wanted { path, file: copy.entry, blocks };
-        Ok(match self.search(share, holding, &wanted, &mut Vec::new())? {
+        Ok(match self.search(share, version, &wanted, &mut Vec::new())? {
             Search::Failed(fault) => Some(fault),
             Search::Found(_) | Search::Superseded => None,
         })
@@ -105,23 +107,23 @@ impl Library {
     fn search(
         &self,
         share: ShareId,
-        holding: &Holding,
+        version: &StoredVersion,
         wanted: &Wanted,
         out: &mut Vec<u8>,
     ) -> Result<Search, Fault> {
-        let mut read = |holding: &Holding, copy: &FileCopy| {
-            let file = ServedFile::open(holding, copy, wanted.path)?;
+        let mut read = |version: &StoredVersion, copy: &FileCopy| {
+            let file = ServedFile::open(version, copy, wanted.path)?;
             file.read(&wanted.blocks, Wait::Yes, out).map(|()| file)
         };
-        let own = match holding.copy_of(wanted.path)? {
+        let own = match version.copy_of(wanted.path)? {
             None => None,
-            Some(copy) => match read(holding, &copy) {
+            Some(copy) => match read(version, &copy) {
                 Ok(file) => return Ok(Search::Found(file)),
                 Err(fault @ Fault::Unserved(_)) => return Err(fault),
                 Err(fault) => Some((copy, fault)),
             },
         };
-        let newest = self.newest_after(share, holding);
+        let newest = self.newest_after(share, version);
         if let Some(newest) = &newest
             && let Ok(Some(copy)) = newest.copy_of(wanted.path)
             && copy.entry == wanted.file
@@ -136,7 +138,7 @@ impl Library {
 }
 
 /// Whether the change from `old` to the `newest` version explains why `old` cannot be read.
-fn supersedes(newest: &Holding, path: &SharePath, old: &FileCopy) -> bool {
+fn supersedes(newest: &StoredVersion, path: &SharePath, old: &FileCopy) -> bool {
     let changed = newest.entry_of(path).is_ok_and(|entry| entry != Some(old.entry));
     let overwritten = matches!(newest.copy_of(path), Ok(Some(new)) if new.folder == old.folder);
     changed && (overwritten || old.is_gone(path))

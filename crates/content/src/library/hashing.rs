@@ -13,9 +13,9 @@ use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
 use super::disk::{Status, Tree};
-use super::holding::{FileCopy, PACK};
-use super::layout::{self, Shelf};
+use super::layout::{self, ShareDir};
 use super::scan::Item;
+use super::stored_version::{FileCopy, PACK};
 use super::{LibraryError, Progress};
 use crate::FileEntry;
 use crate::codec::Format;
@@ -56,13 +56,13 @@ pub(super) struct Hasher<'a> {
 
 impl<'a> Hasher<'a> {
     pub fn new(
-        shelf: &Shelf,
+        share_dir: &ShareDir,
         pack_number: u32,
         folder: &'a Arc<Path>,
         tree: &'a Tree,
         progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, LibraryError> {
-        let pack_path = shelf.pack(pack_number);
+        let pack_path = share_dir.pack(pack_number);
         let pack = layout::draft(&pack_path, &PACK).map_err(LibraryError::store(&pack_path))?;
         Ok(Self {
             folder,

@@ -11,9 +11,9 @@ use rayon::prelude::*;
 
 use super::disk::{Status, Tree};
 use super::hashing::Hasher;
-use super::holding::{FileCopy, Holding};
-use super::layout::Shelf;
+use super::layout::ShareDir;
 use super::scan::{Item, Scan, Scanner};
+use super::stored_version::{FileCopy, StoredVersion};
 use super::{Adopted, Library, LibraryError, Progress, Shared, problems};
 use crate::file_tree::FileTree;
 use crate::{FileEntry, Manifest};
@@ -73,9 +73,9 @@ impl Library {
     ) -> Result<Adopted, LibraryError> {
         let run = Run::start(self, name, folder.as_ref())?;
         let roots = [Some(manifest.root()), self.layout.newest(share)?].into_iter().flatten();
-        let is_bound = |root: &Hash| matches!(self.layout.bound(share, *root), Ok(Some(shelf)) if shelf.name == *name);
-        let earlier: Vec<Holding> =
-            roots.filter(is_bound).filter_map(|root| run.holding(root)).collect();
+        let is_bound = |root: &Hash| matches!(self.layout.bound(share, *root), Ok(Some(share_dir)) if share_dir.name == *name);
+        let earlier: Vec<StoredVersion> =
+            roots.filter(is_bound).filter_map(|root| run.version(root)).collect();
         let wanted: Vec<_> = manifest.entries(scope).collect();
         let (mut copies, mut missing): (Copies, BTreeMap<_, _>) = wanted
             .into_par_iter()
@@ -105,9 +105,9 @@ impl Library {
 
 type Copies = Vec<(SharePath, FileCopy)>;
 
-/// One pass over a folder, alone on its shelf.
+/// One pass over a folder, alone in its share's directory.
 struct Run {
-    shelf: Shelf,
+    share_dir: ShareDir,
     folder: Arc<Path>,
     tree: Tree,
     packs: Vec<u32>,
@@ -120,10 +120,18 @@ impl Run {
     fn start(library: &Library, name: &Name, folder: &Path) -> Result<Self, LibraryError> {
         let folder = folder.canonicalize().map_err(LibraryError::unreadable(folder))?;
         let tree = Tree::open(&folder).map_err(LibraryError::unreadable(&folder))?;
-        let shelf = library.layout.shelf(name);
-        let _lock = shelf.lock()?;
-        let suspects = problems::list(&shelf)?.into_iter().map(|note| note.problem.path).collect();
-        Ok(Self { packs: shelf.packs()?, shelf, folder: folder.into(), tree, suspects, _lock })
+        let share_dir = library.layout.share_dir(name);
+        let _lock = share_dir.lock()?;
+        let suspects =
+            problems::list(&share_dir)?.into_iter().map(|note| note.problem.path).collect();
+        Ok(Self {
+            packs: share_dir.packs()?,
+            share_dir,
+            folder: folder.into(),
+            tree,
+            suspects,
+            _lock,
+        })
     }
 
     fn scan(&self, only: Option<&Scope>) -> Result<Scan, LibraryError> {
@@ -137,7 +145,7 @@ impl Run {
         progress: &(dyn Fn(Progress) + Sync),
         tolerated: fn(&LibraryError) -> bool,
     ) -> Result<(Copies, u64), LibraryError> {
-        let latest = self.shelf.latest().ok().flatten().and_then(|root| self.holding(root));
+        let latest = self.share_dir.latest().ok().flatten().and_then(|root| self.version(root));
         let unchanged = |item: &Item| {
             let copy = self.trusted(latest.as_ref()?, &item.path)?;
             let copy =
@@ -148,7 +156,7 @@ impl Run {
         files.par_iter_mut().for_each(|(item, copy)| *copy = unchanged(item));
         drop(latest);
         let pack = self.packs.last().map_or(0, |last| last.saturating_add(1));
-        let hasher = Hasher::new(&self.shelf, pack, &self.folder, &self.tree, progress)?;
+        let hasher = Hasher::new(&self.share_dir, pack, &self.folder, &self.tree, progress)?;
         let hashed = hasher.run(&mut files, tolerated)?;
         Ok((
             files.into_iter().filter_map(|(item, copy)| Some((item.path, copy?))).collect(),
@@ -157,20 +165,20 @@ impl Run {
     }
 
     fn finish(&self, manifest: &Manifest, copies: &Copies) -> Result<(), LibraryError> {
-        Holding::write(&self.shelf, manifest, copies)
-            .map_err(LibraryError::store(&self.shelf.version(manifest.root())))?;
-        self.shelf.set_latest(manifest.root())?;
-        problems::clear(&self.shelf)
+        StoredVersion::write(&self.share_dir, manifest, copies)
+            .map_err(LibraryError::store(&self.share_dir.version(manifest.root())))?;
+        self.share_dir.set_latest(manifest.root())?;
+        problems::clear(&self.share_dir)
     }
 
     /// What an earlier run learned. Whatever part of it cannot be read is simply hashed again.
-    fn holding(&self, root: Hash) -> Option<Holding> {
-        Holding::open(self.shelf.clone(), root).ok()
+    fn version(&self, root: Hash) -> Option<StoredVersion> {
+        StoredVersion::open(self.share_dir.clone(), root).ok()
     }
 
-    /// The copy in `holding`, unless there is a reason to doubt it or its tree.
-    fn trusted(&self, holding: &Holding, path: &SharePath) -> Option<FileCopy> {
-        let copy = holding.copy_of(path).ok()??;
+    /// The copy in `version`, unless there is a reason to doubt it or its tree.
+    fn trusted(&self, version: &StoredVersion, path: &SharePath) -> Option<FileCopy> {
+        let copy = version.copy_of(path).ok()??;
         let has_tree = FileTree::of(copy.entry.size).stored_bytes() == 0
             || self.packs.binary_search(&copy.pack).is_ok();
         (has_tree && !self.suspects.contains(path)).then_some(copy)
@@ -179,11 +187,11 @@ impl Run {
     /// A trusted copy of `entry` that is still on disk as it was, wherever that is.
     fn untouched(
         &self,
-        holdings: &[Holding],
+        versions: &[StoredVersion],
         path: &SharePath,
         entry: FileEntry,
     ) -> Option<FileCopy> {
-        holdings.iter().filter_map(|holding| self.trusted(holding, path)).find(|copy| {
+        versions.iter().filter_map(|version| self.trusted(version, path)).find(|copy| {
             let status = || Status::of(&copy.open(path)?);
             copy.entry == entry && status().is_ok_and(|status| status.stamp == copy.stamp)
         })

@@ -33,7 +33,7 @@ pub(super) struct Layout {
 
 /// The folder of one share.
 #[derive(Clone)]
-pub(super) struct Shelf {
+pub(super) struct ShareDir {
     pub name: Name,
     pub dir: PathBuf,
 }
@@ -61,13 +61,13 @@ impl Layout {
         write(&path, &KEY, &key).map(|()| key)
     }
 
-    pub fn shelf(&self, name: &Name) -> Shelf {
-        Shelf { name: name.clone(), dir: self.dir.join("shares").join(name.as_str()) }
+    pub fn share_dir(&self, name: &Name) -> ShareDir {
+        ShareDir { name: name.clone(), dir: self.dir.join("shares").join(name.as_str()) }
     }
 
-    pub fn shelves(&self) -> Result<Vec<Shelf>, LibraryError> {
+    pub fn share_dirs(&self) -> Result<Vec<ShareDir>, LibraryError> {
         let names = names_in(&self.dir.join("shares"))?;
-        Ok(names.iter().filter_map(|name| Some(self.shelf(&name.parse().ok()?))).collect())
+        Ok(names.iter().filter_map(|name| Some(self.share_dir(&name.parse().ok()?))).collect())
     }
 
     pub fn bind(&self, share: ShareId, root: Hash, name: &Name) -> Result<(), LibraryError> {
@@ -75,9 +75,10 @@ impl Layout {
         write(&self.binding(share, "newest"), &POINTER, &root.0)
     }
 
-    pub fn bound(&self, share: ShareId, root: Hash) -> Result<Option<Shelf>, LibraryError> {
-        let shelf = |name: &[u8]| Some(self.shelf(&str::from_utf8(name).ok()?.parse().ok()?));
-        read(&self.binding(share, root), &POINTER, shelf)
+    pub fn bound(&self, share: ShareId, root: Hash) -> Result<Option<ShareDir>, LibraryError> {
+        let share_dir =
+            |name: &[u8]| Some(self.share_dir(&str::from_utf8(name).ok()?.parse().ok()?));
+        read(&self.binding(share, root), &POINTER, share_dir)
     }
 
     pub fn newest(&self, share: ShareId) -> Result<Option<Hash>, LibraryError> {
@@ -95,7 +96,7 @@ impl Layout {
     }
 }
 
-impl Shelf {
+impl ShareDir {
     /// Waits for other writers, and removes what a killed one left. Held until the file is dropped.
     pub fn lock(&self) -> Result<File, LibraryError> {
         create_dir(&self.withdrawn())?;

@@ -5,7 +5,6 @@ mod catalog;
 mod copies;
 mod disk;
 mod hashing;
-mod holding;
 mod ingest;
 mod layout;
 mod paged;
@@ -13,6 +12,7 @@ mod problems;
 mod scan;
 mod serve;
 mod served_file;
+mod stored_version;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -109,11 +109,11 @@ impl Library {
     ///
     /// Nothing is served unbound. Anyone may publish any root, so a root alone must open nothing.
     pub fn bind(&self, name: &Name, root: Hash, share: ShareId) -> Result<(), LibraryError> {
-        let shelf = self.layout.shelf(name);
-        let version = shelf.version(root);
+        let share_dir = self.layout.share_dir(name);
+        let version = share_dir.version(root);
         version.metadata().map_err(LibraryError::store(&version))?;
         self.layout.bind(share, root, name)?;
-        problems::clear(&shelf)
+        problems::clear(&share_dir)
     }
 }
 

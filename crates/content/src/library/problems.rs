@@ -8,7 +8,7 @@ use std::{fmt, fs};
 use countdown_model::{Hash, Name, SharePath};
 
 use super::LibraryError;
-use super::layout::{self, Shelf};
+use super::layout::{self, ShareDir};
 use crate::codec::{Format, Reader};
 use crate::source::Fault;
 
@@ -43,19 +43,19 @@ pub(super) struct Note {
 
 /// The note that withdraws `path`. One that cannot be read withdraws nothing, which is safe, as
 /// every read is checked.
-pub(super) fn find(shelf: &Shelf, root: Hash, path: &SharePath) -> Option<Note> {
-    read(shelf, &note(shelf, root, path)).ok()?
+pub(super) fn find(share_dir: &ShareDir, root: Hash, path: &SharePath) -> Option<Note> {
+    read(share_dir, &note(share_dir, root, path)).ok()?
 }
 
 /// Notes and logs a problem, unless it is already noted.
 pub(super) fn withdraw(
-    shelf: &Shelf,
+    share_dir: &ShareDir,
     root: Hash,
     path: &SharePath,
     (offset, length): (u64, u32),
     fault: &Fault,
 ) {
-    let (note, reason) = (note(shelf, root, path), fault.to_string());
+    let (note, reason) = (note(share_dir, root, path), fault.to_string());
     let fields: [&[u8]; 6] = [
         &offset.to_le_bytes(),
         &length.to_le_bytes(),
@@ -71,7 +71,7 @@ pub(super) fn withdraw(
         Ok(draft.persist_noclobber(&note).map(drop)?)
     };
     let written = write();
-    let problem = Problem { share: shelf.name.clone(), path: path.clone(), root, reason };
+    let problem = Problem { share: share_dir.name.clone(), path: path.clone(), root, reason };
     match written {
         Ok(()) => tracing::warn!("{problem}"),
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
@@ -80,27 +80,29 @@ pub(super) fn withdraw(
 }
 
 /// Removes the note of a problem that is over.
-pub(super) fn restore(shelf: &Shelf, Problem { share, path, root, .. }: &Problem) {
-    if fs::remove_file(note(shelf, *root, path)).is_ok() {
+pub(super) fn restore(share_dir: &ShareDir, Problem { share, path, root, .. }: &Problem) {
+    if fs::remove_file(note(share_dir, *root, path)).is_ok() {
         tracing::info!("`{path}` of {share} is no longer withdrawn");
     }
 }
 
-pub(super) fn list(shelf: &Shelf) -> Result<Vec<Note>, LibraryError> {
+pub(super) fn list(share_dir: &ShareDir) -> Result<Vec<Note>, LibraryError> {
     let unreadable = |error: LibraryError| {
         let (path, root, reason) = (SharePath::root(), Hash::default(), error.to_string());
-        let problem = Problem { share: shelf.name.clone(), path, root, reason };
+        let problem = Problem { share: share_dir.name.clone(), path, root, reason };
         Some(Note { problem, range: (0, 0) })
     };
-    Ok(notes(shelf)?.filter_map(|note| read(shelf, &note).unwrap_or_else(unreadable)).collect())
+    Ok(notes(share_dir)?
+        .filter_map(|note| read(share_dir, &note).unwrap_or_else(unreadable))
+        .collect())
 }
 
-fn read(shelf: &Shelf, note: &Path) -> Result<Option<Note>, LibraryError> {
+fn read(share_dir: &ShareDir, note: &Path) -> Result<Option<Note>, LibraryError> {
     let parse = |mut body: Reader, range| {
         let (root, length) = (Hash(body.array().ok()?), body.u16().ok()?);
         let path =
             SharePath::canonical(str::from_utf8(body.take(length.into()).ok()?).ok()?).ok()?;
-        let (share, reason) = (shelf.name.clone(), String::from_utf8_lossy(body.0).into());
+        let (share, reason) = (share_dir.name.clone(), String::from_utf8_lossy(body.0).into());
         Some(Note { problem: Problem { share, path, root, reason }, range })
     };
     let parse_with_range = |body: &[u8]| {
@@ -114,19 +116,19 @@ fn read(shelf: &Shelf, note: &Path) -> Result<Option<Note>, LibraryError> {
 }
 
 /// Gives every file another chance. One that is still damaged is withdrawn at its next read.
-pub(super) fn clear(shelf: &Shelf) -> Result<(), LibraryError> {
-    notes(shelf)?.try_for_each(|note| match fs::remove_file(&note) {
+pub(super) fn clear(share_dir: &ShareDir) -> Result<(), LibraryError> {
+    notes(share_dir)?.try_for_each(|note| match fs::remove_file(&note) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.map_err(LibraryError::store(&note)),
     })
 }
 
-fn notes(shelf: &Shelf) -> Result<impl Iterator<Item = PathBuf>, LibraryError> {
-    let dir = shelf.withdrawn();
+fn notes(share_dir: &ShareDir) -> Result<impl Iterator<Item = PathBuf>, LibraryError> {
+    let dir = share_dir.withdrawn();
     let names = layout::names_in(&dir)?.into_iter().filter(|name| !layout::is_draft(name));
     Ok(names.map(move |name| dir.join(name)))
 }
 
-fn note(shelf: &Shelf, root: Hash, path: &SharePath) -> PathBuf {
-    shelf.withdrawn().join(blake3::keyed_hash(&root.0, path.as_str().as_bytes()).to_string())
+fn note(share_dir: &ShareDir, root: Hash, path: &SharePath) -> PathBuf {
+    share_dir.withdrawn().join(blake3::keyed_hash(&root.0, path.as_str().as_bytes()).to_string())
 }

@@ -8,13 +8,13 @@ use countdown_model::{Hash, Refusal, ShareId, SharePath};
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
 
-use super::holding::Holding;
 use super::paged::Paged;
-use super::served_file::{CHECKED_MEMORY, ServedFile};
+use super::served_file::{MAX_TREE_MEMORY, ServedFile};
+use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
-use crate::checked::Checked;
 use crate::range::Blocks;
 use crate::source::{self, Admitted, Fault, Wanted};
+use crate::verified_tree::VerifiedTree;
 use crate::{Source, Unserved, Wait};
 
 /// One version of one share in one library.
@@ -26,14 +26,14 @@ struct Key {
 }
 
 /// Each holds one descriptor, and the pages of its manifest that have been touched.
-static HOLDINGS: LazyLock<Cache<Key, Arc<Holding>>> = LazyLock::new(|| bounded(16, 1024));
+static VERSIONS: LazyLock<Cache<Key, Arc<StoredVersion>>> = LazyLock::new(|| bounded(16, 1024));
 /// By path. Each holds one descriptor, and shares a second with the other files of its pack.
 static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
     LazyLock::new(|| bounded(6, 4096));
 
 /// Past this, all manifest pages are dropped, to be loaded again as they are needed. It holds two
 /// whole versions of a million files.
-const MANIFEST_MEMORY: usize = 320 << 20;
+const MAX_MANIFEST_MEMORY: usize = 320 << 20;
 
 /// A cache of at most `most` items, and at most one for every `divisor` descriptors allowed.
 fn bounded<K: Eq + std::hash::Hash, V: Clone>(divisor: u64, most: u64) -> Cache<K, V> {
@@ -58,10 +58,10 @@ impl Source for Library {
         if wait == Wait::No && answer_again(key, &admitted, out).is_some() {
             return Ok(());
         }
-        let answered = self.holding(key, wait).and_then(|holding| {
+        let answered = self.version(key, wait).and_then(|version| {
             let read =
-                |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &holding, wanted, wait, out);
-            source::answer(&holding.index(wait), &admitted, out, read)
+                |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &version, wanted, wait, out);
+            source::answer(&version.index(wait), &admitted, out, read)
         });
         answered
             .inspect_err(|fault| self.note_damaged_record(key, fault))
@@ -71,30 +71,30 @@ impl Source for Library {
 
 impl Library {
     /// With [`Wait::Yes`], notices that the version was stored or replaced by another process.
-    fn holding(&self, key: Key, wait: Wait) -> Result<Arc<Holding>, Fault> {
-        if wait == Wait::Yes && Paged::loaded_bytes() > MANIFEST_MEMORY {
-            HOLDINGS.clear();
+    fn version(&self, key: Key, wait: Wait) -> Result<Arc<StoredVersion>, Fault> {
+        if wait == Wait::Yes && Paged::loaded_bytes() > MAX_MANIFEST_MEMORY {
+            VERSIONS.clear();
         }
-        match HOLDINGS.get(&key) {
-            Some(holding) if wait == Wait::No || holding.is_current() => return Ok(holding),
+        match VERSIONS.get(&key) {
+            Some(version) if wait == Wait::No || version.is_current() => return Ok(version),
             _ if wait == Wait::No => return Err(Unserved::WouldBlock.into()),
             _ => {}
         }
-        let shelf = self.layout.bound(key.share, key.root)?.ok_or(Refusal::NotHere)?;
-        let holding = Arc::new(Holding::open(shelf, key.root)?);
-        HOLDINGS.insert(key, holding.clone());
-        Ok(holding)
+        let share_dir = self.layout.bound(key.share, key.root)?.ok_or(Refusal::NotHere)?;
+        let version = Arc::new(StoredVersion::open(share_dir, key.root)?);
+        VERSIONS.insert(key, version.clone());
+        Ok(version)
     }
 
     fn read(
         &self,
         key: Key,
-        holding: &Holding,
+        version: &StoredVersion,
         wanted: &Wanted,
         wait: Wait,
         out: &mut Vec<u8>,
     ) -> Result<(), Fault> {
-        if wait == Wait::Yes && Checked::memory_used() > CHECKED_MEMORY {
+        if wait == Wait::Yes && VerifiedTree::memory_used() > MAX_TREE_MEMORY {
             FILES.clear();
         }
         let name = (key, wanted.path.clone());
@@ -108,23 +108,27 @@ impl Library {
         if wait == Wait::No {
             return Err(Unserved::WouldBlock.into());
         }
-        FILES.insert(name, Arc::new(self.open_and_read(key.share, holding, wanted, out)?));
+        FILES.insert(name, Arc::new(self.open_and_read(key.share, version, wanted, out)?));
         Ok(())
     }
 
-    /// The share's newest version, unless that is `holding`.
-    pub(super) fn newest_after(&self, share: ShareId, holding: &Holding) -> Option<Arc<Holding>> {
-        let root = self.layout.newest(share).ok()?.filter(|root| *root != holding.root)?;
-        self.holding(Key { library: self.serial, share, root }, Wait::Yes).ok()
+    /// The share's newest version, unless that is `version`.
+    pub(super) fn newest_after(
+        &self,
+        share: ShareId,
+        version: &StoredVersion,
+    ) -> Option<Arc<StoredVersion>> {
+        let root = self.layout.newest(share).ok()?.filter(|root| *root != version.root)?;
+        self.version(Key { library: self.serial, share, root }, Wait::Yes).ok()
     }
 
     /// Damage to a shared file is dealt with in `read`, so any that is left is the library's own.
     fn note_damaged_record(&self, key: Key, fault: &Fault) {
         if !matches!(fault, Fault::Unserved(_))
-            && let Ok(Some(shelf)) = self.layout.bound(key.share, key.root)
-            && problems::find(&shelf, key.root, &SharePath::root()).is_none()
+            && let Ok(Some(share_dir)) = self.layout.bound(key.share, key.root)
+            && problems::find(&share_dir, key.root, &SharePath::root()).is_none()
         {
-            problems::withdraw(&shelf, key.root, &SharePath::root(), (0, 0), fault);
+            problems::withdraw(&share_dir, key.root, &SharePath::root(), (0, 0), fault);
         }
     }
 }
@@ -140,7 +144,7 @@ fn answer_again(key: Key, admitted: &Admitted, out: &mut Vec<u8>) -> Option<()> 
 impl Drop for Library {
     fn drop(&mut self) {
         FILES.retain(|(key, _), _| key.library != self.serial);
-        HOLDINGS.retain(|key, _| key.library != self.serial);
+        VERSIONS.retain(|key, _| key.library != self.serial);
     }
 }
 

@@ -8,15 +8,15 @@ use std::time::Instant;
 use countdown_model::SharePath;
 
 use super::disk::OpenFile;
-use super::holding::{FileCopy, Holding};
-use crate::checked::Checked;
+use super::stored_version::{FileCopy, StoredVersion};
 use crate::file_tree::FileTree;
 use crate::range::Blocks;
 use crate::source::Fault;
+use crate::verified_tree::VerifiedTree;
 use crate::{FileEntry, Unserved, Wait};
 
 /// Past this, all files are closed, and checked afresh. It covers 5 to 24 GiB of them.
-pub(super) const CHECKED_MEMORY: usize = 128 << 20;
+pub(super) const MAX_TREE_MEMORY: usize = 128 << 20;
 /// A holder in the middle of a file may get its right bytes for this long after it was removed.
 const RECHECK_LIVE_MS: u64 = 100;
 
@@ -25,21 +25,21 @@ pub(super) struct ServedFile {
     /// Absent for a file so small that it has no tree.
     pack: Option<Arc<OpenFile>>,
     tree_at: u64,
-    checked: Checked,
+    checked: VerifiedTree,
     opened: Instant,
     seen_live_ms: AtomicU64,
 }
 
 impl ServedFile {
-    pub fn open(holding: &Holding, copy: &FileCopy, path: &SharePath) -> Result<Self, Fault> {
+    pub fn open(version: &StoredVersion, copy: &FileCopy, path: &SharePath) -> Result<Self, Fault> {
         let data = OpenFile::new(copy.open(path)?)?;
         let has_tree = FileTree::of(copy.entry.size).stored_bytes() > 0;
-        let pack = has_tree.then(|| holding.pack(copy.pack)).transpose()?;
+        let pack = has_tree.then(|| version.pack(copy.pack)).transpose()?;
         Ok(Self {
             data,
             pack,
             tree_at: copy.tree_at,
-            checked: Checked::new(copy.entry),
+            checked: VerifiedTree::new(copy.entry),
             opened: Instant::now(),
             seen_live_ms: 0.into(),
         })
@@ -68,7 +68,7 @@ impl ServedFile {
 
     /// Like [`Self::read`], even if the file no longer has a name.
     fn read_open(&self, blocks: &Blocks, wait: Wait, out: &mut Vec<u8>) -> Result<(), Fault> {
-        if wait == Wait::No && Checked::memory_used() > CHECKED_MEMORY {
+        if wait == Wait::No && VerifiedTree::memory_used() > MAX_TREE_MEMORY {
             return Err(Unserved::WouldBlock.into());
         }
         let tree = |offset, tile: &mut [u8]| match &self.pack {

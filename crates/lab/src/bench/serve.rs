@@ -19,7 +19,7 @@ use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
 
-use self::reader::{Habit, Reader};
+use self::reader::{Load, Reader};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
@@ -54,11 +54,11 @@ pub struct Args {
 }
 
 impl Args {
-    fn habit(&self, connection: usize) -> Habit {
+    fn load(&self, connection: usize) -> Load {
         match self.size {
-            _ if connection >= CONNECTIONS => Habit::Saturate { size: limits::OPERATION_BYTES },
-            Some(size) => Habit::Saturate { size },
-            None => Habit::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
+            _ if connection >= CONNECTIONS => Load::Saturate { size: limits::OPERATION_BYTES },
+            Some(size) => Load::Saturate { size },
+            None => Load::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
         }
     }
 }
@@ -93,7 +93,7 @@ async fn measure(args: &Args) -> Result<()> {
     .await?;
 
     let span = Span::after_warm_up(&args.common);
-    let work = |(index, reader): (_, Reader)| tokio::spawn(reader.work(args.habit(index), span));
+    let work = |(index, reader): (_, Reader)| tokio::spawn(reader.work(args.load(index), span));
     let tasks: Vec<_> = readers.into_iter().enumerate().map(work).collect();
     let processes: Vec<_> = bed.grantors.iter().chain([&server]).collect();
     let busy = span.busy_cores(&processes).await;

@@ -22,7 +22,7 @@ const BURST: u32 = 4;
 
 /// When a connection reads, and how much.
 #[derive(Clone, Copy)]
-pub enum Habit {
+pub enum Load {
     /// Keeps its pipeline full of aligned reads.
     Saturate { size: u32 },
     /// Sends unaligned reads of mixed sizes, `rate` a second, whether or not they are answered.
@@ -66,10 +66,10 @@ impl Reader {
     }
 
     /// Reads until the end of `span`, and then takes the last answers.
-    pub(super) async fn work(mut self, habit: Habit, span: Span) -> Result<Self> {
-        match habit {
-            Habit::Saturate { size } => self.saturate(size, span).await?,
-            Habit::Bursts { rate } => self.burst(rate, span).await?,
+    pub(super) async fn work(mut self, load: Load, span: Span) -> Result<Self> {
+        match load {
+            Load::Saturate { size } => self.saturate(size, span).await?,
+            Load::Bursts { rate } => self.burst(rate, span).await?,
         }
         while !self.in_flight.is_empty() {
             self.receive(span).await?;

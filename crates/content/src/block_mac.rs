@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use aegis::aegis128x4::Aegis128X4Mac;
 
-/// Its key is drawn at each start. Neither that nor any print leaves the process.
+/// Its key is drawn at each start. Neither that nor any MAC leaves the process.
 static MAC: LazyLock<Aegis128X4Mac<16>> = LazyLock::new(|| {
     let mut key = [0; 16];
     getrandom::fill(&mut key).expect("the system has a source of randomness");
@@ -12,11 +12,11 @@ static MAC: LazyLock<Aegis128X4Mac<16>> = LazyLock::new(|| {
 });
 
 /// The AEGIS-MAC of a block or a leaf, under a secret key. Like BLAKE3 it has 128 bits of security,
-/// so nobody can change the bytes and keep their print, even on purpose.
+/// so nobody can change the bytes and keep their MAC, even on purpose.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Print([u8; 16]);
+pub(crate) struct BlockMac([u8; 16]);
 
-impl Print {
+impl BlockMac {
     pub fn of(bytes: &[u8]) -> Self {
         let mut mac = MAC.clone();
         mac.update(bytes);

@@ -1,15 +1,15 @@
 //! What a peer has already checked against a file's hash, kept so that the next check is cheap.
 //!
 //! A tile of the stored tree is hashed up to the file's hash once, and then trusted from memory. A
-//! leaf of the file is hashed with BLAKE3 once, and then recognised by its [`Print`]s. File bytes are
+//! leaf of the file is hashed with BLAKE3 once, and then recognised by its [`BlockMac`]s. File bytes are
 //! never kept: every read takes them from the file, and checks them.
 
 use std::hint::black_box;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::block_mac::BlockMac;
 use crate::file_tree::{FileTree, TILE_LEAVES, Tile};
-use crate::print::Print;
 use crate::range::{LEAF_BLOCKS, merge, subtree};
 use crate::shape::{Span, Value};
 use crate::source::Fault;
@@ -24,31 +24,31 @@ pub(crate) trait ReadAt: Fn(u64, &mut [u8]) -> Result<(), Fault> {}
 impl<F: Fn(u64, &mut [u8]) -> Result<(), Fault>> ReadAt for F {}
 
 /// The checked parts of one file's tree. It hands out only values that lead to the file's hash.
-pub(crate) struct Checked {
+pub(crate) struct VerifiedTree {
     file: FileEntry,
     tree: FileTree,
-    tiles: Counted<OnceLock<CheckedTile>>,
+    tiles: Counted<OnceLock<VerifiedTile>>,
 }
 
-struct CheckedTile {
+struct VerifiedTile {
     places: Counted<Value>,
     /// Of each leaf that was read whole. Empty above the lowest tier.
-    prints: Counted<OnceLock<Print>>,
+    macs: Counted<OnceLock<BlockMac>>,
     /// Unset until a read starts or ends inside one of its leaves.
     cuts: OnceLock<Counted<OnceLock<CutLeaf>>>,
 }
 
 /// What it takes to check and prove some blocks of a leaf without the rest.
 struct CutLeaf {
-    prints: [Print; BLOCKS],
+    macs: [BlockMac; BLOCKS],
     /// The tree from the leaf down to its blocks, which is not stored.
     places: [Value; 2 * BLOCKS - 1],
 }
 
-/// Items that count towards [`Checked::memory_used`].
+/// Items that count towards [`VerifiedTree::memory_used`].
 struct Counted<T>(Box<[T]>);
 
-impl Checked {
+impl VerifiedTree {
     /// Nothing of `file` is checked yet.
     pub fn new(file: FileEntry) -> Self {
         let tree = FileTree::of(file.size);
@@ -81,20 +81,20 @@ impl Checked {
             black_box(checked.places.0.get(sibling).map(|value| value[0] ^ value[31]));
         }
         if let Some(cut) = checked.cuts.get().and_then(|cuts| cuts.0[index].get()) {
-            black_box((cut.prints[0], cut.places.each_ref().map(|value| value[0])));
+            black_box((cut.macs[0], cut.places.each_ref().map(|value| value[0])));
         }
     }
 
     /// Checks `bytes`, which are all of `leaf`.
     pub fn check_leaf(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
         let (tile, index) = self.tile_of(leaf, stored)?;
-        let slot = &tile.prints.0[index];
+        let slot = &tile.macs.0[index];
         if let Some(known) = slot.get() {
-            return unchanged(*known == Print::of(bytes));
+            return unchanged(*known == BlockMac::of(bytes));
         }
         let offset = leaf * LEAF_BLOCKS * BLOCK_BYTES;
         unchanged(self.tree.hash_leaves(offset, bytes).eq([tile.places.0[2 * index]]))?;
-        slot.get_or_init(|| Print::of(bytes));
+        slot.get_or_init(|| BlockMac::of(bytes));
         Ok(())
     }
 
@@ -103,16 +103,16 @@ impl Checked {
         let (tile, index) = self.tile_of(leaf, stored)?;
         let (cut, value) = CutLeaf::new(leaf, bytes, self.tree.top() == Span::top(1));
         unchanged(value == tile.places.0[2 * index])?;
-        tile.cuts.get_or_init(|| Counted::unset(tile.prints.0.len())).0[index].get_or_init(|| cut);
+        tile.cuts.get_or_init(|| Counted::unset(tile.macs.0.len())).0[index].get_or_init(|| cut);
         Ok(())
     }
 
     /// Checks `bytes`, which start at block `first` and lie in one leaf. Needs [`Self::can_cut`].
     pub fn check_part(&self, first: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
         let cut = self.cut(first / LEAF_BLOCKS, stored)?.expect("a cut leaf was checked first");
-        let mut known = cut.prints[(first % LEAF_BLOCKS) as usize..].iter();
-        let mut prints = bytes.chunks(BLOCK_BYTES as usize).map(Print::of);
-        unchanged(prints.all(|print| known.next() == Some(&print)))
+        let mut known = cut.macs[(first % LEAF_BLOCKS) as usize..].iter();
+        let mut macs = bytes.chunks(BLOCK_BYTES as usize).map(BlockMac::of);
+        unchanged(macs.all(|mac| known.next() == Some(&mac)))
     }
 
     /// The value of `node`, counted in blocks. One inside a leaf needs [`Self::can_cut`].
@@ -142,22 +142,22 @@ impl Checked {
     }
 
     /// The tile that holds `leaf`, and which of its leaves that is.
-    fn tile_of(&self, leaf: u64, stored: &impl ReadAt) -> Result<(&CheckedTile, usize), Fault> {
+    fn tile_of(&self, leaf: u64, stored: &impl ReadAt) -> Result<(&VerifiedTile, usize), Fault> {
         let tile = self.tree.tile_of_leaf(leaf);
         Ok((self.tile(tile, stored)?, (leaf - tile.below.start) as usize))
     }
 
     #[inline]
-    fn tile(&self, tile: Tile, stored: &impl ReadAt) -> Result<&CheckedTile, Fault> {
+    fn tile(&self, tile: Tile, stored: &impl ReadAt) -> Result<&VerifiedTile, Fault> {
         self.tiles.0[tile.number].get().map_or_else(|| self.load(tile, stored), Ok)
     }
 
     #[cold]
-    fn load(&self, tile: Tile, stored: &impl ReadAt) -> Result<&CheckedTile, Fault> {
+    fn load(&self, tile: Tile, stored: &impl ReadAt) -> Result<&VerifiedTile, Fault> {
         let places = tile.load(*self.stored_value(tile.below, stored)?, stored)?;
-        let prints = Counted::unset(if tile.is_lowest() { places.len().div_ceil(2) } else { 0 });
+        let macs = Counted::unset(if tile.is_lowest() { places.len().div_ceil(2) } else { 0 });
         let checked =
-            CheckedTile { places: Counted::new(places.into()), prints, cuts: OnceLock::new() };
+            VerifiedTile { places: Counted::new(places.into()), macs, cuts: OnceLock::new() };
         Ok(self.tiles.0[tile.number].get_or_init(|| checked))
     }
 }
@@ -165,12 +165,13 @@ impl Checked {
 impl CutLeaf {
     /// Hashes `bytes`, the two or more blocks of `leaf`. Also returns the leaf's value.
     fn new(leaf: u64, bytes: &[u8], is_whole_file: bool) -> (Self, Value) {
-        let mut cut = Self { prints: Default::default(), places: Default::default() };
+        let mut cut = Self { macs: Default::default(), places: Default::default() };
         let blocks = bytes.chunks(BLOCK_BYTES as usize);
         let top = Span::top(blocks.len() as u64);
         for (index, block) in blocks.enumerate() {
             let offset = (leaf * LEAF_BLOCKS + index as u64) * BLOCK_BYTES;
-            (cut.prints[index], cut.places[2 * index]) = (Print::of(block), subtree(offset, block));
+            (cut.macs[index], cut.places[2 * index]) =
+                (BlockMac::of(block), subtree(offset, block));
         }
         let parent = |node, left: &_, right: &_| merge(left, right, is_whole_file && node == top);
         let value = top.fill(&mut cut.places, &parent);

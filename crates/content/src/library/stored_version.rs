@@ -21,7 +21,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use super::disk::{OpenFile, Status, Tree};
-use super::layout::{self, Shelf};
+use super::layout::{self, ShareDir};
 use super::paged::{Paged, Pages};
 use crate::codec::{Format, Reader};
 use crate::index::{Body, HEADER_BYTES, Header, Image, Index};
@@ -32,8 +32,8 @@ const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 1 };
 pub(super) const PACK: Format = Format { magic: *b"CNTDNTRE", version: 1 };
 const COPY_BYTES: usize = 36;
 
-pub(super) struct Holding {
-    pub shelf: Shelf,
+pub(super) struct StoredVersion {
+    pub share_dir: ShareDir,
     pub root: Hash,
     header: Header,
     file: Paged,
@@ -54,10 +54,10 @@ pub(super) struct FileCopy {
     pub spelling: Option<Box<str>>,
 }
 
-impl Holding {
+impl StoredVersion {
     /// Records where `copies` of `manifest`'s files are.
     pub fn write(
-        shelf: &Shelf,
+        share_dir: &ShareDir,
         manifest: &Manifest,
         copies: &[(SharePath, FileCopy)],
     ) -> io::Result<()> {
@@ -85,23 +85,23 @@ impl Holding {
                 .copy_from_slice(&fields.concat());
         }
         let content = manifest.image().chain(&records[..]).chain(&texts.0[..]);
-        Paged::write(&shelf.version(manifest.root()), &FORMAT, content)
+        Paged::write(&share_dir.version(manifest.root()), &FORMAT, content)
     }
 
     /// Reads a few pages, however large the version is.
-    pub fn open(shelf: Shelf, root: Hash) -> Result<Self, Fault> {
-        let file = Paged::open(&shelf.version(root), &FORMAT)?;
+    pub fn open(share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
+        let file = Paged::open(&share_dir.version(root), &FORMAT)?;
         let image = Pages(&file, Wait::Yes);
         let header = Header::read(&image.at(0, HEADER_BYTES)?)?;
         if (Index { header: &header, image }).root()? != root {
             return Err(Fault::damaged("the library's record is of another version"));
         }
-        Ok(Self { shelf, root, header, file, packs: Mutex::default() })
+        Ok(Self { share_dir, root, header, file, packs: Mutex::default() })
     }
 
     /// False once the version has been shared or adopted again.
     pub fn is_current(&self) -> bool {
-        self.file.is_at(&self.shelf.version(self.root))
+        self.file.is_at(&self.share_dir.version(self.root))
     }
 
     pub fn index(&self, wait: Wait) -> Index<'_, Pages<'_>> {
@@ -146,7 +146,7 @@ impl Holding {
         if let Some(pack) = packs.get(&number).and_then(Weak::upgrade) {
             return Ok(pack);
         }
-        let pack = Arc::new(OpenFile::new(layout::open(&self.shelf.pack(number), &PACK)?)?);
+        let pack = Arc::new(OpenFile::new(layout::open(&self.share_dir.pack(number), &PACK)?)?);
         packs.insert(number, Arc::downgrade(&pack));
         Ok(pack)
     }
