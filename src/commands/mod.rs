@@ -10,6 +10,7 @@ mod issue;
 mod locate;
 mod mirror;
 mod mount;
+mod owners;
 mod read;
 mod restore;
 mod revoke;
@@ -41,7 +42,7 @@ pub enum Command {
     Invite(devices::Invite),
     /// Join a group with an invitation
     Join(devices::Join),
-    /// Remove a device, revoking all that it holds
+    /// Remove a device, revoking all that it holds and the grants of shares that only it owns
     Remove(revoke::Remove),
     /// List the group's devices
     Devices(devices::Devices),
@@ -49,6 +50,8 @@ pub enum Command {
     Serve(serve::Serve),
     /// Hash a folder and serve it in place; again for a new version
     Share(share::Share),
+    /// List or change who may publish, grant, top up and appoint for a share
+    Owners(owners::Owners),
     /// Have other peers serve a share
     #[command(subcommand)]
     Mirror(mirror::MirrorCommand),
@@ -105,6 +108,7 @@ impl Command {
                 command.run(context).await
             }
             Self::Share(command) => command.run(context).await,
+            Self::Owners(command) => command.run(context).await,
             Self::Mirror(command) => command.run(context).await,
             Self::Grant(command) => command.run(context).await,
             Self::Delegate(command) => command.run(context).await,

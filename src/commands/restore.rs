@@ -24,7 +24,7 @@ pub struct Restore {
     /// Waiting grantors with new homes
     #[arg(required_unless_present = "dry_run", value_name = "KEY@ADDR", value_parser = endpoint)]
     members: Vec<Endpoint>,
-    /// Let these stay administrators and mirrors. Others may have been removed since the backup
+    /// Let these stay administrators, co-owners and mirrors. Others may have been removed since the backup
     #[arg(long, value_name = "DEVICE", num_args = 1..)]
     trust: Vec<Name>,
     /// State that nobody was removed or dismissed since the backup
@@ -71,7 +71,9 @@ impl Restore {
 
 fn row(device: &Powers, trusted: bool) -> Vec<String> {
     let mirrors = device.mirrors.iter().map(|share| format!("mirror of {share}"));
-    let powers: Vec<_> = device.admin.then(|| "admin".into()).into_iter().chain(mirrors).collect();
+    let owns = device.owns.iter().map(|share| format!("owner of {share}"));
+    let admin = device.admin.then(|| "admin".into());
+    let powers: Vec<_> = admin.into_iter().chain(owns).chain(mirrors).collect();
     let powers = if powers.is_empty() { "-".into() } else { powers.join(", ") };
     let (keeps, loses) = if trusted { (powers, "-".into()) } else { ("-".into(), powers) };
     vec![device.name.to_string(), format!("{:.16}", device.key), keeps, loses]

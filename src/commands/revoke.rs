@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
 use countdown_model::{Name, Refusal};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::output::{Output, counted, number};
@@ -31,6 +31,9 @@ pub struct Remove {
     /// Its machine can never run again: also forfeit what it held as a serving peer
     #[arg(long)]
     destroyed: bool,
+    /// Give the shares that only it owns to this device, and keep their grants and mirrors
+    #[arg(long, value_name = "DEVICE")]
+    transfer_to: Option<Name>,
     #[command(flatten)]
     fence: Fence,
 }
@@ -61,15 +64,29 @@ impl Revoke {
                 (client.revoke(cap).await?, Revoked::Capability(cap))
             }
         };
-        self.fence.report(&client, &revoked, receipt, context.out).await
+        let value = json!(receipt);
+        self.fence.report(&client, &revoked, receipt, value, context.out).await
     }
 }
 
 impl Remove {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let receipt = client.remove_device(self.name.clone(), self.destroyed).await?;
-        self.fence.report(&client, &Revoked::Holder(self.name), receipt, context.out).await
+        let (name, heir) = (self.name, self.transfer_to);
+        let (receipt, shares) =
+            client.remove_and_transfer(name.clone(), self.destroyed, heir.clone()).await?;
+        for share in &shares {
+            context.out.note(match &heir {
+                Some(heir) => format!("{heir} now owns {share}, with its grants and mirrors"),
+                None => format!("an administrator now owns {share}; its grants and mirrors ended"),
+            });
+        }
+        if heir.is_some() && shares.is_empty() {
+            context.out.note(format_args!("no share has {name} as its only owner, so none moved"));
+        }
+        let mut value = json!(receipt);
+        value["shares"] = json!(shares);
+        self.fence.report(&client, &Revoked::Holder(name), receipt, value, context.out).await
     }
 }
 
@@ -93,9 +110,9 @@ impl Fence {
         client: &Client,
         revoked: &Revoked,
         at_ack: Receipt,
+        mut value: Value,
         out: Output,
     ) -> Result<()> {
-        let mut value = json!(at_ack);
         if !self.wait || at_ack.outstanding == 0 {
             if self.wait {
                 value["outstanding_at_revocation"] = json!(0);

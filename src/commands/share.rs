@@ -38,7 +38,7 @@ impl Share {
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {
-            Ok(share) if share.owner != myself.name => bail!(not_the_owner(&name, &share.owner)),
+            Ok(share) if !share.owners.contains(&myself.name) => bail!(not_the_owner(&name)),
             Ok(share) => Some(share),
             Err(Refusal::NoSuchName(_)) => None,
             Err(refusal) => bail!(refusal),
@@ -61,14 +61,21 @@ impl Share {
             context.out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
         }
         let id = match &earlier {
-            Some(unchanged) if unchanged.newest == version => unchanged.id,
+            Some(unchanged)
+                if (unchanged.newest, &unchanged.publisher) == (version, &myself.name) =>
+            {
+                unchanged.id
+            }
             _ => client.publish(name.clone(), version).await?,
         };
-        Titles::new(&context.home).record(&client, &name, id, &myself.name).await?;
+        let creator = earlier.as_ref().map_or(&myself.name, |share| &share.creator);
+        Titles::new(&context.home).record(&client, &name, id, creator).await?;
         library.bind(&name, version.root, id).map_err(Refusal::from)?;
 
-        let mirrors = earlier.filter(|share| share.newest != version).map(|s| s.appointments);
-        let mirrors = mirrors.unwrap_or_default();
+        let mut mirrors = Vec::new();
+        if earlier.is_some_and(|share| share.newest != version) {
+            mirrors = client.share(name.clone()).await?.appointments;
+        }
         let mut orders = Vec::new();
         if !mirrors.is_empty() {
             let catalog = library.catalog(id, version.root).map_err(Refusal::from)?;
@@ -110,8 +117,8 @@ fn check_shrink(folder: &Path, before: u64, now: u64) -> Result<(), Refusal> {
 /// The catalog of the newest version of a share that this device owns.
 pub async fn own_catalog(context: &Context, client: &Client, name: &Name) -> Result<Catalog> {
     let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    if share.owner != myself.name {
-        bail!(not_the_owner(name, &share.owner));
+    if !share.owners.contains(&myself.name) {
+        bail!(not_the_owner(name));
     }
     Ok(context.library()?.catalog(share.id, share.newest.root).map_err(Refusal::from)?)
 }
@@ -140,6 +147,8 @@ pub fn hashing(bar: ProgressBar) -> impl Fn(Progress) + Send + Sync {
     }
 }
 
-fn not_the_owner(share: &Name, owner: &Name) -> Refusal {
-    Refusal::Denied(format!("the share `{share}` belongs to {owner}; only that device may do this"))
+fn not_the_owner(share: &Name) -> Refusal {
+    Refusal::Denied(format!(
+        "the share `{share}` belongs to other devices; `countdown owners {share}` lists them"
+    ))
 }

@@ -123,7 +123,7 @@ impl Stage {
         for s in admin.shares().await? {
             let version = s.newest;
             let size = (version.files, version.bytes);
-            writeln!(text, "share {} {} {} {} {size:?}", s.id, s.name, s.owner, version.root)?;
+            writeln!(text, "share {} {} {} {} {size:?}", s.id, s.name, s.creator, version.root)?;
             for (peer, scope) in &s.appointments {
                 writeln!(text, "appointment {peer} {:?}", items(scope))?;
             }

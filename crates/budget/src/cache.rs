@@ -192,6 +192,8 @@ impl<W> Budget<W> {
         for id in self.line_ids() {
             self.doubt(now, id, None);
         }
+        // Even an empty batch, since a grantor pushes only to runs that it has had one from.
+        self.send_at = Some(now);
     }
 
     /// Refuses all reads from now on, and gives everything back.

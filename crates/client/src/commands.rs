@@ -33,12 +33,38 @@ impl Client {
     }
 
     /// Removes a device and revokes all that it holds. With `destroyed`, the units that it held as
-    /// a peer are forfeited.
+    /// a peer are forfeited. The shares that only it owns pass to the caller, with their
+    /// capabilities revoked and their mirrors dismissed.
     pub async fn remove_device(&self, name: Name, destroyed: bool) -> Result<Receipt, Refusal> {
-        self.revoking(Command::RemoveDevice { name, destroyed }).await
+        Ok(self.remove_and_transfer(name, destroyed, None).await?.0)
     }
 
-    /// Creates a share, or makes `version` the newest of this device's own.
+    /// Like [`Self::remove_device`], but with an `heir` the shares pass to that device as they
+    /// are. Also returns the shares that were passed on.
+    pub async fn remove_and_transfer(
+        &self,
+        name: Name,
+        destroyed: bool,
+        heir: Option<Name>,
+    ) -> Result<(Receipt, Vec<Name>), Refusal> {
+        match self.group().command(Command::RemoveDevice { name, destroyed, heir }).await? {
+            Done::Removed { receipt, shares } => Ok((receipt, shares)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Changes who may publish, grant, top up and appoint for a share. For its owners and for
+    /// administrators. Safe to repeat.
+    pub async fn change_owners(
+        &self,
+        share: Name,
+        add: Vec<Name>,
+        remove: Vec<Name>,
+    ) -> Result<(), Refusal> {
+        self.plain(Command::ChangeOwners { share, add, remove }).await
+    }
+
+    /// Creates a share, or makes `version` the newest of one that this device owns.
     pub async fn publish(&self, share: Name, version: Version) -> Result<ShareId, Refusal> {
         match self.group().command(Command::Publish { share, version }).await? {
             Done::Published(id) => Ok(id),

@@ -164,7 +164,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     };
     let commands = admission(3).into_iter().chain([
         (OWNER, publish()),
-        (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true }),
+        (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
         (OWNER, Command::Appoint { share: name(9), peer: name(HOLDER), scope: scope() }),
         (OWNER, Command::Dismiss { share: name(9), peer: name(PEER) }),
         (OWNER, Command::Grant { share: name(9), issue: issue(5), for_mirror: false }),

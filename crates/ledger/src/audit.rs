@@ -1,10 +1,15 @@
 //! The audit trail. It is part of the state, so it outlives the log entries that made it.
+//!
+//! Every row starts among the recent ones. When it is pushed out of those, it is dropped, unless it
+//! tells of the issue or revocation of a capability that served reads or still may. No flood of
+//! other rows can reach those.
 
 use countdown_model::query::{AuditAction, AuditRecord, Page};
 use countdown_model::{CapId, Name, Position, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::caps::Cap;
 use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::fair::FairQueue;
@@ -12,8 +17,10 @@ use crate::query::page;
 use crate::scopes::ScopeRef;
 use crate::table::{Found, Slot, Table};
 
-/// Beyond this many, the device that has made the most rows loses its oldest.
-const KEPT_ROWS: u64 = 2_000_000;
+/// Beyond this many, the oldest row of the device that has made the most is pushed out.
+const RECENT_ROWS: u64 = 2_000_000;
+/// The same for the older rows of capabilities that served reads.
+const USED_ROWS: u64 = 1_000_000;
 /// Most rows that one question looks at, so that a narrow filter does not hold up the group.
 const ROWS_SEARCHED: usize = 100_000;
 
@@ -35,6 +42,8 @@ pub struct Row {
     pub units: u64,
     /// In the row of an issue, once the capability is collected: what was served under it.
     pub served: u64,
+    /// Likewise, whether it [`Cap::may_have_served`].
+    pub used: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,7 +52,18 @@ pub struct Trail {
     pub rows: Table<Row>,
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub by_number: imbl::OrdMap<u64, Slot>,
-    pub by_author: FairQueue,
+    pub recent: FairQueue,
+    pub used: FairQueue,
+    /// Older rows of capabilities that were still in force, by the row of the issue and their own.
+    /// Each is judged when its capability is collected.
+    pub pending: imbl::OrdSet<(u64, u64)>,
+}
+
+impl Cap {
+    /// Whether reads were served under it or a descendant, or may have been and are not reported.
+    pub fn may_have_served(&self) -> bool {
+        self.subtree.served + self.subtree.outstanding + self.units.forfeited > 0
+    }
 }
 
 impl Row {
@@ -61,6 +81,7 @@ impl Row {
             parent: None,
             units: 0,
             served: 0,
+            used: false,
         }
     }
 }
@@ -71,18 +92,10 @@ impl Trail {
     }
 
     pub fn is_sound(&self) -> bool {
+        let queued = [self.recent.total(), self.used.total(), self.pending.len() as u64];
         self.rows.is_sound()
-            && self.rows.count() == self.by_author.total()
+            && self.rows.count() == queued.into_iter().fold(0, u64::saturating_add)
             && self.by_number.values().all(|slot| self.rows.get(*slot).is_some())
-    }
-
-    /// Keeps the last figure of a capability whose record is going away.
-    pub fn close(&mut self, issue_row: u64, served: u64) {
-        if served > 0
-            && let Some(&slot) = self.by_number.get(&issue_row)
-        {
-            self.rows[slot].served = served;
-        }
     }
 
     /// The rows that are kept, with their numbers, from `first` on.
@@ -93,24 +106,62 @@ impl Trail {
     fn row(&self, number: u64) -> Option<&Row> {
         self.by_number.get(&number).map(|slot| &self.rows[*slot])
     }
-
-    /// Returns the row that made way for it, if one had to.
-    fn append(&mut self, row: Row) -> Option<Row> {
-        let (author, slot) = (row.by, self.rows.insert(row));
-        self.by_number.insert(self.next_row, slot);
-        self.by_author.push(author, self.next_row, slot, 1);
-        self.next_row += 1;
-        let (number, slot) = self.by_author.pop_over(KEPT_ROWS)?;
-        self.by_number.remove(&number);
-        Some(self.rows.remove(slot))
-    }
 }
 
 impl Ledger {
     pub(crate) fn record(&mut self, row: Row) {
         row.scope.into_iter().for_each(|scope| self.scopes.hold(scope));
-        let scope = self.audit.append(row).and_then(|dropped| dropped.scope);
-        scope.into_iter().for_each(|scope| self.scopes.release(scope));
+        let trail = &mut self.audit;
+        let (author, slot) = (row.by, trail.rows.insert(row));
+        trail.by_number.insert(trail.next_row, slot);
+        trail.recent.push(author, trail.next_row, slot, 1);
+        trail.next_row += 1;
+        if let Some((number, _)) = trail.recent.pop_over(RECENT_ROWS) {
+            self.push_out(number);
+        }
+    }
+
+    /// Keeps the last figures of a capability whose record is going away, and judges its old rows.
+    pub(crate) fn close_rows(&mut self, cap: &Cap) {
+        let (issue, used) = (cap.audit_row, cap.may_have_served());
+        if used && let Some(&slot) = self.audit.by_number.get(&issue) {
+            let row = &mut self.audit.rows[slot];
+            (row.served, row.used) = (cap.own_served, true);
+        }
+        while let Some(&(_, number)) = self.audit.pending.range((issue, 0)..(issue + 1, 0)).next() {
+            self.audit.pending.remove(&(issue, number));
+            self.keep_if(used, number);
+        }
+    }
+
+    /// Finds a place for a row that is no longer recent, or drops it.
+    fn push_out(&mut self, number: u64) {
+        let row = &self.audit.rows[self.audit.by_number[&number]];
+        // One capability can have any number of top-ups, so they would be a way to flood.
+        let Some((id, issue)) = row.cap.filter(|_| row.action != AuditAction::ToppedUp) else {
+            return self.drop_row(number);
+        };
+        match self.caps.slot(id).map(|slot| &self.caps[slot]) {
+            Ok(cap) if cap.in_force() => drop(self.audit.pending.insert((issue, number))),
+            Ok(cap) => self.keep_if(cap.may_have_served(), number),
+            Err(_) => self.keep_if(self.audit.row(issue).is_some_and(|row| row.used), number),
+        }
+    }
+
+    fn keep_if(&mut self, used: bool, number: u64) {
+        if !used {
+            return self.drop_row(number);
+        }
+        let slot = self.audit.by_number[&number];
+        self.audit.used.push(self.audit.rows[slot].by, number, slot, 1);
+        if let Some((oldest, _)) = self.audit.used.pop_over(USED_ROWS) {
+            self.drop_row(oldest);
+        }
+    }
+
+    fn drop_row(&mut self, number: u64) {
+        let slot = self.audit.by_number.remove(&number).expect("a queue names only kept rows");
+        self.audit.rows.remove(slot).scope.into_iter().for_each(|scope| self.scopes.release(scope));
     }
 
     pub(crate) fn row_about(
@@ -160,7 +211,7 @@ impl Ledger {
         self.devices[by].admin
             || row.by == by
             || row.device == Some(by)
-            || row.share.is_some_and(|share| self.shares[share].owner == by)
+            || row.share.is_some_and(|share| self.shares[share].is_owner(by))
             || row.parent.is_some_and(may_revoke)
     }
 

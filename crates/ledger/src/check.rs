@@ -52,6 +52,7 @@ impl Ledger {
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
+        ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         self.check_scopes()
     }
 

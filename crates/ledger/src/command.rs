@@ -46,7 +46,7 @@ impl Ledger {
         }
         // Not remembered: a removal is for good, so a repeat is refused as well.
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
-            return Err(removed());
+            return Err(Refusal::removed());
         }
         let mut call = call(device);
         let result = self.apply(&mut call, command);
@@ -59,7 +59,7 @@ impl Ledger {
     /// The device with this key, unless it is a stranger or was removed.
     pub(crate) fn member(&self, key: DeviceId) -> Result<DeviceRef, Refusal> {
         let device = self.devices.by_key(key).ok_or_else(stranger)?;
-        if self.devices[device].removed { Err(removed()) } else { Ok(device) }
+        if self.devices[device].removed { Err(Refusal::removed()) } else { Ok(device) }
     }
 
     fn apply(&mut self, call: &mut Call, command: &Command) -> Result<Done, Refusal> {
@@ -68,8 +68,13 @@ impl Ledger {
                 self.invite(call, name, *secret_hash, *admin)
             }
             Command::Join { secret } => self.join_again(call.by, secret),
-            Command::RemoveDevice { name, destroyed } => self.remove_device(call, name, *destroyed),
+            Command::RemoveDevice { name, destroyed, heir } => {
+                self.remove_device(call, name, *destroyed, heir.as_ref())
+            }
             Command::Publish { share, version } => self.publish(call, share, *version),
+            Command::ChangeOwners { share, add, remove } => {
+                self.change_owners(call, share, add, remove)
+            }
             Command::Appoint { share, peer, scope } => self.appoint(call, share, peer, scope),
             Command::Dismiss { share, peer } => self.dismiss(call, share, peer),
             Command::Grant { share, issue, for_mirror } => {
@@ -92,10 +97,5 @@ impl Ledger {
 
 fn stranger() -> Refusal {
     let fault = "this device has not joined the group; ask an administrator for an invitation";
-    Refusal::Denied(fault.into())
-}
-
-fn removed() -> Refusal {
-    let fault = "this device was removed from the group; ask an administrator to invite a new one";
     Refusal::Denied(fault.into())
 }

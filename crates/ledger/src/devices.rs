@@ -2,22 +2,24 @@
 
 use std::ops::{Index, IndexMut};
 
-use countdown_model::command::{Done, Receipt};
-use countdown_model::limits::{DEVICES, OPEN_INVITATIONS};
+use countdown_model::command::Done;
+use countdown_model::limits::{DEVICES, NAME_BYTES, OPEN_INVITATIONS};
 use countdown_model::query::AuditAction;
-use countdown_model::{DeviceId, Hash, Name, Refusal, RunId};
+use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
+use crate::lookalikes::Lookalikes;
 use crate::quotas::{Owned, within};
 use crate::table::{Paged, Slot};
 
 /// A device's place in the order of joining. Never reused.
 pub type DeviceRef = u32;
 
-/// A removed device keeps its name and key, so that neither can come to mean another.
+/// A removed device keeps its key for good. It is renamed when its name is invited again, so that
+/// one name never stands for two devices in the audit trail.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Device {
     pub key: DeviceId,
@@ -31,6 +33,8 @@ pub struct Device {
     pub address: Option<String>,
     /// Its runs that have not ended.
     pub runs: Vec<Slot>,
+    /// The grants of its shares that still had units out when its removal revoked them.
+    pub closed_grants: Vec<CapId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,7 +43,8 @@ pub struct Devices {
     /// Operations served under each device's capabilities. Kept apart, as every refill adds to it.
     pub reads: Paged<u64>,
     pub owned: Paged<Owned>,
-    pub removed: u32,
+    /// In the order of removal.
+    pub removed: imbl::Vector<DeviceRef>,
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
     #[serde(deserialize_with = "crate::snapshot::map")]
@@ -49,6 +54,8 @@ pub struct Devices {
     pub invitations: imbl::OrdMap<Hash, Invitation>,
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub invited: imbl::OrdMap<Name, Hash>,
+    /// The names in `by_name` and `invited`.
+    pub lookalikes: Lookalikes,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,7 +75,7 @@ impl Devices {
             && self.reads.is_sound()
             && self.reads.count() == self.count()
             && self.owned.is_sound()
-            && self.removed <= self.count()
+            && self.removed.iter().all(|device| *device < self.count() && self[*device].removed)
     }
 
     /// A copy of the records, which shares their pages.
@@ -77,7 +84,7 @@ impl Devices {
     }
 
     pub fn members(&self) -> u64 {
-        (self.count() - self.removed).into()
+        u64::from(self.count()) - self.removed.len() as u64
     }
 
     pub fn by_key(&self, key: DeviceId) -> Option<DeviceRef> {
@@ -116,6 +123,7 @@ impl Devices {
         self.owned.push(Owned::default());
         self.by_key.insert(key, device);
         self.by_name.insert(name.clone(), device);
+        self.lookalikes.insert(&name);
         self.all.push(Device {
             key,
             name,
@@ -125,23 +133,59 @@ impl Devices {
             latest_run: None,
             address: None,
             runs: Vec::new(),
+            closed_grants: Vec::new(),
         })
     }
 
     /// The same devices, with no run, open invitation or capability.
     pub fn restored(&self) -> Self {
         let (invitations, invited) = Default::default();
-        let mut devices = Self { invitations, invited, ..self.clone() };
+        let lookalikes = self.by_name.keys().collect();
+        let mut devices = Self { invitations, invited, lookalikes, ..self.clone() };
         for device in 0..devices.count() {
             devices.owned[device].capabilities = 0;
             let device = &mut devices[device];
             (device.latest_run, device.address, device.runs) = Default::default();
+            device.closed_grants.clear();
         }
         devices
     }
 
+    /// Says whether the device was a member until now.
+    pub fn mark_removed(&mut self, device: DeviceRef) -> bool {
+        let was_member = !std::mem::replace(&mut self[device].removed, true);
+        self.removed.extend(was_member.then_some(device));
+        was_member
+    }
+
+    /// The names in the unused invitations that `device` made.
+    pub fn invited_by(&self, device: DeviceRef) -> Vec<Name> {
+        let made = self.invitations.values().filter(|made| made.by == device);
+        made.map(|made| made.name.clone()).collect()
+    }
+
+    /// Renames a removed device to the first free one of `NAME.removed-1`, `NAME.removed-2`, ...
+    fn free_name(&mut self, device: DeviceRef) {
+        let old = self[device].name.clone();
+        let numbered = |number: u32| {
+            let (stem, suffix) = (old.as_str(), format!(".removed-{number}"));
+            let stem = &stem[..stem.floor_char_boundary(NAME_BYTES - suffix.len())];
+            format!("{stem}{suffix}").parse::<Name>().expect("the start of a name is a name")
+        };
+        let is_free =
+            |name: &Name| !self.by_name.contains_key(name) && !self.invited.contains_key(name);
+        let new = (1..).map(numbered).find(is_free).expect("there are fewer names than numbers");
+        self.by_name.remove(&old);
+        self.by_name.insert(new.clone(), device);
+        self.lookalikes.insert(&new);
+        self[device].name = new;
+    }
+
     fn cancel_invitation(&mut self, name: &Name) -> bool {
-        self.invited.remove(name).and_then(|hash| self.invitations.remove(&hash)).is_some()
+        let Some(hash) = self.invited.remove(name) else { return false };
+        self.invitations.remove(&hash);
+        self.lookalikes.remove(name);
+        true
     }
 }
 
@@ -155,10 +199,9 @@ impl Ledger {
         admin: bool,
     ) -> Result<Done, Refusal> {
         self.require_admin(call.by, "invite a device")?;
-        if self.devices.by_name.contains_key(name) {
-            let fault = format!("a device is or was named `{name}`; choose another name");
-            return Err(Refusal::BadInput(fault));
-        }
+        self.devices.lookalikes.require_distinct(name, "device")?;
+        let namesake = self.devices.by_name.get(name).copied();
+        namesake.into_iter().try_for_each(|device| self.require_name_unneeded(device))?;
         if self.devices.invitations.get(&secret_hash).is_some_and(|other| other.name != *name) {
             let fault = "another invitation has the same secret; make a new one";
             return Err(Refusal::BadInput(fault.into()));
@@ -171,12 +214,30 @@ impl Ledger {
         within(open + u64::from(self.devices.count()), DEVICES, || {
             format!("at most {DEVICES} devices ever join one group; found another")
         })?;
+        namesake.into_iter().for_each(|device| self.devices.free_name(device));
         self.devices.cancel_invitation(name);
+        self.devices.lookalikes.insert(name);
         let invitation = Invitation { name: name.clone(), admin, by: call.by };
         self.devices.invitations.insert(secret_hash, invitation);
         self.devices.invited.insert(name.clone(), secret_hash);
         self.record(Row { invitee: Some(name.clone()), ..Row::new(call, AuditAction::Invited) });
         Ok(Done::Ok)
+    }
+
+    /// `remove --wait` asks by name, so the name stays with a removed device until that has its answer.
+    fn require_name_unneeded(&self, device: DeviceRef) -> Result<(), Refusal> {
+        let Device { name, removed, .. } = &self.devices[device];
+        if !removed {
+            let fault = format!("a device is named `{name}`; choose another name, or remove it");
+            return Err(Refusal::BadInput(fault));
+        }
+        if self.outstanding_for(device, |_| true).outstanding > 0 {
+            return Err(Refusal::Unavailable(format!(
+                "units are still out for the removed `{name}`; run `countdown remove {name} --wait` \
+                 first, or choose another name"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses a stranger whose `secret` opens no invitation, as its `Join` would be.
@@ -204,47 +265,8 @@ impl Ledger {
         Err(Refusal::Denied(fault))
     }
 
-    /// Also cancels an unused invitation. Safe to repeat, and a repeat may add `destroyed`.
-    pub(crate) fn remove_device(
-        &mut self,
-        call: &mut Call,
-        name: &Name,
-        destroyed: bool,
-    ) -> Result<Done, Refusal> {
-        self.require_admin(call.by, "remove a device")?;
-        if self.withdraw_invitation(call, name) {
-            return Ok(Done::Revoked(Receipt::default()));
-        }
-        let device = self.devices.named(name)?;
-        let is_other_admin =
-            |(other, record): (_, &Device)| other != device && record.admin && !record.removed;
-        if device == call.by && !self.devices.all.iter().any(is_other_admin) {
-            let fault = "the last administrator cannot be removed; invite another first";
-            return Err(Refusal::Denied(fault.into()));
-        }
-        let row = |action| Row { device: Some(device), ..Row::new(call, action) };
-        let (removal, destruction) = (row(AuditAction::Removed), row(AuditAction::Destroyed));
-        if !self.devices[device].removed {
-            self.devices[device].removed = true;
-            self.devices.removed += 1;
-            self.set_address(device, None);
-            self.record(removal);
-            // It knows their secrets, and could otherwise come back under a new key.
-            let made = self.devices.invitations.values().filter(|made| made.by == device);
-            for name in made.map(|made| made.name.clone()).collect::<Vec<_>>() {
-                self.withdraw_invitation(call, &name);
-            }
-        }
-        let units = self.stop_runs(device, |_| destroyed, &mut call.outbox);
-        if destroyed {
-            self.record(Row { units, ..destruction });
-        }
-        let held = self.caps.held_by(device, 0).collect();
-        Ok(Done::Revoked(self.revoke_all(call, held)))
-    }
-
     /// Says whether `name` had an unused invitation.
-    fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
+    pub(crate) fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
         let was_open = self.devices.cancel_invitation(name);
         if was_open {
             let invitee = Some(name.clone());
@@ -253,7 +275,7 @@ impl Ledger {
         was_open
     }
 
-    fn require_admin(&self, device: DeviceRef, action: &str) -> Result<(), Refusal> {
+    pub(crate) fn require_admin(&self, device: DeviceRef, action: &str) -> Result<(), Refusal> {
         if self.devices[device].admin {
             return Ok(());
         }

@@ -23,20 +23,23 @@ impl Ledger {
         if for_mirror && self.is_own_repair(call.by, share, issue) {
             self.require_room_for_repair(share, call.by)?;
         } else {
-            self.owned_share(call.by, name, "grant it; a holder may delegate instead")?;
+            self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
         }
         let holders = self.holders(call.by, share, issue)?;
-        let is_stranger = |peer: &&DeviceRef| self.shares.appointment(share, **peer).is_none();
-        if for_mirror && let Some(peer) = holders.iter().find(is_stranger) {
-            let peer = &self.devices[*peer].name;
-            return Err(Refusal::Denied(format!("`{peer}` does not serve `{name}`; appoint it")));
+        let everything = Scope::everything();
+        let scope = issue.scope.as_ref().unwrap_or(&everything);
+        // An order that was placed while its appointment was being narrowed must not widen it again.
+        for &peer in holders.iter().filter(|_| for_mirror) {
+            if !self.shares.is_appointed_to(share, peer, scope) {
+                let peer = &self.devices[peer].name;
+                let fault = format!("`{peer}` does not serve those paths of `{name}`; appoint it");
+                return Err(Refusal::Denied(fault));
+            }
         }
         let model = Cap {
             share,
             root: self.shares[share].newest.root,
-            scope: self
-                .scopes
-                .intern(call.by, &issue.scope.clone().unwrap_or_else(Scope::everything)),
+            scope: self.scopes.intern(call.by, scope),
             for_mirror,
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
             ..Cap::default()
@@ -98,7 +101,7 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let slot = self.live(id, |slot| self.may_revoke(call.by, slot))?;
         if !self.is_issuer_side(call.by, slot) {
-            let fault = "only the share's owner or the holder of an ancestor may top up; ask them";
+            let fault = "only the share's owners or the holder of an ancestor may top up; ask them";
             return Err(Refusal::Denied(fault.into()));
         }
         check_count(reads)?;
@@ -159,6 +162,9 @@ impl Ledger {
         for &holder in holders {
             let audit_row = self.audit.next_row();
             let slot = self.caps.insert(Cap { holder, units, subtree, audit_row, ..model.clone() });
+            if model.parent.is_none() {
+                self.shares.grants.insert((model.share, slot));
+            }
             self.scopes.hold(model.scope);
             self.scopes.add_user(call.by, model.scope);
             self.record(self.row_about(call, action, slot, reads));
@@ -207,8 +213,7 @@ impl Ledger {
 
     /// A mirror may fetch again what it is appointed to hold, but may pass that on to nobody.
     fn is_own_repair(&self, by: DeviceRef, share: ShareId, issue: &Issue) -> bool {
-        let scopes = self.shares.appointment(share, by).zip(issue.scope.as_ref());
-        scopes.is_some_and(|(appointed, wanted)| appointed.first_outside(wanted).is_none())
+        issue.scope.as_ref().is_some_and(|wanted| self.shares.is_appointed_to(share, by, wanted))
             && issue.leaves == Some(1)
             && issue.to == [self.devices[by].name.clone()]
     }

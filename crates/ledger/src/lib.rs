@@ -18,12 +18,15 @@ mod ids;
 mod issue;
 mod joint;
 mod lines;
+mod lookalikes;
 mod outbox;
+mod owners;
 mod parking;
 mod policy;
 mod query;
 mod quotas;
 mod refill;
+mod removal;
 mod requests;
 mod revoke;
 mod routes;
@@ -74,6 +77,8 @@ pub struct Powers {
     pub admin: bool,
     /// The shares that it is appointed to. It may fetch their newest versions unasked.
     pub mirrors: Vec<Name>,
+    /// The shares that it owns and another device publishes. It may grant them to itself.
+    pub owns: Vec<Name>,
 }
 
 /// Figures for metrics. Those that say "ever" only rise.
@@ -117,9 +122,9 @@ impl Ledger {
         ledger.scopes = self.scopes.clone();
         ledger.audit = self.audit.clone();
         for (_, cap) in self.caps.records() {
-            ledger.audit.close(cap.audit_row, cap.own_served);
+            ledger.close_rows(cap);
             if !cap.revoked {
-                ledger.scopes.remove_user(cap.scope);
+                ledger.scopes.remove_user(cap.scope, cap.may_have_served());
             }
             ledger.scopes.release(cap.scope);
         }
@@ -128,6 +133,7 @@ impl Ledger {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;
                 ledger.drop_appointments(device);
+                ledger.drop_ownerships(device);
             }
         }
         ledger
@@ -139,7 +145,9 @@ impl Ledger {
         let powers = |device| {
             let devices::Device { name, key, admin, .. } = self.devices[device].clone();
             let mirrors = self.shares.mirrored_by(device).map(|s| self.shares[s].name.clone());
-            Powers { name, key, admin, mirrors: mirrors.collect() }
+            let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
+            let owns = owned.filter(|share| share.publisher != device).map(|s| s.name.clone());
+            Powers { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }
         };
         members.map(powers).collect()
     }

@@ -14,7 +14,7 @@ use crate::table::Slot;
 pub struct Outbox {
     /// By run, leaf and line. A line's latest update replaces its earlier ones.
     pub updates: BTreeMap<(Slot, Slot, LineId), Update>,
-    /// Word to runs that they must stop.
+    /// Word to runs that they must stop, or that a device was removed.
     pub stops: Vec<(DeviceId, Notice)>,
 }
 

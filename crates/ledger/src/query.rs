@@ -1,5 +1,6 @@
 //! Answering questions. See [`countdown_model::query`].
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use countdown_model::limits::{FRAME_BYTES, PAGE_ROWS};
@@ -37,9 +38,8 @@ impl Ledger {
                 Answer::Capabilities(self.tree(self.visible(by, *cap)?, *cursor)?)
             }
             Query::OutstandingFor(name) => {
-                let held = self.caps.held_by(self.devices.named(name)?, 0);
-                let revoked = held.filter(|s| self.caps[*s].revoked && self.may_revoke(by, *s));
-                Answer::Outstanding(self.receipt(&self.topmost(revoked.collect())))
+                let device = self.devices.named(name)?;
+                Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
             Query::Routes { cap, path } => Answer::Routes(self.atlas(key, *cap)?.routes(path)),
             Query::StoppedPeers { cap, path } => {
@@ -47,7 +47,10 @@ impl Ledger {
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Shares { cursor } => {
-                let shares = self.shares.served_by(by, from(cursor));
+                // One more than a page of each, so that the page knows where the next starts.
+                let served = self.shares.served_by(by, from(cursor)).take(PAGE_ROWS + 1);
+                let owned = self.shares.owned_by(by, from(cursor)).take(PAGE_ROWS + 1);
+                let shares = served.chain(owned).collect::<BTreeSet<_>>().into_iter();
                 Answer::Shares(page(shares.map(|share| (share.into(), self.share_view(by, share)))))
             }
             Query::Myself => Answer::Device(self.device_view(by)),
@@ -57,6 +60,11 @@ impl Ledger {
                 Answer::Devices(page(
                     devices.map(|device| (device.into(), self.device_view(device))),
                 ))
+            }
+            Query::RemovedKeys { cursor } => {
+                let removed = &self.devices.removed;
+                let key = |at| (at as u64, self.devices[removed[at]].key);
+                Answer::Keys(page((from(cursor) as usize..removed.len()).map(key)))
             }
             Query::Audit { cap, device, cursor } => {
                 Answer::Audit(self.audit_page(by, *cap, device.as_ref(), *cursor))
@@ -152,16 +160,18 @@ impl Ledger {
 
     fn share_view(&self, by: DeviceRef, id: ShareId) -> ShareView {
         let share = &self.shares[id];
-        let sees_all = share.owner == by || self.devices[by].admin;
+        let sees_all = share.is_owner(by) || self.devices[by].admin;
         let shown = share.appointments.range(if sees_all { 0..=DeviceRef::MAX } else { by..=by });
         let shown =
-            shown.filter(|(peer, _)| **peer != share.owner && !self.devices[**peer].removed);
+            shown.filter(|(peer, _)| **peer != share.publisher && !self.devices[**peer].removed);
         let rows =
             shown.map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
             id,
             name: share.name.clone(),
-            owner: self.devices[share.owner].name.clone(),
+            creator: share.creator.clone(),
+            publisher: self.devices[share.publisher].name.clone(),
+            owners: share.owners.iter().map(|owner| self.devices[*owner].name.clone()).collect(),
             newest: share.newest,
             appointments: page(rows).rows,
         }

@@ -1,7 +1,8 @@
 //! What each device has made, held to limits so that no one member can fill the grantors' memory.
 //!
-//! Capabilities and appointments count against their share's owner. A holder can use up only as
-//! many of the owner's capabilities as its limit on leaves allows.
+//! A share, its capabilities and its appointments count against the device that published its newest
+//! version, so nobody can be given a burden that it did not ask for. A holder can use up only as many
+//! of the publisher's capabilities as its limit on leaves allows.
 
 use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_ORDERS, SHARES_OWNED};
 use countdown_model::{Refusal, Scope, ShareId};
@@ -11,6 +12,7 @@ use crate::Ledger;
 use crate::caps::Cap;
 use crate::devices::DeviceRef;
 use crate::scopes::weight;
+use crate::shares::Share;
 
 /// What counts against one device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,16 +31,46 @@ impl Cap {
 }
 
 impl Ledger {
-    /// The figures of the device that owns `share`.
+    /// The figures of the publisher of `share`.
     pub(crate) fn owned_mut(&mut self, share: ShareId) -> &mut Owned {
-        &mut self.devices.owned[self.shares[share].owner]
+        &mut self.devices.owned[self.shares[share].publisher]
     }
 
-    pub(crate) fn require_room_for_share(&self, owner: DeviceRef) -> Result<(), Refusal> {
-        let shares = self.devices.owned[owner].shares + 1;
+    pub(crate) fn require_room_for_share(&self, by: DeviceRef) -> Result<(), Refusal> {
+        let shares = self.devices.owned[by].shares + 1;
         within(shares, SHARES_OWNED, || {
-            format!("a device owns at most {SHARES_OWNED} shares; share under a name that it has")
+            format!(
+                "a device publishes at most {SHARES_OWNED} shares; share under a name that it has"
+            )
         })
+    }
+
+    /// Charges `share` to `to` in place of its publisher, if `to` has room for it.
+    pub(crate) fn move_charges(&mut self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
+        self.require_room_for_share(to)?;
+        let grants = self.shares.grants_of(share).filter(|grant| self.caps[*grant].in_force());
+        let caps =
+            grants.map(|grant| self.caps.subtree(grant, Cap::in_force).len() as u64).sum::<u64>();
+        let bytes = appointed_bytes(&self.shares[share]);
+        let mut owned = self.devices.owned[to];
+        owned.shares += 1;
+        owned.capabilities += caps;
+        owned.appointed_bytes += bytes;
+        let too_many = |what: &str, limit: usize| {
+            format!("with this share, this device would pass the limit of {limit} {what}; end some")
+        };
+        within(owned.capabilities, CAPABILITIES_OWNED, || {
+            too_many("capabilities", CAPABILITIES_OWNED)
+        })?;
+        within(owned.appointed_bytes, APPOINTED_BYTES, || {
+            too_many("MiB of paths in appointments", APPOINTED_BYTES >> 20)
+        })?;
+        self.devices.owned[to] = owned;
+        let last = self.owned_mut(share);
+        last.shares -= 1;
+        last.capabilities -= caps;
+        last.appointed_bytes -= bytes;
+        Ok(())
     }
 
     pub(crate) fn require_room_for_appointment(
@@ -48,10 +80,10 @@ impl Ledger {
         scope: &Scope,
     ) -> Result<(), Refusal> {
         let replaced = self.shares.appointment(share, peer).map_or(0, weight);
-        let bytes = self.devices.owned[self.shares[share].owner].appointed_bytes;
+        let bytes = self.devices.owned[self.shares[share].publisher].appointed_bytes;
         within(bytes - u64::from(replaced) + u64::from(weight(scope)), APPOINTED_BYTES, || {
             format!(
-                "the paths that this device's mirrors are appointed to would pass the limit of \
+                "the paths that one publisher's mirrors are appointed to would pass the limit of \
                  {} MiB; remove some mirrors, or name folders in place of files",
                 APPOINTED_BYTES >> 20
             )
@@ -67,27 +99,26 @@ impl Ledger {
             let fault = "the group holds all the capabilities that it can; revoke unused ones";
             return Err(Refusal::Unavailable(fault.into()));
         }
-        let owner = self.shares[share].owner;
-        within(self.devices.owned[owner].capabilities + more as u64, CAPABILITIES_OWNED, || {
+        let publisher = self.shares[share].publisher;
+        within(self.devices.owned[publisher].capabilities + more as u64, CAPABILITIES_OWNED, || {
             format!(
                 "the shares of `{}` would pass the limit of {CAPABILITIES_OWNED} capabilities; \
                  revoke unused ones",
-                self.devices[owner].name
+                self.devices[publisher].name
             )
         })
     }
 
-    /// What a mirror grants itself counts against the owner too, so it may have only a few.
+    /// What a mirror grants itself counts against the publisher too, so it may have only a few.
     pub(crate) fn require_room_for_repair(
         &self,
         share: ShareId,
         peer: DeviceRef,
     ) -> Result<(), Refusal> {
-        if self.shares[share].owner == peer {
+        if self.shares[share].is_owner(peer) {
             return Ok(());
         }
-        let held = self.caps.held_by(peer, 0).map(|slot| &self.caps[slot]);
-        let open = held.filter(|cap| cap.for_mirror && cap.share == share && cap.in_force());
+        let open = self.held_for_mirroring(share, peer).filter(|cap| self.caps[*cap].in_force());
         within(open.count() as u64 + 1, OPEN_ORDERS, || {
             format!("this mirror has {OPEN_ORDERS} copies under way, the limit; let them finish")
         })
@@ -97,16 +128,20 @@ impl Ledger {
     pub(crate) fn owned_adds_up(&self) -> bool {
         let mut all = vec![Owned::default(); self.devices.count() as usize];
         for share in (0..self.shares.count()).map(|share| &self.shares[share]) {
-            let Some(owned) = all.get_mut(share.owner as usize) else { return false };
+            let Some(owned) = all.get_mut(share.publisher as usize) else { return false };
             owned.shares += 1;
-            owned.appointed_bytes +=
-                share.appointments.values().map(|scope| u64::from(weight(scope))).sum::<u64>();
+            owned.appointed_bytes += appointed_bytes(share);
         }
         for (_, cap) in self.caps.records() {
-            all[self.shares[cap.share].owner as usize].capabilities += u64::from(cap.in_force());
+            all[self.shares[cap.share].publisher as usize].capabilities +=
+                u64::from(cap.in_force());
         }
         self.devices.owned.iter().map(|(_, owned)| owned).eq(&all)
     }
+}
+
+fn appointed_bytes(share: &Share) -> u64 {
+    share.appointments.values().map(|scope| u64::from(weight(scope))).sum()
 }
 
 /// Refuses with `fault` if `amount` is past `limit`.

@@ -34,8 +34,9 @@ impl Ledger {
         let holder = self.devices.named(name)?;
         // An appointment lets a mirror grant itself a repair, so it must end too.
         for share in self.shares.served_by(holder, 0).collect::<Vec<_>>() {
-            let owner = self.shares[share].owner;
-            if owner != holder && (owner == call.by || self.devices[call.by].admin) {
+            let record = &self.shares[share];
+            let serves_its_own = record.publisher == holder && record.is_owner(holder);
+            if !serves_its_own && (record.is_owner(call.by) || self.devices[call.by].admin) {
                 self.end_appointment(call, share, holder);
             }
         }
@@ -51,7 +52,7 @@ impl Ledger {
 
     /// Whether `by` holds an ancestor or owns the share.
     pub(crate) fn is_issuer_side(&self, by: DeviceRef, slot: Slot) -> bool {
-        self.shares[self.caps[slot].share].owner == by
+        self.shares[self.caps[slot].share].is_owner(by)
             || self.caps.lineage(slot).skip(1).any(|ancestor| self.caps[ancestor].holder == by)
     }
 
@@ -85,7 +86,7 @@ impl Ledger {
             }
             let cap = &mut self.caps[slot];
             cap.revoked = true;
-            self.scopes.remove_user(cap.scope);
+            self.scopes.remove_user(cap.scope, cap.may_have_served());
             cap.subtree.live = 0;
             cap.subtree.revoked_outstanding = cap.subtree.outstanding;
             let free = std::mem::take(&mut cap.units.free);
@@ -106,11 +107,11 @@ impl Ledger {
         before.live
     }
 
-    /// Those of `caps` that are not derived from another of them.
-    pub(crate) fn topmost(&self, mut caps: Vec<Slot>) -> Vec<Slot> {
-        let all: BTreeSet<Slot> = caps.iter().copied().collect();
-        caps.retain(|slot| !self.caps.lineage(*slot).skip(1).any(|above| all.contains(&above)));
-        caps
+    /// Those of `caps` that are not derived from another of them, once each.
+    pub(crate) fn topmost(&self, caps: Vec<Slot>) -> Vec<Slot> {
+        let all: BTreeSet<Slot> = caps.into_iter().collect();
+        let is_top = |slot: &Slot| !self.caps.lineage(*slot).skip(1).any(|up| all.contains(&up));
+        all.iter().copied().filter(is_top).collect()
     }
 
     /// What is out on peers under `tops`, none of which may be derived from another.
@@ -146,7 +147,8 @@ impl Ledger {
                 continue;
             }
             let cap = self.caps.remove(slot);
-            self.audit.close(cap.audit_row, cap.own_served);
+            self.shares.grants.remove(&(cap.share, slot));
+            self.close_rows(&cap);
             self.scopes.release(cap.scope);
         }
     }

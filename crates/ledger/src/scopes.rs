@@ -21,6 +21,8 @@ const IN_USE_BYTES: u64 = 256 << 20;
 const HISTORY_BYTES: u64 = 256 << 20;
 /// What a scope is charged beyond its items.
 const OVERHEAD_BYTES: usize = 128;
+/// Set in the ticket of a scope that reads were served under, so that it is dropped after all others.
+const SERVED_READS: u64 = 1 << 63;
 
 /// What people are shown in place of a scope that was dropped.
 static DROPPED: LazyLock<Scope> =
@@ -95,8 +97,9 @@ impl Scopes {
     }
 
     /// A capability with this scope was revoked.
-    pub fn remove_user(&mut self, scope: ScopeRef) {
+    pub fn remove_user(&mut self, scope: ScopeRef, served_reads: bool) {
         let stored = &mut self.table[scope];
+        stored.ticket |= if served_reads { SERVED_READS } else { 0 };
         stored.users -= 1;
         if stored.users == 0 {
             self.in_use[&stored.charged_to] -= u64::from(stored.bytes);
@@ -151,7 +154,7 @@ impl Scopes {
     fn retire(&mut self, scope: ScopeRef) {
         self.last_ticket += 1;
         let stored = &mut self.table[scope];
-        stored.ticket = self.last_ticket;
+        stored.ticket = stored.ticket & SERVED_READS | self.last_ticket;
         self.history.push(stored.charged_to, stored.ticket, scope, stored.bytes);
     }
 

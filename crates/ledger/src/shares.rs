@@ -11,16 +11,22 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::lookalikes::Lookalikes;
 use crate::routes::Mirrors;
 use crate::scopes::weight;
-use crate::table::Paged;
+use crate::table::{Paged, Slot};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Share {
     pub name: Name,
-    pub owner: DeviceRef,
+    /// Fixed when the share is made. Devices tell their copies of two shares of one name apart by it.
+    pub creator: Name,
+    /// Published the newest version and serves it in place. The share counts against its quotas.
+    pub publisher: DeviceRef,
+    /// Sorted, and none is removed. Empty only after a restore that trusted none of them.
+    pub owners: Vec<DeviceRef>,
     pub newest: Version,
-    /// The owner is among them, for everything.
+    /// The publisher is among them, for everything, unless it is no owner and was dismissed.
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub appointments: imbl::OrdMap<DeviceRef, Scope>,
     /// The appointments of running peers, by path.
@@ -33,6 +39,16 @@ pub struct Shares {
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub by_name: imbl::OrdMap<Name, ShareId>,
     pub by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
+    pub by_owner: imbl::OrdSet<(DeviceRef, ShareId)>,
+    /// The records of capabilities that have no parent.
+    pub grants: imbl::OrdSet<(ShareId, Slot)>,
+    pub lookalikes: Lookalikes,
+}
+
+impl Share {
+    pub fn is_owner(&self, device: DeviceRef) -> bool {
+        self.owners.contains(&device)
+    }
 }
 
 impl Shares {
@@ -54,19 +70,51 @@ impl Shares {
         self[share].appointments.get(&peer)
     }
 
-    /// The shares, from `first` on, that `peer` owns or is appointed to.
+    /// Whether the appointment of `peer` covers all of `scope`.
+    pub fn is_appointed_to(&self, share: ShareId, peer: DeviceRef, scope: &Scope) -> bool {
+        self.appointment(share, peer).is_some_and(|own| own.first_outside(scope).is_none())
+    }
+
+    /// The shares, from `first` on, that `peer` publishes or mirrors.
     pub fn served_by(&self, peer: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
         self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
     }
 
-    /// Those of them that it does not own.
+    /// Those of them that it does not publish.
     pub fn mirrored_by(&self, peer: DeviceRef) -> impl Iterator<Item = ShareId> {
-        self.served_by(peer, 0).filter(move |share| self[*share].owner != peer)
+        self.served_by(peer, 0).filter(move |share| self[*share].publisher != peer)
     }
 
-    /// The same shares and appointments, with no peer running.
+    /// The shares, from `first` on, that `device` owns.
+    pub fn owned_by(&self, device: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
+        self.by_owner.range((device, first)..=(device, ShareId::MAX)).map(|(_, share)| *share)
+    }
+
+    /// The share's capabilities that have no parent, live or revoked.
+    pub fn grants_of(&self, share: ShareId) -> impl Iterator<Item = Slot> {
+        self.grants.range((share, 0)..=(share, Slot::MAX)).map(|(_, slot)| *slot)
+    }
+
+    /// Says whether that changed anything.
+    pub fn set_owner(&mut self, share: ShareId, device: DeviceRef, owns: bool) -> bool {
+        let owners = &mut self.all[share].owners;
+        match (owners.binary_search(&device), owns) {
+            (Err(at), true) => {
+                owners.insert(at, device);
+                self.by_owner.insert((device, share));
+            }
+            (Ok(at), false) => {
+                owners.remove(at);
+                self.by_owner.remove(&(device, share));
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// The same shares and appointments, with no peer running and no capability.
     pub fn restored(&self) -> Self {
-        let mut shares = self.clone();
+        let mut shares = Self { grants: Default::default(), ..self.clone() };
         (0..self.count()).for_each(|share| shares.all[share].mirrors = Mirrors::default());
         shares
     }
@@ -75,41 +123,80 @@ impl Shares {
 impl Ledger {
     pub(crate) fn publish(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         name: &Name,
         newest: Version,
     ) -> Result<Done, Refusal> {
         let share = if self.shares.by_name.contains_key(name) {
-            self.owned_share(call.by, name, "publish a version of it")?
-        } else {
-            self.require_room_for_share(call.by)?;
-            self.devices.owned[call.by].shares += 1;
-            let (appointments, mirrors) = Default::default();
-            let share = Share { name: name.clone(), owner: call.by, newest, appointments, mirrors };
-            let share = self.shares.all.push(share);
-            self.shares.by_name.insert(name.clone(), share);
-            self.set_appointment(share, call.by, Some(Scope::everything()));
+            let share = self.owned_share(call.by, name, "publish a version of it")?;
+            self.become_publisher(call, share)?;
             share
+        } else {
+            self.create_share(call.by, name, newest)?
         };
         self.shares.all[share].newest = newest;
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))
     }
 
+    fn create_share(
+        &mut self,
+        by: DeviceRef,
+        name: &Name,
+        newest: Version,
+    ) -> Result<ShareId, Refusal> {
+        self.shares.lookalikes.require_distinct(name, "share")?;
+        self.require_room_for_share(by)?;
+        self.devices.owned[by].shares += 1;
+        let share = self.shares.all.push(Share {
+            name: name.clone(),
+            creator: self.devices[by].name.clone(),
+            publisher: by,
+            owners: Vec::new(),
+            newest,
+            appointments: Default::default(),
+            mirrors: Default::default(),
+        });
+        self.shares.by_name.insert(name.clone(), share);
+        self.shares.lookalikes.insert(name);
+        self.shares.set_owner(share, by, true);
+        self.set_appointment(share, by, Some(Scope::everything()));
+        Ok(share)
+    }
+
+    /// The last publisher stays on as a mirror if it is still an owner. Otherwise it is dismissed,
+    /// since a mirror may fetch every new version.
+    fn become_publisher(&mut self, call: &mut Call, share: ShareId) -> Result<(), Refusal> {
+        let last = self.shares[share].publisher;
+        if last != call.by {
+            self.move_charges(share, call.by)?;
+            self.shares.all[share].publisher = call.by;
+            if !self.shares[share].is_owner(last) {
+                self.dismiss_peer(call, share, last);
+            }
+        }
+        self.set_appointment(share, call.by, Some(Scope::everything()));
+        Ok(())
+    }
+
     pub(crate) fn appoint(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         share: &Name,
         peer: &Name,
         scope: &Scope,
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, share, "appoint its peers")?;
-        let peer = self.not_the_owner(share, self.devices.member(peer)?)?;
+        let peer = self.devices.member(peer)?;
+        if self.shares[share].publisher == peer {
+            return Err(is_the_publisher());
+        }
         self.require_room_for_appointment(share, peer, scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
-        let (device, share, scope) =
-            (Some(peer), Some(share), Some(self.scopes.intern(call.by, scope)));
-        self.record(Row { device, share, scope, ..Row::new(call, AuditAction::Appointed) });
+        let appointed = Some(self.scopes.intern(call.by, scope));
+        let row = Row::new(call, AuditAction::Appointed);
+        self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
+        self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
     }
 
@@ -121,16 +208,43 @@ impl Ledger {
         peer: &Name,
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, share, "dismiss its peers")?;
-        let peer = self.not_the_owner(share, self.devices.named(peer)?)?;
-        if self.shares.appointment(share, peer).is_none() {
-            return Ok(Done::Ok);
+        let peer = self.devices.named(peer)?;
+        if self.shares[share].publisher == peer && self.shares[share].is_owner(peer) {
+            return Err(is_the_publisher());
         }
-        self.end_appointment(call, share, peer);
-        let held = self.caps.held_by(peer, 0);
-        let issued =
-            held.filter(|cap| self.caps[*cap].for_mirror && self.caps[*cap].share == share);
-        self.revoke_all(call, issued.collect());
+        self.dismiss_peer(call, share, peer);
         Ok(Done::Ok)
+    }
+
+    fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        if self.shares.appointment(share, peer).is_some() {
+            self.end_appointment(call, share, peer);
+            self.revoke_beyond_appointment(call, share, peer);
+        }
+    }
+
+    /// Revokes the capabilities that `peer` has for copying paths that it is not appointed to.
+    pub(crate) fn revoke_beyond_appointment(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+        peer: DeviceRef,
+    ) {
+        let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].revoked);
+        let beyond = live.filter(|cap| {
+            !self.shares.is_appointed_to(share, peer, &self.scopes[self.caps[*cap].scope])
+        });
+        self.revoke_all(call, beyond.collect());
+    }
+
+    /// The capabilities that `peer` has, or had, for copying `share`.
+    pub(crate) fn held_for_mirroring(
+        &self,
+        share: ShareId,
+        peer: DeviceRef,
+    ) -> impl Iterator<Item = Slot> {
+        let held = self.caps.held_by(peer, 0);
+        held.filter(move |cap| self.caps[*cap].for_mirror && self.caps[*cap].share == share)
     }
 
     pub(crate) fn end_appointment(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
@@ -145,21 +259,6 @@ impl Ledger {
         for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {
             self.set_appointment(share, peer, None);
         }
-    }
-
-    /// The share of that name, if `by` owns it.
-    pub(crate) fn owned_share(
-        &self,
-        by: DeviceRef,
-        name: &Name,
-        action: &str,
-    ) -> Result<ShareId, Refusal> {
-        let share = self.shares.named(name)?;
-        if self.shares[share].owner == by {
-            return Ok(share);
-        }
-        let owner = &self.devices[self.shares[share].owner].name;
-        Err(Refusal::Denied(format!("only `{owner}`, which owns `{name}`, may {action}")))
     }
 
     /// Records where `peer` listens, or that it does not, and keeps routes in step.
@@ -189,13 +288,12 @@ impl Ledger {
             self.shares.by_peer.insert((peer, share));
         }
     }
+}
 
-    fn not_the_owner(&self, share: ShareId, peer: DeviceRef) -> Result<DeviceRef, Refusal> {
-        if self.shares[share].owner != peer {
-            return Ok(peer);
-        }
-        Err(Refusal::BadInput("a share's owner always serves all of it; name another peer".into()))
-    }
+fn is_the_publisher() -> Refusal {
+    let fault =
+        "that device published the newest version and serves it in place; name another peer";
+    Refusal::BadInput(fault.into())
 }
 
 impl Index<ShareId> for Shares {

@@ -215,6 +215,6 @@ impl Keeper {
 
     async fn record_title(&self, name: &Name) -> Result<(), Refusal> {
         let share = self.client.share(name.clone()).await?;
-        Titles::new(&self.home).record(&self.client, name, share.id, &share.owner).await
+        Titles::new(&self.home).record(&self.client, name, share.id, &share.creator).await
     }
 }

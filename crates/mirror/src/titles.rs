@@ -77,7 +77,7 @@ impl<'a> Titles<'a> {
             };
             let Some(id) = title.id else { continue };
             let stands = match client.share(name.clone()).await {
-                Ok(ShareView { id: now, owner, .. }) => now == id && owner == title.owner,
+                Ok(ShareView { id: now, creator, .. }) => now == id && creator == title.owner,
                 Err(Refusal::NoSuchName(_)) => false,
                 Err(refusal) => return Err(refusal),
             };

@@ -20,15 +20,20 @@ pub enum Command {
     Invite { name: Name, secret_hash: Hash, admin: bool },
     /// `Joined`. The only command open to a key that the group does not know.
     Join { secret: [u8; 32] },
-    /// `Revoked`. With `destroyed`, what the device held as a peer is forfeited.
-    RemoveDevice { name: Name, destroyed: bool },
-    /// `Published`. Creates a share, or makes `version` the newest of the caller's own.
+    /// `Removed`. With `destroyed`, what the device held as a peer is forfeited. The shares that
+    /// only it owns pass to `heir` as they are, or else to the caller with no grant or mirror left.
+    RemoveDevice { name: Name, destroyed: bool, heir: Option<Name> },
+    /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
+    /// The caller becomes its publisher.
     Publish { share: Name, version: Version },
-    /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment.
+    /// `Ok`. For the share's owners and administrators. At least one owner must be left.
+    ChangeOwners { share: Name, add: Vec<Name>, remove: Vec<Name> },
+    /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment. Revokes
+    /// the capabilities that it has for copying anything else.
     Appoint { share: Name, peer: Name, scope: Scope },
     /// `Ok`. Ends an appointment, and revokes the capabilities issued for it.
     Dismiss { share: Name, peer: Name },
-    /// `Issued`. Root capabilities for the share's newest version. Only the owner may, except that
+    /// `Issued`. Root capabilities for the share's newest version. Only an owner may, except that
     /// a mirror may grant itself one leaf `for_mirror`, within its appointment.
     Grant { share: Name, issue: Issue, for_mirror: bool },
     /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says.
@@ -87,6 +92,11 @@ pub enum Done {
     /// In the order of [`Issue::to`].
     Issued(Vec<CapId>),
     Revoked(Receipt),
+    Removed {
+        receipt: Receipt,
+        /// The shares that this call passed on, up to [`crate::limits::PAGE_ROWS`].
+        shares: Vec<Name>,
+    },
     Renewed {
         cap: CapId,
         receipt: Receipt,

@@ -31,13 +31,16 @@ pub const CONNECTIONS: usize = 16_384;
 /// Most rows in one page of an answer from the group.
 pub const PAGE_ROWS: usize = 2_048;
 
-/// Most shares that one device owns.
+/// Most shares whose newest version one device published.
 pub const SHARES_OWNED: usize = 10_000;
 
-/// Most capabilities for the shares of one owner that are live or still have units out.
+/// Most owners of one share.
+pub const OWNERS: usize = 64;
+
+/// Most capabilities for the shares of one publisher that are live or still have units out.
 pub const CAPABILITIES_OWNED: usize = 4_000_000;
 
-/// Most bytes in the scopes of the appointments to the shares of one owner.
+/// Most bytes in the scopes of the appointments to the shares of one publisher.
 pub const APPOINTED_BYTES: usize = 256 << 20;
 
 /// A mirror that has this many capabilities for copying a share may not grant itself another.

@@ -19,7 +19,8 @@ pub enum Query {
     Holdings { cursor: u64 },
     /// `Capabilities`: the subtree, each parent before its children.
     Tree { cap: CapId, cursor: u64 },
-    /// `Outstanding`: what is still out under revoked capabilities of this holder.
+    /// `Outstanding`: what is still out under revoked capabilities of this holder, and under all
+    /// that its removal revoked.
     OutstandingFor(Name),
     /// `Routes`. For the holder, even once revoked. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
@@ -34,6 +35,8 @@ pub enum Query {
     Myself,
     /// `Devices`.
     Devices { only_peers: bool, cursor: u64 },
+    /// `Keys`: the removed devices, in the order of removal. The cursor is how many to skip.
+    RemovedKeys { cursor: u64 },
     /// `Audit`: oldest first, and only what concerns the caller unless it is an administrator.
     Audit { cap: Option<CapId>, device: Option<Name>, cursor: u64 },
 }
@@ -52,6 +55,7 @@ pub enum Answer {
     Device(DeviceView),
     Devices(Page<DeviceView>),
     Audit(Page<AuditRecord>),
+    Keys(Page<DeviceId>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -119,7 +123,7 @@ pub struct Routes {
     pub complete: bool,
 }
 
-/// A serving peer and what it is appointed to. A share's owner is appointed to all of it.
+/// A serving peer and what it is appointed to. A share's publisher is appointed to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
     pub name: Name,
@@ -133,9 +137,14 @@ pub struct Mirror {
 pub struct ShareView {
     pub id: ShareId,
     pub name: Name,
-    pub owner: Name,
+    /// The name that the device had which made the share. It never changes.
+    pub creator: Name,
+    /// The device that published the newest version. It serves that in place, and is no mirror.
+    pub publisher: Name,
+    /// Who may publish, grant, top up and appoint, in the order of joining.
+    pub owners: Vec<Name>,
     pub newest: Version,
-    /// All of them for the owner and administrators, up to a page; otherwise the caller's own.
+    /// All of them for owners and administrators, up to a page; otherwise the caller's own.
     pub appointments: Vec<(Name, Scope)>,
 }
 
@@ -164,7 +173,8 @@ pub struct AuditRecord {
     pub at_unix_ms: u64,
     pub by: Name,
     pub action: AuditAction,
-    /// The holder, or the device that was admitted, removed, appointed or dismissed.
+    /// The holder, or the device that was admitted, removed, appointed, dismissed, or made or
+    /// unmade an owner.
     pub device: Option<Name>,
     pub share: Option<Name>,
     pub cap: Option<CapId>,
@@ -192,4 +202,6 @@ pub enum AuditAction {
     ToppedUp,
     Renewed,
     Revoked,
+    OwnerAdded,
+    OwnerRemoved,
 }

@@ -53,6 +53,18 @@ pub struct Notice {
     pub updates: Vec<Update>,
 }
 
+impl Notice {
+    /// Tells `run` that some device was removed, so that it asks which, and closes its connections.
+    pub fn of_removal(run: RunId) -> Self {
+        Self { run, answers: None, superseded: false, updates: Vec::new() }
+    }
+
+    /// Whether [`Self::of_removal`] made it.
+    pub fn is_of_removal(&self) -> bool {
+        *self == Self::of_removal(self.run)
+    }
+}
+
 /// The ledger's view of one line.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Update {

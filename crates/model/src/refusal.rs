@@ -89,6 +89,13 @@ impl Refusal {
         Self::BadInput(format!("too many {what}: the limit is {limit}"))
     }
 
+    /// What a device is told once it has been removed.
+    pub fn removed() -> Self {
+        let fault =
+            "this device was removed from the group; ask an administrator to invite a new one";
+        Self::Denied(fault.into())
+    }
+
     /// What the caller should make of it.
     pub fn outcome(&self) -> Outcome {
         match self {

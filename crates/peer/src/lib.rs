@@ -1,9 +1,11 @@
 //! The serving peer. It answers holders' reads from a content source, and spends a unit on each.
 
 mod lock;
+mod removals;
 mod session;
 mod till;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,12 +20,13 @@ use countdown_model::read::FromPeer;
 use countdown_model::{Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Group, Listener};
 pub use lock::MachineLock;
+use removals::Removals;
 use serde::{Deserialize, Serialize};
 use session::Session;
 use till::Till;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a stopping peer tries to give its units back. What it keeps is forfeited.
@@ -66,6 +69,7 @@ struct Shared {
     till: Till,
     source: Arc<dyn Source>,
     nudge: Notify,
+    removals: Removals,
     bytes_sent: AtomicU64,
     refused: AtomicU64,
     connections: AtomicU64,
@@ -103,13 +107,16 @@ impl Peer {
             till: Till::new(budget),
             source,
             nudge: Notify::new(),
+            removals: Removals::default(),
             bytes_sent: 0.into(),
             refused: 0.into(),
             connections: 0.into(),
         });
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
         let pumped = shared.clone();
-        refilling.spawn_on(async move { pumped.till.pump(link).await }, &refills);
+        refilling.spawn_on(async move { pumped.till.pump(link, &pumped.removals).await }, &refills);
+        let (told, asked) = (shared.clone(), group.clone());
+        serving.spawn(async move { told.removals.follow(&asked).await });
         serving.spawn(accept(listener, shared.clone()));
         Ok(Self { address, run, group, shared, serving, _refilling: refilling })
     }
@@ -141,9 +148,18 @@ impl Peer {
         self.shared.nudge.notified().await;
     }
 
-    /// Returns when the run can serve no more, as when another has taken over. Call [`Self::stop`].
+    /// Returns when the run can serve no more, because another has taken over or the device was
+    /// removed. Call [`Self::stop`].
     pub async fn ended(&self) -> Refusal {
-        self.shared.till.closed().await
+        let refusal = self.shared.till.closed().await;
+        // The ledger stops a run in the same words for both causes.
+        loop {
+            match self.group.query(Query::Myself).await {
+                Err(Refusal::NoMajority) => {}
+                Err(denied @ Refusal::Denied(_)) => return denied,
+                _ => return refusal,
+            }
+        }
     }
 
     /// Stops serving, gives back every unit, and tells the group that the run is over.
@@ -193,18 +209,38 @@ async fn register(
 }
 
 async fn accept(mut listener: Listener, shared: Arc<Shared>) {
-    let mut sessions = JoinSet::new();
-    while let Some(mut connection) = listener.accept().await {
-        while sessions.try_join_next().is_some() {}
-        if sessions.len() < limits::CONNECTIONS {
-            sessions.spawn(Session::new(connection, shared.clone()).run());
+    let (mut sessions, mut holders) = (JoinSet::new(), BTreeMap::new());
+    let mut removed = shared.removals.keys();
+    loop {
+        let mut connection = tokio::select! {
+            biased;
+            _ = removed.changed() => {
+                let removed = removed.borrow();
+                let gone = holders.values().filter(|(holder, _)| removed.contains(holder));
+                gone.for_each(|(_, session)| AbortHandle::abort(session));
+                continue;
+            }
+            Some(ended) = sessions.join_next_with_id() => {
+                holders.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                continue;
+            }
+            connection = listener.accept() => match connection {
+                Some(connection) => connection,
+                None => return,
+            },
+        };
+        let holder = connection.remote;
+        let refusal = if removed.borrow().contains(&holder) {
+            Refusal::removed()
+        } else if sessions.len() >= limits::CONNECTIONS {
+            let limit = limits::CONNECTIONS;
+            Refusal::Unavailable(format!("the peer has {limit} connections, its limit; try later"))
+        } else {
+            let session = sessions.spawn(Session::new(connection, shared.clone()).run());
+            holders.insert(session.id(), (holder, session));
             continue;
-        }
-        let full = FromPeer::Closing(Refusal::Unavailable(format!(
-            "the peer has {} connections, its limit; try later",
-            limits::CONNECTIONS
-        )));
+        };
         // A new connection's buffer has room, so this does not wait.
-        let _ = timeout(Duration::ZERO, connection.writer.send(&full)).await;
+        let _ = timeout(Duration::ZERO, connection.writer.send(&FromPeer::Closing(refusal))).await;
     }
 }

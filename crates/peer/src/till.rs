@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::removals::Removals;
+
 /// A read that waits for a unit: where it is kept, and whom to tell.
 pub struct Waiter {
     pub slot: usize,
@@ -82,11 +84,12 @@ impl Till {
     }
 
     /// Feeds the budget its notices and its time, and sends its batches.
-    pub async fn pump(&self, mut link: RefillLink) {
+    pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
         let mut timer = pin!(sleep_until(self.epoch));
-        let mut event = None;
+        // A new run has heard nothing yet, like one whose link has moved.
+        let mut event = Some(RefillEvent::Moved);
         loop {
-            let wake = self.turn(event, &mut link).map(|at| self.epoch + at);
+            let wake = self.turn(event, &mut link, removals).map(|at| self.epoch + at);
             if let Some(wake) = wake.filter(|wake| *wake != timer.deadline()) {
                 timer.as_mut().reset(wake);
             }
@@ -99,13 +102,22 @@ impl Till {
         }
     }
 
-    fn turn(&self, first: Option<RefillEvent>, link: &mut RefillLink) -> Option<Time> {
+    fn turn(
+        &self,
+        first: Option<RefillEvent>,
+        link: &mut RefillLink,
+        removals: &Removals,
+    ) -> Option<Time> {
         let Drawer { budget, pump_at } = &mut *self.drawer.lock();
         let now = self.epoch.elapsed();
         for event in first.into_iter().chain(std::iter::from_fn(|| link.try_next())) {
             match event {
+                RefillEvent::Notice(notice) if notice.is_of_removal() => removals.refresh(),
                 RefillEvent::Notice(notice) => budget.handle_notice(now, notice),
-                RefillEvent::Moved => budget.resynchronise(now),
+                RefillEvent::Moved => {
+                    budget.resynchronise(now);
+                    removals.refresh();
+                }
             }
         }
         deliver(budget, now);

@@ -112,7 +112,8 @@ async fn a_founder_that_was_removed_cannot_make_itself_a_member() {
     let secret_hash = Hash(blake3::hash(&secret).into());
     command(&group, Command::Invite { name: name("heir"), secret_hash, admin: true }).await;
     command(&heir, Command::Join { secret }).await;
-    command(&heir, Command::RemoveDevice { name: name("admin"), destroyed: false }).await;
+    command(&heir, Command::RemoveDevice { name: name("admin"), destroyed: false, heir: None })
+        .await;
     cluster.agree().await;
 
     let mut roster = group.roster();

@@ -3,12 +3,15 @@
 //! Parked requests and the results of recent commands are dropped. Only a process that speaks the
 //! old protocol could ask after them, and none can connect.
 
+use std::collections::BTreeSet;
+
 use countdown_model::command::{Version, Whereabouts};
 use countdown_model::query::{AuditAction, Units};
 
 use crate::audit::{Row, Trail};
 use crate::caps::{Cap, Caps, Subtree};
-use crate::devices::{Device, Devices, Invitation};
+use crate::command::Call;
+use crate::devices::{Device, DeviceRef, Devices, Invitation};
 use crate::format2 as old;
 use crate::quotas::Owned;
 use crate::routes::Mirrors;
@@ -21,7 +24,7 @@ use crate::{Ledger, Totals};
 pub(super) fn ledger(old: &old::Ledger) -> Ledger {
     let mut new = Ledger {
         devices: devices(&old.devices),
-        shares: shares(&old.shares, &old.devices),
+        shares: shares(&old.shares, &old.devices, &old.caps),
         scopes: scopes(&old.scopes),
         caps: caps(&old.caps),
         runs: old.runs.map(run),
@@ -38,7 +41,37 @@ pub(super) fn ledger(old: &old::Ledger) -> Ledger {
         place_window(old, leaf, &mut new);
     }
     old.runs.iter().for_each(|(run, _)| new.forget_run_if_done(run));
+    finish_removals(&mut new);
+    finish_narrowings(&mut new);
     new
+}
+
+/// Format 2 left a removed device owning its shares, with their grants and mirrors. They now pass
+/// to an administrator, as they do at a removal that names no heir.
+fn finish_removals(new: &mut Ledger) {
+    for device in new.devices.removed.clone() {
+        // Only a restore that trusted nobody leaves no administrator.
+        let admin = new.remaining_admin(0, device);
+        let mut call = upgrade_call(new, admin.unwrap_or(device));
+        let shares = new.pass_on_shares(&call, device, admin);
+        new.end_access(&mut call, device, &shares);
+    }
+}
+
+/// Format 2 left a mirror its capabilities for paths that it was no longer appointed to.
+fn finish_narrowings(new: &mut Ledger) {
+    let records = new.caps.records().filter(|(_, cap)| cap.for_mirror && !cap.revoked);
+    for (share, peer) in records.map(|(_, cap)| (cap.share, cap.holder)).collect::<BTreeSet<_>>() {
+        let mut call = upgrade_call(new, new.shares[share].publisher);
+        new.revoke_beyond_appointment(&mut call, share, peer);
+    }
+}
+
+/// Its audit rows get the place and time of the last one. No peer is connected to hear its pushes.
+fn upgrade_call(new: &Ledger, by: DeviceRef) -> Call {
+    let last = new.audit.rows_from(new.audit.next_row.saturating_sub(1)).next();
+    let (position, at_unix_ms) = last.map_or((0, 0), |(_, row)| (row.position, row.at_unix_ms));
+    Call { position, at_unix_ms, by, outbox: Default::default() }
 }
 
 /// Puts each unit of a leaf's window on a line. A line that had no seat keeps its own. The rest
@@ -140,6 +173,7 @@ fn devices(old: &old::devices::Devices) -> Devices {
             latest_run: old.latest_run,
             address: old.address.clone(),
             runs: old.runs.clone(),
+            closed_grants: Vec::new(),
         }),
         owned: old.owned.map(|old| Owned {
             shares: old.shares,
@@ -148,14 +182,20 @@ fn devices(old: &old::devices::Devices) -> Devices {
         }),
         invitations: old.invitations.iter().map(invitation).collect(),
         reads: old.reads.clone(),
-        removed: old.removed,
+        removed: old.all.iter().filter(|(_, old)| old.removed).map(|(device, _)| device).collect(),
+        lookalikes: old.by_name.keys().chain(old.invited.keys()).collect(),
         by_key: old.by_key.clone(),
         by_name: old.by_name.clone(),
         invited: old.invited.clone(),
     }
 }
 
-fn shares(old: &old::shares::Shares, devices: &old::devices::Devices) -> Shares {
+fn shares(
+    old: &old::shares::Shares,
+    devices: &old::devices::Devices,
+    caps: &old::caps::Caps,
+) -> Shares {
+    let grants = caps.records().filter(|(_, cap)| cap.parent.is_none());
     let share = |old: &old::shares::Share| {
         let mut mirrors = Mirrors::default();
         for (peer, scope) in &old.appointments {
@@ -164,13 +204,22 @@ fn shares(old: &old::shares::Shares, devices: &old::devices::Devices) -> Shares 
         let old::messages::Version { root, files, bytes } = old.newest;
         Share {
             name: old.name.clone(),
-            owner: old.owner,
+            creator: devices[old.owner].name.clone(),
+            publisher: old.owner,
+            owners: vec![old.owner],
             appointments: old.appointments.clone(),
             newest: Version { root, files, bytes },
             mirrors,
         }
     };
-    Shares { all: old.all.map(share), by_name: old.by_name.clone(), by_peer: old.by_peer.clone() }
+    Shares {
+        all: old.all.map(share),
+        by_name: old.by_name.clone(),
+        by_peer: old.by_peer.clone(),
+        by_owner: old.all.iter().map(|(id, share)| (share.owner, id)).collect(),
+        grants: grants.map(|(slot, cap)| (cap.share, slot)).collect(),
+        lookalikes: old.by_name.keys().collect(),
+    }
 }
 
 fn scopes(old: &old::scopes::Scopes) -> Scopes {
@@ -195,7 +244,8 @@ fn trail(old: &old::audit::Trail) -> Trail {
         rows: old.rows.map(row),
         next_row: old.next_row,
         by_number: old.by_number.clone(),
-        by_author: old.by_author.clone(),
+        recent: old.by_author.clone(),
+        ..Trail::default()
     }
 }
 
@@ -228,5 +278,6 @@ fn row(old: &old::audit::Row) -> Row {
         parent: old.parent,
         units: old.units,
         served: old.served,
+        used: old.served > 0,
     }
 }

@@ -38,7 +38,6 @@ fn removal_revokes_all_that_a_device_holds_and_shuts_it_out() {
     assert_eq!(world.ledger.standing(key("ann")), Standing::Removed);
     assert!(world.query("ann", Query::Myself).is_err());
     assert!(world.ask("owner", grant(issue(&["ann"], 1))).is_err());
-    assert!(world.ask("admin", invite("ann")).is_err());
     assert!(world.ask("admin", remove("admin", false)).is_err());
 }
 

@@ -52,7 +52,7 @@ pub fn invite(device: &str) -> Command {
 }
 
 pub fn remove(device: &str, destroyed: bool) -> Command {
-    Command::RemoveDevice { name: name(device), destroyed }
+    Command::RemoveDevice { name: name(device), destroyed, heir: None }
 }
 
 /// A report on line 1 that wants no spare units.
@@ -132,7 +132,9 @@ impl World {
     }
 
     pub fn receipt(&mut self, by: &str, command: Command) -> Receipt {
-        let Done::Revoked(receipt) = self.ok(by, command) else { panic!("no receipt") };
+        let (Done::Revoked(receipt) | Done::Removed { receipt, .. }) = self.ok(by, command) else {
+            panic!("no receipt")
+        };
         receipt
     }
 

@@ -1,0 +1,121 @@
+//! Who owns each share, and what becomes of a share when its last owner is removed.
+
+use std::collections::BTreeSet;
+
+use countdown_model::command::Done;
+use countdown_model::limits::OWNERS;
+use countdown_model::query::AuditAction;
+use countdown_model::{Name, Refusal, ShareId};
+
+use crate::Ledger;
+use crate::audit::Row;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::table::Slot;
+
+impl Ledger {
+    /// Safe to repeat. What a former owner granted stays, as does an appointment that it has.
+    pub(crate) fn change_owners(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        add: &[Name],
+        remove: &[Name],
+    ) -> Result<Done, Refusal> {
+        let share = if self.devices[call.by].admin {
+            self.shares.named(name)?
+        } else {
+            self.owned_share(call.by, name, "change its owners")?
+        };
+        let added: BTreeSet<_> =
+            add.iter().map(|name| self.devices.member(name)).collect::<Result<_, _>>()?;
+        let removed: BTreeSet<_> =
+            remove.iter().map(|name| self.devices.named(name)).collect::<Result<_, _>>()?;
+        if let Some(&both) = added.intersection(&removed).next() {
+            let both = &self.devices[both].name;
+            return Err(Refusal::BadInput(format!(
+                "`{both}` is both added and removed; choose one"
+            )));
+        }
+        let staying = self.shares[share].owners.iter().filter(|owner| !removed.contains(owner));
+        let owners = staying.chain(&added).collect::<BTreeSet<_>>().len();
+        if owners == 0 {
+            return Err(Refusal::BadInput(format!("`{name}` would have no owner; add another")));
+        }
+        if owners > OWNERS {
+            return Err(Refusal::over_limit("owners of a share", OWNERS));
+        }
+        added.into_iter().for_each(|device| self.set_owner(call, share, device, true));
+        removed.into_iter().for_each(|device| self.set_owner(call, share, device, false));
+        Ok(Done::Ok)
+    }
+
+    /// The share of that name, if `by` owns it.
+    pub(crate) fn owned_share(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        action: &str,
+    ) -> Result<ShareId, Refusal> {
+        let share = self.shares.named(name)?;
+        if self.shares[share].is_owner(by) {
+            return Ok(share);
+        }
+        Err(Refusal::Denied(format!(
+            "only the owners of `{name}` may {action}; `countdown owners {name}` lists them"
+        )))
+    }
+
+    /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.
+    pub(crate) fn pass_on_shares(
+        &mut self,
+        call: &Call,
+        device: DeviceRef,
+        heir: Option<DeviceRef>,
+    ) -> Vec<ShareId> {
+        let mut passed = Vec::new();
+        for share in self.shares.owned_by(device, 0).collect::<Vec<_>>() {
+            self.set_owner(call, share, device, false);
+            if self.shares[share].owners.is_empty() {
+                heir.into_iter().for_each(|heir| self.set_owner(call, share, heir, true));
+                passed.push(share);
+            }
+        }
+        passed
+    }
+
+    /// Ends every appointment to `share`, and returns its grants for the caller to revoke.
+    pub(crate) fn close_share(&mut self, call: &mut Call, share: ShareId) -> Vec<Slot> {
+        for peer in self.shares[share].appointments.keys().copied().collect::<Vec<_>>() {
+            self.end_appointment(call, share, peer);
+        }
+        self.shares.grants_of(share).collect()
+    }
+
+    /// For a restored ledger. The device keeps the shares that it publishes, as it has their files.
+    pub(crate) fn drop_ownerships(&mut self, device: DeviceRef) {
+        for share in self.shares.owned_by(device, 0).collect::<Vec<_>>() {
+            self.shares.set_owner(share, device, self.shares[share].publisher == device);
+        }
+    }
+
+    /// Whether every owner is a member, and the indexes of owners and grants are right.
+    pub(crate) fn owners_add_up(&self) -> bool {
+        let listed = (0..self.shares.count())
+            .flat_map(|share| self.shares[share].owners.iter().map(move |owner| (*owner, share)));
+        let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let indexed = members
+            .flat_map(|device| self.shares.owned_by(device, 0).map(move |share| (device, share)));
+        let grants = self.caps.records().filter(|(_, cap)| cap.parent.is_none());
+        let grants: BTreeSet<_> = grants.map(|(slot, cap)| (cap.share, slot)).collect();
+        listed.collect::<BTreeSet<_>>().into_iter().eq(indexed)
+            && grants.iter().eq(&self.shares.grants)
+    }
+
+    fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
+        if self.shares.set_owner(share, device, owns) {
+            let action = if owns { AuditAction::OwnerAdded } else { AuditAction::OwnerRemoved };
+            self.record(Row { device: Some(device), share: Some(share), ..Row::new(call, action) });
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Removing a device, which ends all access that it had or alone answered for.
+
+use countdown_model::command::{Done, Receipt};
+use countdown_model::limits::PAGE_ROWS;
+use countdown_model::query::AuditAction;
+use countdown_model::refill::Notice;
+use countdown_model::{Name, Refusal, ShareId};
+
+use crate::Ledger;
+use crate::audit::Row;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::outbox::Outbox;
+use crate::table::Slot;
+
+impl Ledger {
+    /// Also cancels an unused invitation. Safe to repeat, and a repeat may add `destroyed`.
+    pub(crate) fn remove_device(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        destroyed: bool,
+        heir: Option<&Name>,
+    ) -> Result<Done, Refusal> {
+        self.require_admin(call.by, "remove a device")?;
+        if self.withdraw_invitation(call, name) {
+            return Ok(Done::Removed { receipt: Receipt::default(), shares: Vec::new() });
+        }
+        let device = self.devices.named(name)?;
+        let admin = self.remaining_admin(call.by, device).ok_or_else(|| {
+            Refusal::Denied("the last administrator cannot be removed; invite another first".into())
+        })?;
+        let heir = heir.map(|heir| self.devices.member(heir)).transpose()?;
+        if heir == Some(device) {
+            let fault = format!("`{name}` cannot inherit its own shares; name another device");
+            return Err(Refusal::BadInput(fault));
+        }
+        if self.devices.mark_removed(device) {
+            self.set_address(device, None);
+            self.record(Row { device: Some(device), ..Row::new(call, AuditAction::Removed) });
+            // It knows their secrets, and could otherwise come back under a new key.
+            for name in self.devices.invited_by(device) {
+                self.withdraw_invitation(call, &name);
+            }
+            self.tell_peers_of_removal(device, &mut call.outbox);
+        }
+        let units = self.stop_runs(device, |_| destroyed, &mut call.outbox);
+        if destroyed {
+            let row = Row::new(call, AuditAction::Destroyed);
+            self.record(Row { device: Some(device), units, ..row });
+        }
+        let passed = self.pass_on_shares(call, device, heir.or(Some(admin)));
+        let receipt = self.end_access(call, device, if heir.is_none() { &passed } else { &[] });
+        let shares = passed.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone());
+        Ok(Done::Removed { receipt, shares: shares.collect() })
+    }
+
+    /// Closes `shares`, and revokes their grants and all that the removed `device` holds.
+    pub(crate) fn end_access(
+        &mut self,
+        call: &mut Call,
+        device: DeviceRef,
+        shares: &[ShareId],
+    ) -> Receipt {
+        let mut caps: Vec<Slot> =
+            shares.iter().flat_map(|share| self.close_share(call, *share)).collect();
+        let unsettled = caps.iter().filter(|grant| self.caps[**grant].subtree.outstanding > 0);
+        let unsettled: Vec<_> = unsettled.map(|grant| self.caps.id(*grant)).collect();
+        self.devices[device].closed_grants.extend(unsettled);
+        caps.extend(self.caps.held_by(device, 0));
+        let revoked = self.revoke_all(call, caps).revoked;
+        Receipt { revoked, ..self.outstanding_for(device, |_| true) }
+    }
+
+    /// What is out under the revoked capabilities that `device` held or that its removal closed.
+    pub(crate) fn outstanding_for(
+        &self,
+        device: DeviceRef,
+        is_visible: impl Fn(Slot) -> bool,
+    ) -> Receipt {
+        let closed = self.devices[device].closed_grants.iter();
+        let all =
+            self.caps.held_by(device, 0).chain(closed.filter_map(|id| self.caps.slot(*id).ok()));
+        let revoked = all.filter(|slot| self.caps[*slot].revoked && is_visible(*slot));
+        self.receipt(&self.topmost(revoked.collect()))
+    }
+
+    /// An administrator other than `leaving`: `preferred`, or else the one that joined first.
+    pub(crate) fn remaining_admin(
+        &self,
+        preferred: DeviceRef,
+        leaving: DeviceRef,
+    ) -> Option<DeviceRef> {
+        let stays = |device: &DeviceRef| {
+            *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
+        };
+        std::iter::once(preferred).chain(0..self.devices.count()).find(stays)
+    }
+
+    /// The ledger does not know which peers the device is connected to, so it tells them all.
+    fn tell_peers_of_removal(&self, device: DeviceRef, outbox: &mut Outbox) {
+        for (slot, run) in self.runs.iter() {
+            if !run.superseded && run.device != device {
+                let notice = Notice::of_removal(self.runs.serial(slot));
+                outbox.stops.push((self.devices[run.device].key, notice));
+            }
+        }
+    }
+}
