@@ -84,6 +84,7 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
     figures["status"].take();
     figures["is_leader"] = json!(stats.status.role == Role::Leader);
     figures["is_recovering"] = json!(stats.status.role == Role::Recovering);
+    figures["ledger_differs"] = json!(stats.status.ledger_differs);
     figures["term"] = json!(stats.status.term);
     figures["applied"] = json!(stats.status.applied);
     write_figures(&mut page, "countdown_grantor", &figures);

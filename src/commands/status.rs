@@ -90,6 +90,7 @@ impl Status {
         });
         let leader = leader.max().map(|(_, device)| device).filter(|_| peers.is_ok());
         let newest = answers.iter().flatten().map(|status| status.applied).max().unwrap_or(0);
+        let differs = answers.iter().flatten().any(|status| status.ledger_differs);
         let rows = members.into_iter().zip(answers);
         let failure = peers.as_ref().err().cloned();
         let serves = context.home.library_dir().exists();
@@ -110,6 +111,10 @@ impl Status {
                  them may be unaware of a revocation; if this stays so, stop every grantor that \
                  was removed or was started from an old copy of its home"
             )))?;
+        }
+        if differs {
+            let fault = "the grantors' ledgers differ; do as the grantor's line above says";
+            Err(Refusal::Unavailable(fault.into()))?;
         }
         match failure {
             None => Ok(()),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId};
-use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
+use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
@@ -170,25 +170,27 @@ impl<'a> Session<'a> {
                         self.node.departures.clone().take(async {}).await;
                     }
                     let frame = frame?;
-                    if let Some(run) = entry::refilling_run(&frame) {
-                        self.held.push_back((run, frame));
+                    let message = entry::decode_frame(&frame);
+                    if let Ok(ToGrantor::Refill(batch)) = &message {
+                        self.held.push_back((batch.run, frame));
                         pushes.on_batch();
                         continue;
                     }
                     // A peer whose answer is late pings, so no push is held for long.
                     pushes.release().try_for_each(|notice| writer.push(&notice))?;
-                    match decode(&frame) {
-                        Ok((ToGrantor::Ping, _)) => writer.push(&FromGrantor::Pong {
+                    match message {
+                        Ok(ToGrantor::Ping) => writer.push(&FromGrantor::Pong {
                             in_majority: replica.in_majority(),
                             is_leader: replica.is_leader(),
                         })?,
-                        Ok((ToGrantor::Call { id, call }, [])) => {
+                        Ok(ToGrantor::Call { id, call }) => {
                             let bytes = frame.len();
                             call_bytes += bytes;
                             let answer = replica.answer(device, call, frame);
                             calls.push(answer.map(move |answer| (id, bytes, answer)));
                         }
-                        _ => return Ok(Refusal::BadInput("a request is malformed".into())),
+                        Ok(ToGrantor::Refill(_)) => {}
+                        Err(refusal) => return Ok(refusal),
                     }
                 }
             }

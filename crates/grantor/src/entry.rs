@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
-use countdown_model::{DeviceId, Position, RunId, limits};
+use countdown_model::group::ToGrantor;
+use countdown_model::{DeviceId, Position, Refusal, limits};
 use serde::{Deserialize, Serialize};
 
 /// The format of [`Proposal::bundles`] and of the frames inside them.
@@ -77,28 +78,28 @@ pub fn push_item(items: &mut Vec<u8>, by: DeviceId, frame: &[u8]) {
     items.extend(frame);
 }
 
-/// Each frame in `items`, with its sender.
-pub fn items(mut items: &[u8]) -> impl Iterator<Item = (DeviceId, &[u8])> {
+/// Each frame in `items`, with its sender. Ends with `None` if they are cut short.
+pub fn items(mut items: &[u8]) -> impl Iterator<Item = Option<(DeviceId, &[u8])>> {
     std::iter::from_fn(move || {
-        let (by, rest) = items.split_first_chunk()?;
-        let (length, rest) = rest.split_first_chunk()?;
-        let (frame, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        items = rest;
-        Some((DeviceId(*by), frame))
+        let rest = Some(std::mem::take(&mut items)).filter(|rest| !rest.is_empty())?;
+        Some(rest.split_first_chunk().and_then(|(by, rest)| {
+            let (length, rest) = rest.split_first_chunk()?;
+            let frame;
+            (frame, items) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            Some((DeviceId(*by), frame))
+        }))
     })
 }
 
-/// The run that sent `frame`, if it is a refill. Its reports are not decoded.
-pub fn refilling_run(frame: &[u8]) -> Option<RunId> {
-    /// How a `ToGrantor` begins.
-    #[derive(Deserialize)]
-    enum Head {
-        Call,
-        Refill(RunId),
-    }
+/// Decodes a whole frame. One that fails here must never enter the log, since every replica would
+/// stop at it.
+pub fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {
     match postcard::take_from_bytes(frame) {
-        Ok((Head::Refill(run), _)) => Some(run),
-        _ => None,
+        Ok((ToGrantor::Refill(batch), _)) if batch.reports.len() > limits::BATCH_LINES => {
+            Err(Refusal::over_limit("lines in a refill batch", limits::BATCH_LINES))
+        }
+        Ok((message, [])) => Ok(message),
+        _ => Err(Refusal::BadInput("a request is malformed".into())),
     }
 }
 
@@ -110,8 +111,6 @@ impl fmt::Display for Proposal {
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::group::{Call, ToGrantor};
-    use countdown_model::refill::Batch;
 
     use super::*;
 
@@ -138,21 +137,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_refill_names_a_run() {
-        let run = |message| refilling_run(&postcard::to_stdvec(&message).unwrap());
-        let batch = Batch { run: 300, sequence: 1, reports: Vec::new() };
-        assert_eq!(run(ToGrantor::Refill(batch)), Some(300));
-        assert_eq!(run(ToGrantor::Call { id: 1, call: Call::Status }), None);
-        assert_eq!(run(ToGrantor::Ping), None);
-    }
-
-    #[test]
-    fn items_end_quietly_where_they_are_cut_short() {
+    fn items_that_are_cut_short_say_so() {
         let mut bytes = Vec::new();
         push_item(&mut bytes, DeviceId([1; 32]), b"one");
         push_item(&mut bytes, DeviceId([2; 32]), b"two");
         assert_eq!(items(&bytes).count(), 2);
         let cut: Vec<_> = items(&bytes[..bytes.len() - 1]).collect();
-        assert_eq!(cut, [(DeviceId([1; 32]), &b"one"[..])]);
+        assert_eq!(cut, [Some((DeviceId([1; 32]), &b"one"[..])), None]);
     }
 }

@@ -12,6 +12,7 @@ mod attached;
 mod calls;
 mod detector;
 mod devices;
+mod digest;
 mod election;
 mod entry;
 mod founding;
@@ -32,7 +33,7 @@ mod stats;
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use countdown_ledger::Ledger;
 use countdown_model::group::{Endpoint, ReplicaStatus, Roster};
@@ -73,6 +74,8 @@ pub struct GrantorConfig {
     pub vouch: bool,
     /// A snapshot is taken after this much log, or half the last snapshot's size if that is more.
     pub snapshot_bytes: u64,
+    /// How often the replicas compare digests of their ledgers, while the log grows.
+    pub digest_every: Duration,
     /// Milliseconds since 1970, for the audit trail only.
     pub clock: fn() -> u64,
     /// Gives consensus a thread of its own, where it never queues behind devices' connections, and
@@ -110,6 +113,7 @@ impl GrantorConfig {
             vouch: false,
             own_thread: false,
             snapshot_bytes: 32 << 20,
+            digest_every: Duration::from_secs(60),
             clock: || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         }
     }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::digest::Outvoted;
 use crate::members::{self, Members};
 use crate::raft::{self, log::Log};
 use crate::recovery::{self, rule, rule::Trust};
@@ -57,6 +58,8 @@ pub struct Phase {
     pub replica: Option<Arc<Replica>>,
     /// Why there is no replica.
     pub trouble: String,
+    /// A majority held another ledger. It stays up only to say so.
+    pub outvoted: bool,
 }
 
 impl Node {
@@ -134,6 +137,14 @@ impl Node {
             if error.kind() == ErrorKind::Unsupported {
                 return error;
             }
+            if error.get_ref().is_some_and(|cause| cause.is::<Outvoted>()) {
+                tracing::error!("this grantor has stopped: {error}");
+                self.phase.send_modify(|phase| {
+                    (phase.outvoted, phase.trouble) = (true, error.to_string())
+                });
+                self.shut_down().await;
+                return std::future::pending().await;
+            }
             self.counters.disk_failures.add(1);
             self.set_trouble(format!(
                 "it stores and acknowledges nothing ({error}); make room on its disk or repair \
@@ -199,13 +210,14 @@ impl Node {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let Phase { members, log, replica, trouble } = self.phase.borrow().clone();
+        let Phase { members, log, replica, trouble, outvoted } = self.phase.borrow().clone();
         let held_back = || ReplicaStatus {
             role: if members.is_some() { Role::Recovering } else { Role::Learner },
             term: log.and_then(|log| log.term().ok()).unwrap_or(0),
             applied: 0,
             leader: None,
             voters: Vec::new(),
+            ledger_differs: outvoted,
             trouble: Some(trouble),
         };
         replica.map_or_else(held_back, |replica| replica.status())

@@ -75,13 +75,15 @@ impl Replica {
             commands: lane(Traffic::Commands),
             refills: lane(Traffic::Refills),
             counters: node.counters.clone(),
+            digests: Default::default(),
+            unreadable: Mutex::new(None),
         });
         let machine = Machine { core: core.clone(), log: log.clone() };
         let tickets = Tickets::default();
         let dialer = Dialer(members.clone(), tickets.clone());
         let raft = Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
         Ok(Arc::new(Self {
-            raft: raft.map_err(io::Error::other)?,
+            raft: raft.map_err(|fatal| core.cause(io::Error::other(fatal)))?,
             log,
             core,
             shortcut: Shortcut::new(members.network.random(), tickets),
@@ -117,8 +119,11 @@ impl Replica {
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &node.queries);
         tokio::select! {
             biased;
-            error = self.follow_raft() => error,
-            ended = tasks.join_next() => io::Error::other(format!("a task has ended: {ended:?}")),
+            error = self.follow_raft() => self.core.cause(error),
+            error = self.check_digests(node.config.digest_every) => error,
+            ended = tasks.join_next() => {
+                self.core.cause(io::Error::other(format!("a task has ended: {ended:?}")))
+            }
             never = self.take_snapshots(node.config.snapshot_bytes) => never,
             never = self.tend_members(node) => never,
         }
@@ -161,13 +166,15 @@ impl Replica {
         let trouble = "it hears no majority; start the other grantors or mend the network, \
                        or stop this one if it was removed";
         let voters = self.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
+        let difference = self.core.digests.trouble();
         ReplicaStatus {
             role,
             term: self.term(),
             applied: *self.core.position.borrow(),
             leader: self.leader.borrow().filter(|_| in_majority).map(|leader| leader.device),
             voters,
-            trouble: (!in_majority).then(|| trouble.into()),
+            ledger_differs: difference.is_some(),
+            trouble: difference.or((!in_majority).then(|| trouble.into())),
         }
     }
 

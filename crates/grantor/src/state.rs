@@ -7,7 +7,7 @@ use countdown_ledger::format2::{self, Upgradable};
 use countdown_model::command::Done;
 use countdown_model::group::{Call, Roster, ToGrantor};
 use countdown_model::refill::Notice;
-use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal, limits};
+use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_wire::decode;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,8 @@ impl State {
         self.head.applied.index
     }
 
-    /// Applies the next entry. Fails, changing nothing, only if a newer release wrote it.
+    /// Applies the next entry. Fails if this release cannot read all of it, and then the state must
+    /// not be carried on from.
     pub fn apply(&mut self, entry: &Entry) -> io::Result<Effects> {
         let mut effects = Effects::default();
         match &entry.payload {
@@ -95,7 +96,7 @@ impl State {
                 let position = entry.log_id.index;
                 for bundle in &proposal.bundles {
                     match proposal.format {
-                        entry::FORMAT => self.apply_bundle(bundle, position, &mut effects),
+                        entry::FORMAT => self.apply_bundle(bundle, position, &mut effects)?,
                         format2::FORMAT => self.replay_bundle(bundle, position)?,
                         format => return Err(unknown_format("a log entry", format)),
                     }
@@ -109,23 +110,30 @@ impl State {
     /// Whoever waited for a bundle of the last release has gone, so it has no effects.
     fn replay_bundle(&mut self, bundle: &Bundle, position: Position) -> io::Result<()> {
         if self.head.order.admit(bundle, position) {
-            for (by, frame) in entry::items(&bundle.items) {
+            for item in entry::items(&bundle.items) {
+                let (by, frame) = item.ok_or_else(|| unreadable(position))?;
                 self.ledger.replay(position, bundle.at_unix_ms, by, frame)?;
             }
         }
         Ok(())
     }
 
-    fn apply_bundle(&mut self, bundle: &Bundle, position: Position, effects: &mut Effects) {
+    fn apply_bundle(
+        &mut self,
+        bundle: &Bundle,
+        position: Position,
+        effects: &mut Effects,
+    ) -> io::Result<()> {
         let ledger = self.ledger.upgrade();
         if !self.head.order.admit(bundle, position) {
-            return;
+            return Ok(());
         }
         let mut results = Vec::new();
         let out = &mut effects.notices;
-        for (by, frame) in entry::items(&bundle.items) {
-            match postcard::from_bytes(frame) {
-                Ok(ToGrantor::Refill(batch)) if batch.reports.len() <= limits::BATCH_LINES => {
+        for item in entry::items(&bundle.items) {
+            let (by, frame) = item.ok_or_else(|| unreadable(position))?;
+            match entry::decode_frame(frame) {
+                Ok(ToGrantor::Refill(batch)) => {
                     ledger.refill(by, &batch, out);
                     effects.batches += 1;
                     effects.reports += batch.reports.len() as u64;
@@ -134,11 +142,11 @@ impl State {
                     let at = bundle.at_unix_ms;
                     results.push(ledger.command(position, at, by, request, &command, out));
                 }
-                // Refills enter the log undecoded. Every replica skips a malformed one alike.
-                _ => {}
+                _ => return Err(unreadable(position)),
             }
         }
         effects.bundles.push(Applied { lane: bundle.lane, serial: bundle.serial, results });
+        Ok(())
     }
 }
 
@@ -164,6 +172,14 @@ impl Head {
     pub fn meta(&self) -> SnapshotMeta {
         SnapshotMeta { last_log_id: Some(self.applied), last_membership: self.membership.clone() }
     }
+}
+
+fn unreadable(position: Position) -> io::Error {
+    let why = format!(
+        "this release cannot read a request in the log's entry {position}; run the same release on \
+         every grantor"
+    );
+    io::Error::new(io::ErrorKind::Unsupported, why)
 }
 
 fn unknown_format(what: &str, format: u8) -> io::Error {

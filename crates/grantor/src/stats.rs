@@ -37,6 +37,8 @@ pub struct GrantorStats {
     /// Times that it had to copy from the others before it could vote.
     pub recoveries_total: u64,
     pub disk_failures_total: u64,
+    /// The latest position at which its ledger's digest matched the other voters', or 0.
+    pub digest_agreed_at: u64,
     /// `None` while it is held back.
     pub ledger: Option<Totals>,
 }
@@ -109,6 +111,7 @@ impl Node {
             snapshots_received_total: counters.snapshots_received.get(),
             recoveries_total: counters.recoveries.get(),
             disk_failures_total: counters.disk_failures.get(),
+            digest_agreed_at: replica.map_or(0, |replica| replica.core.digests.agreed_at()),
             ledger: replica.map(|replica| replica.core.state.read().ledger.totals()),
         }
     }

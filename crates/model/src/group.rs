@@ -93,6 +93,8 @@ pub struct ReplicaStatus {
     pub leader: Option<DeviceId>,
     /// The members that vote, by its log. Empty while it is held back.
     pub voters: Vec<DeviceId>,
+    /// Its ledger and another voter's had different digests at one position.
+    pub ledger_differs: bool,
     /// Why it is held back or failing, and what an operator can do.
     pub trouble: Option<String>,
 }

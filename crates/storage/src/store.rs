@@ -187,6 +187,14 @@ impl Store {
         .await
     }
 
+    /// Does long `work` where snapshots are written, so that it holds up no commit.
+    pub async fn in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        on_lane(&*self.0.disk, Lane::Long, work).await
+    }
+
     /// Starts to receive a snapshot from another replica.
     pub async fn receive_snapshot(&self) -> io::Result<Incoming> {
         Incoming::begin(self.0.disk.clone()).await

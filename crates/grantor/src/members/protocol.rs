@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::digest::rule::History;
 use crate::entry::{Bundle, Traffic};
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
 use crate::recovery::rule::Report;
@@ -88,6 +89,8 @@ pub enum Request {
     Entries { from: Position },
     /// None. The sender made the entry `id` as leader, and has stored its log up to there.
     Stored { ticket: Ticket, id: LogId },
+    /// `Digests`.
+    Digests,
 }
 
 /// A change of members.
@@ -119,6 +122,7 @@ pub enum Response {
         entries: Vec<Entry>,
     },
     Compacted,
+    Digests(History),
 }
 
 /// Connects to a grantor. If it refuses, the error holds its [`Refusal`].

@@ -194,6 +194,7 @@ async fn answer(node: &Node, replica: Option<&Replica>, request: Request) -> Opt
         Request::Forward(traffic, bundle) => {
             replica?.proposer.submit(traffic, bundle).await.then_some(Response::Done)?
         }
+        Request::Digests => Response::Digests(replica?.core.digests.history()),
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
         Request::Barrier => Response::Committed(replica?.raft.write_blank().await.ok()?.log_id),

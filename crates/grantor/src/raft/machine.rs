@@ -9,12 +9,13 @@ use countdown_model::group::Roster;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
 use crate::attached::Attached;
+use crate::digest::Digests;
 use crate::intake::Lane;
 use crate::state::{Head, State};
 use crate::stats::Counters;
@@ -34,6 +35,9 @@ pub struct Core {
     pub commands: Lane,
     pub refills: Lane,
     pub counters: Arc<Counters>,
+    pub digests: Digests,
+    /// Why an entry could not be applied. openraft keeps only the text of such an error.
+    pub unreadable: Mutex<Option<io::Error>>,
 }
 
 pub struct Machine {
@@ -47,10 +51,19 @@ pub struct Builder {
 }
 
 impl Core {
+    /// Why Raft has stopped, given what it says itself.
+    pub fn cause(&self, fatal: io::Error) -> io::Error {
+        self.unreadable.lock().take().unwrap_or(fatal)
+    }
+
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let position = entry.log_id.index;
         let mut state = self.state.write();
-        let mut effects = state.apply(entry)?;
+        self.digests.on_entry(entry, &state);
+        let mut effects = state.apply(entry).inspect_err(|error| {
+            *self.unreadable.lock() =
+                Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
+        })?;
         self.position.send_replace(position);
         drop(state);
         let mut bytes = ENTRY_BYTES;

@@ -95,6 +95,7 @@ impl Cluster {
             founder: Some(self.admin.device()),
             vouch,
             snapshot_bytes: self.snapshot_bytes,
+            digest_every: Duration::from_secs(1),
             ..GrantorConfig::new(network, &member.endpoint.address, open_disk)
         };
         let grantor = Grantor::start(config).await.unwrap();

@@ -1,6 +1,7 @@
 //! Whole groups in one process, over TLS on loopback.
 
 mod cluster;
+mod divergence;
 mod founding;
 mod members;
 mod paused;

@@ -98,12 +98,24 @@ async fn a_key_that_is_no_member_cannot_speak_as_a_grantor() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_malformed_batch_is_harmless() {
+async fn a_malformed_request_is_refused_and_stops_no_replica() {
     let (cluster, group) = Cluster::founded(3).await;
     let (cap, run) = (grant(&group).await, start_run(&group).await);
+    let ToGrantor::Refill(mut overlong) = refill(run, cap, 9) else { unreachable!() };
+    overlong.reports = vec![overlong.reports[0].clone(); countdown_model::limits::BATCH_LINES + 1];
+    let (call_tag, refill_tag, unknown_command) = (0_u8, 1_u8, 100_u8);
+    let frames = [
+        postcard::to_stdvec(&(refill_tag, run, 9_u64, u64::MAX)),
+        postcard::to_stdvec(&(refill(run, cap, 9), "and more")),
+        postcard::to_stdvec(&ToGrantor::Refill(overlong)),
+        postcard::to_stdvec(&(call_tag, [0_u8; 4], unknown_command)),
+    ];
+    for (member, frame) in (0..3).flat_map(|member| frames.iter().map(move |it| (member, it))) {
+        let mut bad = cluster.connect(&*cluster.admin, member).await;
+        bad.writer.send(&Raw(frame.as_ref().unwrap())).await.unwrap();
+        assert!(matches!(next(&mut bad).await, FromGrantor::Closing(Refusal::BadInput(_))));
+    }
     let mut peer = cluster.connect(&*cluster.admin, 0).await;
-    let (refill_tag, sequence, reports) = (1_u8, 9_u64, u64::MAX);
-    peer.writer.push(&(refill_tag, run, sequence, reports)).unwrap();
     peer.writer.send(&refill(run, cap, 1)).await.unwrap();
     assert_eq!(next_notice(&mut peer).await.answers, Some(1));
     cluster.agree().await;
@@ -171,4 +183,16 @@ async fn a_stranger_with_no_invitation_writes_nothing_to_the_log() {
     let refusal = stranger.command(Command::Join { secret: [1; 32] }).await.unwrap_err();
     assert!(matches!(refusal, Refusal::Denied(why) if why.contains("invitation")));
     assert_eq!(position(), before);
+}
+
+/// Encodes as these very bytes.
+struct Raw<'a>(&'a [u8]);
+
+impl serde::Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::SerializeTuple;
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
 }

@@ -1,0 +1,101 @@
+//! Replicas whose logs have come to mean different things.
+
+use std::io::ErrorKind;
+
+use countdown_model::command::{Command, Version};
+use countdown_model::group::{FromGrantor, Hello};
+use countdown_model::{Hash, Refusal};
+use countdown_storage::Store;
+use countdown_wire::Group;
+
+use crate::cluster::*;
+
+/// Publishes a share, and then changes its name in the log of one follower. Returns that follower
+/// and the other, both stopped.
+async fn misspell(cluster: &mut Cluster, group: &Group, wrong: &[u8; 7]) -> [usize; 2] {
+    let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
+    command(group, Command::Publish { share: name("trailer"), version }).await;
+    cluster.agree().await;
+    let [_, victim, other] = cluster.by_role().await;
+    cluster.kill(victim).await;
+    cluster.kill(other).await;
+
+    let (store, _) = Store::open(cluster.members[victim].drive.mount()).await.unwrap();
+    let range = store.range();
+    let entries = store.read(range.clone(), usize::MAX).await.unwrap();
+    let changed = entries.iter().map(|entry| {
+        let mut entry = entry.to_vec();
+        if let Some(at) = entry.windows(7).position(|text| text == b"trailer") {
+            entry[at..at + 7].copy_from_slice(wrong);
+        }
+        entry.into()
+    });
+    store.truncate(range.start);
+    store.append(range.zip(changed), drop);
+    store.caught_up().await.unwrap();
+    store.close().await.unwrap();
+    [victim, other]
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_stops_at_a_command_that_it_cannot_decode() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let [victim, other] = misspell(&mut cluster, &group, b"no name").await;
+    cluster.start(victim).await;
+    cluster.start(other).await;
+
+    cluster.trouble(victim, "cannot read").await;
+    assert_eq!(cluster.grantor(victim).ended().await.kind(), ErrorKind::Unsupported);
+    assert!(cluster.grantor(victim).ledger().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_difference_is_loud_and_the_outvoted_replica_answers_nobody_until_it_is_mended() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let [victim, other] = misspell(&mut cluster, &group, b"teasers").await;
+
+    // Two cannot tell which of them is wrong.
+    cluster.start(victim).await;
+    for member in (0..3).filter(|member| *member != other) {
+        cluster.trouble(member, "differs from that of the grantor").await;
+        assert!(cluster.grantor(member).status().ledger_differs);
+    }
+
+    cluster.start(other).await;
+    cluster.trouble(victim, "differs from the majority's").await;
+    assert!(cluster.grantor(victim).status().ledger_differs);
+    let mut device = cluster.admin.dial(&cluster.members[victim].endpoint).await.unwrap();
+    device.writer.send(&Hello::Device { group: group.roster().group, seen: 0 }).await.unwrap();
+    assert!(matches!(next(&mut device).await, FromGrantor::Closing(Refusal::Unavailable(_))));
+    let cap = grant(&group).await;
+    assert!(is_live(&group, cap).await);
+
+    cluster.kill_and_empty(victim).await;
+    cluster.start(victim).await;
+    cluster.agree().await;
+    let position = cluster.grantor(victim).status().applied;
+    grant(&group).await;
+    agree_after(&cluster, position).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_go_on_comparing_while_the_log_grows() {
+    let (cluster, group) = Cluster::founded(3).await;
+    let (cap, run) = (grant(&group).await, start_run(&group).await);
+    let mut peer = cluster.connect(&*cluster.admin, 0).await;
+    for sequence in 1..=3 {
+        peer.writer.send(&refill(run, cap, sequence)).await.unwrap();
+        next_notice(&mut peer).await;
+        let position = cluster.grantor(0).status().applied;
+        grant(&group).await;
+        agree_after(&cluster, position).await;
+    }
+}
+
+async fn agree_after(cluster: &Cluster, position: u64) {
+    let agrees = |member| {
+        let stats = cluster.grantor(member).stats();
+        stats.digest_agreed_at > position && !stats.status.ledger_differs
+    };
+    eventually("equal digests", || (0..3).all(agrees).then_some(())).await;
+}
