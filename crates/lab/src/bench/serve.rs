@@ -4,6 +4,7 @@
 //! files, and as many requests in flight as h2load keeps. With `--rate` it is the design's typical
 //! traffic. Every answer is verified against the share's root hash.
 
+mod eviction;
 mod reader;
 
 use std::path::Path;
@@ -18,6 +19,7 @@ use countdown_model::{CapId, SharePath, limits};
 use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
+use tokio::task::spawn_blocking;
 
 use self::reader::{Load, Reader};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
@@ -26,6 +28,8 @@ use crate::host::cores::Cores;
 
 const CONNECTIONS: usize = 256;
 const FILES: usize = 512;
+/// So many that most short reads are the first of their leaf, which the peer must hash.
+const COLD_FILES: usize = 2048;
 const FILE_BYTES: u32 = 2 << 20;
 /// How long the last answers may take.
 const DRAIN: Duration = Duration::from_secs(20);
@@ -43,6 +47,9 @@ pub struct Args {
     /// Add this many connections that read whole MiBs without pause, and are not in the figures
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk: u8,
+    /// Use 4 GiB of files, and keep them out of the page cache
+    #[arg(long)]
+    cold: bool,
     /// Cores for the serving peer
     #[arg(long, value_name = "LIST")]
     server_cores: Cores,
@@ -72,7 +79,7 @@ async fn measure(args: &Args) -> Result<()> {
     let servers = bed.admit("server", 1).await?;
     let name = servers[0].as_str();
     let (home, folder) = (bed.cast.furnish(name, Some(&bed.roster))?, bed.cast.folder("files"));
-    let paths = write_files(&folder)?;
+    let paths = write_files(&folder, if args.cold { COLD_FILES } else { FILES })?;
     let (library, share) = (Library::open(home.library_dir())?, SHARE.parse()?);
     let version = library.share(&share, &folder, |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &servers).await?)?;
@@ -92,7 +99,12 @@ async fn measure(args: &Args) -> Result<()> {
     }))
     .await?;
 
-    let span = Span::after_warm_up(&args.common);
+    let cold = args.cold.then(|| eviction::files_in(&[&folder, &home.library_dir()]));
+    let cold = cold.transpose()?.unwrap_or_default();
+    eviction::evict(&cold)?;
+    let (span, pid) = (Span::after_warm_up(&args.common), server.pid().context("the peer ended")?);
+    let evicting =
+        args.cold.then(|| spawn_blocking(move || eviction::evict_during(span, &cold, pid)));
     let work = |(index, reader): (_, Reader)| tokio::spawn(reader.work(args.load(index), span));
     let tasks: Vec<_> = readers.into_iter().enumerate().map(work).collect();
     let processes: Vec<_> = bed.grantors.iter().chain([&server]).collect();
@@ -103,6 +115,10 @@ async fn measure(args: &Args) -> Result<()> {
         let reader = reader.context("the peer stopped answering")???;
         if index < CONNECTIONS { &mut tally } else { &mut bulk }.absorb(&reader.tally);
         served += reader.sent;
+    }
+    if let Some(evicting) = evicting {
+        let reads = (tally.count() + bulk.count()) as f64;
+        println!("disk bytes a read: {:.0}", evicting.await?? as f64 / reads);
     }
     // A peer that stops cleanly reports everything, so the ledger must then agree exactly.
     server.signal(Signal::TERM);
@@ -123,7 +139,7 @@ async fn measure(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn write_files(folder: &Path) -> Result<Arc<[SharePath]>> {
+fn write_files(folder: &Path, count: usize) -> Result<Arc<[SharePath]>> {
     std::fs::create_dir_all(folder)?;
     let write = |index: usize| {
         let mut bytes = vec![0; FILE_BYTES as usize];
@@ -134,7 +150,7 @@ fn write_files(folder: &Path) -> Result<Arc<[SharePath]>> {
         std::fs::File::open(path)?.sync_all()?;
         Ok(index.to_string().parse()?)
     };
-    Ok((0..FILES).into_par_iter().map(write).collect::<Result<Vec<_>>>()?.into())
+    Ok((0..count).into_par_iter().map(write).collect::<Result<Vec<_>>>()?.into())
 }
 
 async fn counted(bed: &Bed, caps: &[CapId]) -> Result<u64> {

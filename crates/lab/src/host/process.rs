@@ -129,7 +129,8 @@ impl Process {
         words.nth(1).and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) >> 10
     }
 
-    fn pid(&self) -> Option<Pid> {
+    /// `None` once it has ended.
+    pub fn pid(&self) -> Option<Pid> {
         Pid::from_raw(self.child.id()?.cast_signed())
     }
 

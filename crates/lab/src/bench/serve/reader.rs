@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep_until;
 
-use super::{FILE_BYTES, FILES};
+use super::FILE_BYTES;
 use crate::bench::{Span, Tally};
 
 const ALIGNMENT: u32 = 4096;
@@ -58,8 +58,8 @@ impl Reader {
             connection,
             cap,
             root,
+            entries: vec![None; paths.len()],
             paths,
-            entries: vec![None; FILES],
             in_flight: BTreeMap::new(),
             random: SmallRng::seed_from_u64(rand::random()),
         }
@@ -87,7 +87,7 @@ impl Reader {
             && now < span.until
         {
             while self.in_flight.len() < depth {
-                let file = self.random.random_range(0..FILES);
+                let file = self.random.random_range(0..self.paths.len());
                 let block = self.random.random_range(0..=(FILE_BYTES - size) / ALIGNMENT);
                 self.ask(file, block * ALIGNMENT, size, now)?;
             }
@@ -113,7 +113,7 @@ impl Reader {
                 }
             }
             // Close to Zipf's law with an exponent of 1.
-            let file = (FILES as f64).powf(self.random.random()) as usize - 1;
+            let file = (self.paths.len() as f64).powf(self.random.random()) as usize - 1;
             for _ in 0..BURST {
                 let length = self.typical_length();
                 let offset = self.random.random_range(0..=FILE_BYTES - length);
