@@ -4,51 +4,89 @@
 
 An appointed peer needs the share's files, again at each new version, and may be asleep when the
 owner asks. The owner wants to know when the copy is complete. Any special path for copying would be a
-way for bytes to leave a peer without being counted or revocable.
+way for bytes to leave a peer without being counted or revocable. So a mirror is an ordinary holder, and
+downloads with the same code as `get`. What changed is who decides that it should.
 
-## What we chose
+## First design: the owner places orders
 
-A mirror is an ordinary holder. `mirror add` grants it a capability marked `for_mirror`, with a count
-for three passes. Its `serve` finds that among its holdings, downloads with the same code as `get`,
-and then **revokes the capability itself**. The ledger is thus a durable queue of work and the record
-that the work is done, with no new message or state.
+`share` and `mirror add` granted each mirror a capability with a count for three passes: an *order*. The mirror
+found it among its holdings, downloaded, and revoked it. The ledger was both the queue of work and the record that the
+work was done, with no new message or state. We liked that economy, and it was the mistake. An order records an event,
+and what the owner cares about is a state. Every way to lose the event was a bug:
 
-Only this design was built. The others were ways to learn that a copy is complete, rejected on paper:
+| Case | Result with orders |
+|---|---|
+| `share --wait` fails as a mirror is down, and is run again | The version is unchanged, so no order is placed, and a wait for no orders succeeds |
+| A kill between publishing and ordering | No order is ever placed |
+| A full disk | Retries use up the count, and an exhausted order is no longer work |
+| The mirror's files are deleted, then `share --wait` | Success, with no copy |
+| Any of these | `mirror list` shows only the appointment, so it looks normal |
+
+Repair had already needed an exception: a mirror that withdrew a damaged file was allowed to order for itself.
+
+## What we chose: the exception became the rule
+
+The ledger says what a mirror should hold (its appointment, in the newest version), and keeps the mirror's last report.
+The mirror compares the two, grants itself what it needs, and reports. It remembers nothing between attempts, so a kill anywhere
+costs only time. Owners grant nothing, and the count of a mirror's capability no longer matters: if it runs out, the mirror grants another.
+That gives the mirror nothing new, as it is sent every version anyway, and the copy stays counted, audited and ended by `mirror remove`.
+
+Only this design was built. The others were rejected on paper:
 
 | Option | Why not |
 |---|---|
-| Watch the count until one pass is spent | A peer that adopts its own copy, or has the last version, spends almost nothing |
-| Ask the peer | A new message and a new permission; and no answer survives while the owner is away |
-| The owner reads a file through the mirror | Proves one file; proving all costs as much as the copy |
-| Keep the capability live, so the mirror can repair itself | Gives no signal, and leaves spare reads in every mirror's hands for ever |
+| Keep orders: place them again on a repeat, and top them up | Mends the first and third case. The kill needs someone to notice the missing order, which is the new design |
+| The ledger places the orders as it publishes | No kill can lose one, but they can still be used up or revoked, and a publish costs a capability for each mirror |
+| The owner asks each peer how it stands | Says nothing about a peer that is down, which is when the owner most wants to know. Peers would need a rule on who may ask |
+| Watch the count, or read a file through the mirror | A peer that adopts a copy spends almost nothing, and one file proves one file |
 
-## Repair
+### A report must be newer than the question
 
-At first a mirror that withdrew a damaged file waited for the owner to run `mirror add` again, and
-nothing told the owner to. Now it places the order itself. For that the ledger lets an appointed peer
-grant: to itself, one leaf (so it cannot delegate), within its appointment. That shows it nothing new,
-since the owner sends it every version anyway, and the copy stays counted, audited and ended by
-`mirror remove`. At first that meant that `revoke --holder` did not keep a mirror out, although its receipt said that
-nothing more could be read. So that command now ends the device's appointments as well.
-Having the owner's `serve` place the order would need a new message, and the owner to be awake.
+"Complete for this root" is not enough for `--wait`: it may be a week old, and the disk may have been swapped since. Each
+publication or appointment, even an unchanged one, takes a new *revision*. A mirror reads the revision before it looks at its
+disk, and quotes it in its report. The wait accepts only its own revision or a later one. No clock is involved.
 
-Damage is still found only by a read; nothing scrubs. A file of an older version that the newest no
-longer has is not repaired.
+A nudge could have asked for the check instead. But any member may nudge, and could then have a mirror look at a million files and write
+to the log four times a second. A nudge only makes the mirror read the ledger.
 
-## What we got wrong
+A check drops bad files from the library and clears their notes. So a mirror whose report says "complete" takes that back
+before it checks. Otherwise a kill in between would leave a file missing, and no sign of it anywhere.
 
-The first version (cfcc26c) retried every order until it succeeded. But an owner serves in place, so
-if it overwrites a file and shares again while a mirror is away, the older order can never be met. We
-saw this by reading the code, not from a failure. Now a mirror that gets "no copy verifies" for a
-version that is no longer the newest keeps what it could fetch and gives the order up.
+A restart does not check the files again if the report is complete and the library knows the version. An adopted copy may be on
+a disk that is mounted after `serve` starts, and a check just then would fetch all of it anew.
 
-It also waited without limit when nobody could supply the files. It now gives up after a minute with
-no read; the order stays in the ledger.
+### Missed versions
 
-## Measured
+Our first sketch copied only the newest version. That would have been a step back: capabilities are pinned to a version, and with orders a
+mirror that slept through two publications served both afterwards. So the ledger keeps a share's last 16 replaced versions, and a mirror may
+copy those that appeared during its appointment. It does so oldest first, as each reuses the files of the one before, and on a best-effort basis: an
+owner serves in place, so what it has overwritten may be gone. Copying exactly the versions that live capabilities name would
+be better, and needs an index by version that the ledger does not have.
 
-One run of the release build, with five grantors on a 32-core machine at a load average of about 100,
-so only the counts mean much. Mirroring 3,961 files (1.07 GiB) to two peers at once took 13.5 s, and
-each peer spent 4,985 units: 1,024 for the movie, 3,960 for the frames and 1 for the manifest. A
-download by `get` also pays for 41 listings; a mirror takes the names from the manifest. A peer that
-adopts a whole copy spends 1 unit (`tests/cli/mirrors.rs`).
+A capability for copying that a mirror already holds is used before a new one is granted. That lets a failing copy retry without two audit rows each time,
+and it also carries out the orders in homes that the first design wrote.
+
+### Publishing comes last
+
+`share` used to publish, and then tell its library to serve the version. A kill in between left a newest version that nobody
+served, which no mirror can mend. The library is now told first. A new share gets its number only by being published, so there the order stays;
+it has no mirror or holder yet, and the same command finishes it.
+
+### What it costs the grantors
+
+An idle peer asks one question every 60 to 90 s, as before: by arithmetic, 400 a second for 30,000 peers. A copy adds one log entry for its
+report, and one more for each 5 s that it lasts. A failure that repeats quickly adds none. Pushing changes down the refill link would
+save the 90 s after a lost nudge, but a push is lost with its connection, so the question would have to stay.
+
+## A folder that shrinks
+
+A dropped network mount looks like an empty folder. `share` refuses a folder with under half of the newest version's files. It compares
+counts and not paths, so that renaming a top folder is no loss. The check runs after the scan and before the library is written. Run later,
+it would have left the empty version as the one whose hashes are reused, and the next `share` would have hashed everything again.
+
+A first share of an empty folder is published, with a note. It replaces nothing, and a folder that will be filled later is a fair thing to share.
+
+## Still open
+
+Damage is found only by a read; nothing scrubs. A file of an older version that the newest no longer has is not repaired. One peer works on one
+share at a time, so a long copy delays its others.

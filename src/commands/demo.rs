@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client};
-use countdown_mirror::Order;
+use countdown_mirror::Wanted;
 use countdown_model::command::Issue;
 use countdown_model::{Name, Refusal, Scope, SharePath, limits};
 use futures::future::try_join_all;
@@ -152,13 +152,10 @@ async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> R
     let version = library.share(name, reel, drop)?.version;
     let id = owner.publish(name.clone(), version).await?;
     library.bind(name, version.root, id)?;
-    let (catalog, mut orders) = (library.catalog(id, version.root)?, Vec::new());
     for number in 1..=SHAPE.peers {
-        let peer: Name = format!("peer-{number}").parse()?;
-        owner.appoint(name.clone(), peer.clone(), Scope::everything()).await?;
-        orders.push(Order::place(owner, name, &catalog, peer, Scope::everything()).await?);
+        owner.appoint(name.clone(), format!("peer-{number}").parse()?, Scope::everything()).await?;
     }
-    mirror::follow(owner, &orders, true, admin.out).await
+    mirror::wait(owner, name, Wanted::Version(version.root), admin.out).await
 }
 
 /// Reads random ranges, and returns when each served one was sent and answered. The client's own

@@ -1,30 +1,25 @@
 //! `mirror`: other peers that serve a share.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Fulfilment, Keeper, Order};
+use countdown_mirror::{Replicator, Wanted, nudge, wait_for_copies};
+use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::{Name, Refusal, Scope};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use indicatif::HumanBytes;
+use serde::Serialize;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use super::inspect::brief;
 use super::share::{check_scope, hashing, own_catalog};
+use super::status::answers;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, shown};
-use crate::output::{Output, counted, number, table};
-
-/// How long `mirror add` waits while no peer reads anything.
-const STALL_LIMIT: Duration = Duration::from_secs(60);
-/// The pause between two polls grows from the first to the last, so a small copy is soon reported.
-const FIRST_POLL: Duration = Duration::from_millis(5);
-const LAST_POLL: Duration = Duration::from_millis(100);
-/// Polls between two checks that the peers are still there.
-const POLLS_PER_NUDGE: u32 = 50;
+use crate::output::{Output, counted, number, table, word};
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {
@@ -45,7 +40,7 @@ pub enum MirrorCommand {
         #[command(flatten)]
         to: Recipients,
     },
-    /// List the appointments for your shares, and your own
+    /// List the mirrors of your shares, and your own appointments, with how far behind each is
     List { share: Option<Name> },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
     Adopt { share: Name, folder: PathBuf },
@@ -72,58 +67,29 @@ impl MirrorCommand {
     }
 }
 
-/// Tells each peer of its order, and if `wait` is set, returns when all are complete.
-pub async fn follow(client: &Client, orders: &[Order], wait: bool, out: Output) -> Result<()> {
-    if !wait {
-        let nudges = join_all(orders.iter().map(|order| order.nudge(client))).await;
-        for (order, _) in orders.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
-            out.note(format_args!("{} is not serving; it will copy when it starts", order.peer));
-        }
-        return Ok(());
-    }
+/// Returns when the mirrors have confirmed their copies, and shows what is left meanwhile.
+pub async fn wait(client: &Client, share: &Name, wanted: Wanted<'_>, out: Output) -> Result<()> {
     let waiting = out.waiting("copying");
-    let (mut pending, total) = (Vec::from_iter(orders), orders.iter().map(|o| o.reads).sum());
-    let (mut polls, mut finished) = (0, 0);
-    let (mut furthest, mut advanced) = (0, Instant::now());
-    while let Some(slowest) = pending.first() {
-        if advanced.elapsed() > STALL_LIMIT {
-            bail!(Refusal::Unavailable(format!(
-                "{} has fetched nothing for a minute; it keeps trying, and its log says why",
-                slowest.peer
-            )));
-        }
-        if polls % POLLS_PER_NUDGE == 0 {
-            try_join_all(pending.iter().map(|order| nudge(client, order))).await?;
-        }
-        polls += 1;
-        sleep(LAST_POLL.min(FIRST_POLL * polls)).await;
-        let mut fetched = 0;
-        for order in std::mem::take(&mut pending) {
-            let fulfilment = order.fulfilment(client).await;
-            match fulfilment.with_context(|| format!("{} has no complete copy", order.peer))? {
-                Fulfilment::Complete => finished += order.reads,
-                Fulfilment::Fetching { served } => {
-                    fetched += served.min(order.reads);
-                    pending.push(order);
-                }
-            }
-        }
-        if finished + fetched > furthest {
-            (furthest, advanced) = (finished + fetched, Instant::now());
-        }
-        waiting.set_message(format!("{} of {}", number(furthest), counted(total, "read")));
-    }
-    Ok(())
+    let progress = |mirrors: &[Appointment]| {
+        let missing = mirrors.iter().filter_map(|mirror| mirror.current_report()?.missing);
+        let peers = counted(mirrors.len() as u64, "mirror");
+        waiting.set_message(match missing.map(|it| it.bytes).reduce(u64::saturating_add) {
+            Some(bytes) => format!("to {peers}, {} to go", HumanBytes(bytes)),
+            None => format!("to {peers}"),
+        });
+    };
+    Ok(wait_for_copies(client, share, wanted, progress).await?)
 }
 
-async fn nudge(client: &Client, order: &Order) -> Result<(), Refusal> {
-    order.nudge(client).await.map_err(|refusal| match refusal {
-        Refusal::NoPeer => Refusal::Unavailable(format!(
-            "{} is appointed but not serving; it will copy when `countdown serve` starts there",
-            order.peer
-        )),
-        other => other,
-    })
+/// Asks the chosen mirrors that are behind to start now. Each would soon notice by itself, so no
+/// failure here is an error.
+pub async fn prompt(client: &Client, share: &Name, chosen: impl Fn(&Name) -> bool, out: Output) {
+    let mut mirrors = client.mirrors(share.clone()).await.unwrap_or_default();
+    mirrors.retain(|mirror| chosen(&mirror.peer) && !mirror.is_complete());
+    let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
+    for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
+        out.note(format_args!("{} is not serving; it will copy when it starts", mirror.peer));
+    }
 }
 
 async fn add(
@@ -136,15 +102,17 @@ async fn add(
     let client = context.client()?;
     let catalog = own_catalog(context, &client, &share).await?;
     check_scope(&catalog, &scope, context.out)?;
-    let mut orders = Vec::new();
     for peer in &peers {
         client.appoint(share.clone(), peer.clone(), scope.clone()).await?;
-        orders.push(Order::place(&client, &share, &catalog, peer.clone(), scope.clone()).await?);
     }
-    if wait && !super::status::answers(client.group(), &client.myself().await?).await {
+    if wait && !answers(client.group(), &client.myself().await?).await {
         context.out.note("this device is not serving, so only other mirrors can supply the copy");
     }
-    follow(&client, &orders, wait, context.out).await?;
+    if wait {
+        self::wait(&client, &share, Wanted::Peers(&peers), context.out).await?;
+    } else {
+        prompt(&client, &share, |peer| peers.contains(peer), context.out).await;
+    }
     let verb = if wait { "mirrors" } else { "will mirror" };
     let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
     context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
@@ -153,18 +121,83 @@ async fn add(
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let client = context.client()?;
     let shares = match only {
-        Some(name) => vec![client.share(name).await?],
-        None => client.shares().await?,
+        Some(name) => vec![name],
+        None => {
+            let mirrored = client.shares().await?.into_iter();
+            mirrored.filter(|it| !it.appointments.is_empty()).map(|it| it.name).collect()
+        }
     };
-    let (mut described, mut rows) = (Vec::new(), Vec::new());
-    for share in &shares {
-        for (peer, scope) in &share.appointments {
-            let paths: Vec<String> = scope.items().collect();
-            described.push(json!({"share": share.name, "peer": peer, "paths": paths}));
-            rows.push(vec![share.name.to_string(), peer.to_string(), brief(scope)]);
+    let mut mirrors = Vec::new();
+    for share in shares {
+        mirrors.extend(client.mirrors(share).await?);
+    }
+    let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
+    let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
+    let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
+    let serving: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
+    let rows: Vec<_> = mirrors.iter().map(|it| Row::of(it, serving.contains(&it.peer))).collect();
+    let cells = rows.iter().zip(&mirrors).map(|(row, mirror)| row.cells(&mirror.scope));
+    context.out.lines(&rows, table(&["SHARE", "PEER", "PATHS", "STATE", "BEHIND", "REASON"], cells))
+}
+
+/// One line of `mirror list`.
+#[derive(Serialize)]
+struct Row<'a> {
+    share: &'a Name,
+    peer: &'a Name,
+    paths: Vec<String>,
+    state: State,
+    serving: bool,
+    versions_behind: u64,
+    /// Of the newest version. Absent until the mirror has compared its disk with that.
+    missing_files: Option<u64>,
+    missing_bytes: Option<u64>,
+    /// Why the copy cannot be relied on, unless it is simply under way.
+    reason: Option<&'a str>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    Complete,
+    Copying,
+    Failing,
+    /// The mirror has not reported since the last publication or appointment.
+    Behind,
+}
+
+impl<'a> Row<'a> {
+    fn of(mirror: &'a Appointment, serving: bool) -> Self {
+        let report = mirror.current_report();
+        let (state, reason) = match report.map(|report| &report.state) {
+            Some(CopyState::Complete) => (State::Complete, None),
+            Some(CopyState::Copying { .. }) if serving => (State::Copying, None),
+            Some(CopyState::Failed(reason)) => (State::Failing, Some(reason.as_str())),
+            _ => (State::Behind, Some("it has yet to check its copy")),
+        };
+        let missing = report.and_then(|report| report.missing);
+        Self {
+            share: &mirror.share,
+            peer: &mirror.peer,
+            paths: mirror.scope.items().collect(),
+            state,
+            serving,
+            versions_behind: mirror.versions_behind,
+            missing_files: missing.map(|missing| missing.files),
+            missing_bytes: missing.map(|missing| missing.bytes),
+            reason: if serving { reason } else { Some("it is not serving") },
         }
     }
-    context.out.lines(&described, table(&["SHARE", "PEER", "PATHS"], rows))
+
+    fn cells(&self, scope: &Scope) -> Vec<String> {
+        let versions = (self.versions_behind > 0).then(|| counted(self.versions_behind, "version"));
+        let files = self.missing_files.filter(|files| *files > 0).zip(self.missing_bytes);
+        let files = files
+            .map(|(files, bytes)| format!("{}, {}", counted(files, "file"), HumanBytes(bytes)));
+        let behind = versions.into_iter().chain(files).collect::<Vec<_>>().join(", ");
+        let (share, peer) = (self.share.to_string(), self.peer.to_string());
+        vec![share, peer, brief(scope), word(self.state), behind, self.reason.unwrap_or("").into()]
+    }
 }
 
 async fn adopt(context: &Context, share: Name, folder: PathBuf) -> Result<()> {
@@ -172,9 +205,9 @@ async fn adopt(context: &Context, share: Name, folder: PathBuf) -> Result<()> {
         bail!(Refusal::BadInput(format!("`{}` is not a folder", shown(&folder))));
     }
     let client = context.client()?;
-    let keeper = Keeper::new(client, Arc::new(context.library()?), context.home.clone());
+    let replicator = Replicator::new(client, Arc::new(context.library()?), context.home.clone());
     let progress = hashing(context.out.progress("hashing"));
-    match keeper.adopt(&share, folder.canonicalize()?, progress).await? {
+    match replicator.adopt(&share, folder.canonicalize()?, progress).await? {
         Some(found) => {
             let (held, missing) = (counted(found.held, "file"), number(found.missing));
             context.out.result(&found, format_args!("{held} held; `serve` fetches {missing} more"))

@@ -23,7 +23,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::CommandFactory;
-use countdown_mirror::Titles;
+use countdown_mirror::ShareRecords;
 
 use crate::context::Context;
 
@@ -104,7 +104,7 @@ impl Command {
             Self::Remove(command) => command.run(context).await,
             Self::Devices(command) => command.run(context).await,
             Self::Serve(command) => {
-                Titles::new(&context.home).review(&context.client()?).await?;
+                ShareRecords::new(&context.home).review(&context.client()?).await?;
                 command.run(context).await
             }
             Self::Share(command) => command.run(context).await,

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_mirror::Keeper;
+use countdown_mirror::Replicator;
 use countdown_peer::{MachineLock, Peer, PeerConfig};
 use countdown_wire::OwnThread;
 use serde_json::json;
@@ -75,7 +75,7 @@ impl Serve {
             let address = peer.address();
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
             let client = Client::new(group.clone());
-            let keeper = Keeper::new(client.clone(), library.clone(), context.home.clone());
+            let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
             let page =
                 || metrics::of_peer(&peer.stats(), library.problems().ok().map(|all| all.len()));
             let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
@@ -84,7 +84,7 @@ impl Serve {
                 () = &mut stopped => Ok(()),
                 refusal = peer.ended() => bail!(refusal),
                 failed = record_stats(&peer, stats_file.as_mut()) => failed,
-                () = keeper.run(async || peer.nudged().await) => Ok(()),
+                () = replicator.run(async || peer.nudged().await) => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
         };

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Catalog, Progress};
-use countdown_mirror::{Order, Titles};
+use countdown_mirror::{ShareRecords, Wanted};
 use countdown_model::{Name, Refusal, Scope};
-use futures::future::try_join_all;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -24,7 +23,7 @@ pub struct Share {
     /// What to call the share
     #[arg(long, value_name = "SHARE")]
     name: Name,
-    /// Return only when every mirror has the new version
+    /// Return only when every mirror has checked that it holds this version
     #[arg(long)]
     wait: bool,
     /// Publish even if the folder has lost over half of its files
@@ -60,27 +59,23 @@ impl Share {
             let folder = shown(&self.folder);
             context.out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
         }
-        let id = match &earlier {
-            Some(unchanged)
-                if (unchanged.newest, &unchanged.publisher) == (version, &myself.name) =>
-            {
-                unchanged.id
-            }
-            _ => client.publish(name.clone(), version).await?,
-        };
         let creator = earlier.as_ref().map_or(&myself.name, |share| &share.creator);
-        Titles::new(&context.home).record(&client, &name, id, creator).await?;
-        library.bind(&name, version.root, id).map_err(Refusal::from)?;
-
-        let mut mirrors = Vec::new();
-        if earlier.is_some_and(|share| share.newest != version) {
-            mirrors = client.share(name.clone()).await?.appointments;
-        }
-        let mut orders = Vec::new();
-        if !mirrors.is_empty() {
-            let catalog = library.catalog(id, version.root).map_err(Refusal::from)?;
-            let place = |(peer, scope)| Order::place(&client, &name, &catalog, peer, scope);
-            orders = try_join_all(mirrors.into_iter().map(place)).await?;
+        let bind = async |id| {
+            ShareRecords::new(&context.home).record(&client, &name, id, creator).await?;
+            library.bind(&name, version.root, id).map_err(Refusal::from)
+        };
+        match &earlier {
+            // Publishing comes last, so that no kill leaves a newest version that nobody serves.
+            Some(share) => {
+                bind(share.id).await?;
+                let is_new = (share.newest, &share.publisher) != (version, &myself.name);
+                // Publishing the same version again has every mirror check its disk again.
+                if is_new || (self.wait && !share.appointments.is_empty()) {
+                    client.publish(name.clone(), version).await?;
+                }
+            }
+            // A new share gets its number by being published. It has no mirror or holder yet.
+            None => bind(client.publish(name.clone(), version).await?).await?,
         }
         if !status::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can be read");
@@ -96,7 +91,12 @@ impl Share {
         let (files, bytes) = (counted(version.files, "file"), HumanBytes(version.bytes));
         let text = format!("shared {name}: {files}, {bytes}, version {:.16}", version.root);
         context.out.result(&value, text)?;
-        mirror::follow(&client, &orders, self.wait, context.out).await
+        if self.wait {
+            mirror::wait(&client, &name, Wanted::Version(version.root), context.out).await
+        } else {
+            mirror::prompt(&client, &name, |_| true, context.out).await;
+            Ok(())
+        }
     }
 }
 

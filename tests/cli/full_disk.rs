@@ -64,6 +64,36 @@ fn a_grantor_with_a_full_disk_says_so_acknowledges_nothing_and_carries_on_with_r
     assert!(acknowledged.iter().all(|id| held.contains(id.trim())));
 }
 
+#[test]
+fn a_mirror_with_a_full_disk_is_listed_as_failing_and_catches_up_by_itself() {
+    let cluster = Cluster::with(1, 1);
+    let names: Vec<String> = (0..10).map(|number| format!("{number}.exr")).collect();
+    cluster.share(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 2 * MIB))));
+    let (admin, disk) = (cluster.admin(), Disk::mount(&cluster, "homes/small"));
+    cluster.stop("peer-1");
+    copy_folder(&cluster.path("homes/peer-1/."), &disk.outside);
+    let _peer = Process::start(&mut disk.command("small", "serve"));
+    disk.leave(9 * MIB as u64);
+
+    let refusal = admin.refused(6, "mirror add reel --to peer-1");
+    assert!(refusal.contains("disk is full") || refusal.contains("No space"), "{refusal}");
+    let row = eventually("the mirror is listed as failing", || {
+        Some(admin.json("mirror list")[0].take()).filter(|row| row["state"] == "failing")
+    });
+    assert!(row["missing_files"].as_u64().unwrap() >= 6 && row["reason"].is_string(), "{row}");
+    // However its capability ends, the mirror does not give up.
+    let held = Ran::of(&mut disk.command("small", "caps --json"), "");
+    let held: serde_json::Value = serde_json::from_slice(&held.stdout).unwrap();
+    admin.ok(&format!("revoke {}", held[0]["id"].as_str().unwrap()));
+
+    disk.empty();
+    cluster.await_copies();
+    let cap = cluster.grant(100);
+    cluster.stop("admin");
+    cluster.agent(1).ok(&format!("get {cap} out"));
+    assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
+}
+
 /// 64 MiB, mounted for the commands that it runs.
 struct Disk<'a> {
     sandbox: &'a Sandbox,

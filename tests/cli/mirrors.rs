@@ -2,6 +2,10 @@
 
 use std::fs;
 
+use countdown_client::Client;
+use countdown_content::Library;
+use countdown_model::command::Issue;
+use countdown_model::{Name, Scope};
 use serde_json::json;
 
 use crate::common::{Cluster, MIB, copy_folder, eventually, noise, write};
@@ -108,8 +112,8 @@ fn a_mirror_that_was_away_for_two_versions_catches_up_and_keeps_no_capability() 
     assert!(cluster.admin().run("share reel --name reel").stderr.contains("peer-1"));
 
     cluster.restart("peer-1");
-    let idle = || (cluster.device("peer-1").json("caps") == json!([])).then_some(());
-    eventually("the peer has no order left", idle);
+    cluster.await_copies();
+    assert_eq!(cluster.device("peer-1").json("caps"), json!([]));
     let cap = cluster.grant(1);
     cluster.stop("admin");
     assert_eq!(cluster.agent(1).ok(&format!("cat {cap} note")), "second version");
@@ -147,10 +151,154 @@ fn a_mirror_repairs_a_damaged_file_by_itself_and_fetches_nothing_else() {
     cluster.restart("admin");
     eventually("the copy is repaired", || (fs::read(&copy).ok()? == noise("f", 10)).then_some(()));
     let idle = || (cluster.device("peer-1").json("caps") == json!([])).then_some(());
-    eventually("the peer has no order left", idle);
+    eventually("the peer has given up its capability", idle);
     assert_eq!(reads_of_peer(&cluster) - first_copy, 1);
     cluster.stop("admin");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} f")), noise("f", 10));
+}
+
+#[test]
+fn waiting_fails_every_time_until_a_stopped_mirror_has_the_copy() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("note", 10)]);
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-1 peer-2");
+    cluster.kill("peer-1");
+    for text in ["second version", "third version"] {
+        write(cluster.path("reel/note"), text);
+        for _ in 0..2 {
+            let ran = admin.run("share reel --name reel --wait");
+            assert!(ran.code == 6 && ran.stderr.contains("peer-1"), "{ran:?}");
+        }
+    }
+    let listed = admin.json("mirror list");
+    let row =
+        |at: usize| json!(["state", "versions_behind", "serving"].map(|key| &listed[at][key]));
+    assert_eq!([row(0), row(1)], [json!(["behind", 2, false]), json!(["complete", 0, true])]);
+    let text = admin.ok("mirror list");
+    assert!(text.contains("2 versions") && text.contains("not serving"), "{text}");
+
+    cluster.restart("peer-1");
+    admin.ok("share reel --name reel --wait");
+    let cap = cluster.grant(1);
+    cluster.stop("admin");
+    cluster.stop("peer-2");
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} note")), "third version");
+}
+
+#[test]
+fn waiting_again_has_the_mirror_look_at_its_disk_again() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    fs::remove_dir_all(cluster.path("homes/peer-1/mirrors")).unwrap();
+    cluster.admin().ok("share reel --name reel --wait");
+    let cap = cluster.grant(1);
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} f")), noise("f", 10));
+}
+
+#[test]
+fn a_mirror_follows_the_ledger_though_the_owner_does_nothing_after_the_commit() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("note", 10)]);
+    cluster.stop("peer-1");
+    as_admin(&cluster, async |client| {
+        client.appoint(name("reel"), name("peer-1"), Scope::everything()).await.unwrap();
+        write(cluster.path("reel/note"), "second version");
+        publish(&cluster, client).await;
+    });
+    let cap = cluster.grant(1);
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} note")), "second version");
+}
+
+#[test]
+fn a_version_is_published_only_once_its_owner_can_serve_it() {
+    let cluster = Cluster::new();
+    cluster.share(&[("old", 10)]);
+    let obstacle = cluster.path("homes/admin/library/bound/0-newest");
+    fs::remove_file(&obstacle).unwrap();
+    fs::create_dir(&obstacle).unwrap();
+    write(cluster.path("reel/new"), "new");
+    assert_ne!(cluster.admin().run("share reel --name reel").code, 0);
+    let cap = cluster.grant(10);
+    assert_eq!(cluster.agent(1).ok(&format!("ls {cap}")).matches("new").count(), 0);
+}
+
+#[test]
+fn a_mirror_that_was_away_also_serves_the_versions_that_it_missed() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    cluster.share(&[("b", 10)]);
+    let missed = cluster.grant(10);
+    cluster.share(&[("c", 10)]);
+
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {missed} b")), noise("b", 10));
+}
+
+/// Owners used to grant these, one for each version, and stored homes may still hold some.
+#[test]
+fn a_mirror_uses_the_capabilities_for_copying_that_it_already_holds_and_gives_them_up() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 10)]);
+    cluster.stop("peer-1");
+    let first = cluster.grant(10);
+    as_admin(&cluster, async |client| {
+        let order = async |reads| {
+            let (to, scope) = (vec![name("peer-1")], Some(Scope::everything()));
+            let issue = Issue { to, reads, scope, leaves: Some(1) };
+            client.grant_to_mirror(name("reel"), issue).await.unwrap();
+        };
+        client.appoint(name("reel"), name("peer-1"), Scope::everything()).await.unwrap();
+        order(6).await;
+        write(cluster.path("reel/b"), noise("b", 10));
+        publish(&cluster, client).await;
+        // Enough for the manifest alone.
+        order(1).await;
+    });
+
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    assert_eq!(cluster.device("peer-1").json("caps"), json!([]));
+    let second = cluster.grant(10);
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {first} a")), noise("a", 10));
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {second} b")), noise("b", 10));
+}
+
+impl Cluster {
+    /// Waits, without prompting any mirror, until all have reported complete copies.
+    pub fn await_copies(&self) {
+        eventually("every copy is complete", || {
+            let listed = self.admin().json("mirror list");
+            listed.as_array()?.iter().all(|row| row["state"] == "complete").then_some(())
+        });
+    }
+}
+
+fn as_admin(cluster: &Cluster, work: impl AsyncFnOnce(&Client)) {
+    let work = async { work(&Client::open(cluster.admin().home).unwrap()).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(work);
+}
+
+/// What a `share` of `reel` has done if it is killed as its version commits.
+async fn publish(cluster: &Cluster, client: &Client) {
+    let library = Library::open(cluster.path("homes/admin/library")).unwrap();
+    let version = library.share(&name("reel"), cluster.path("reel"), drop).unwrap().version;
+    library.bind(&name("reel"), version.root, 0).unwrap();
+    client.publish(name("reel"), version).await.unwrap();
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
 }
 
 /// The reads that `peer-1` has made as a holder, once all are reported.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
+use countdown_model::mirror::CopyReport;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
@@ -90,6 +91,16 @@ impl Client {
     /// Like [`Self::grant`], for appointed peers, which may also fetch the version's manifest.
     pub async fn grant_to_mirror(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
         self.issuing(Command::Grant { share, issue, for_mirror: true }).await
+    }
+
+    /// Grants this device, a mirror, a capability to copy its appointment in the version `root`.
+    pub async fn grant_copy(&self, share: Name, root: Hash, reads: u64) -> Result<CapId, Refusal> {
+        self.issuing(Command::GrantCopy { share, root, reads }).await?.pop().ok_or_else(unexpected)
+    }
+
+    /// Tells the group how this device's copy of a share that it mirrors stands.
+    pub async fn report_copy(&self, share: Name, report: CopyReport) -> Result<(), Refusal> {
+        self.plain(Command::ReportCopy { share, report }).await
     }
 
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on

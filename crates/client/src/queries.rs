@@ -1,6 +1,7 @@
 //! A typed method for each question to the ledger. All are free, and paging is hidden.
 
 use countdown_model::command::Receipt;
+use countdown_model::mirror::Appointment;
 use countdown_model::query::{Answer, AuditRecord, CapView, DeviceView, Page, Query, ShareView};
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
@@ -67,6 +68,17 @@ impl Client {
     /// The shares that this device owns or is appointed to.
     pub async fn shares(&self) -> Result<Vec<ShareView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Shares { cursor }, Shares)
+    }
+
+    /// A share's mirrors and how far behind each is. Only owners and administrators see them all.
+    pub async fn mirrors(&self, share: Name) -> Result<Vec<Appointment>, Refusal> {
+        let group = self.group();
+        ask_all!(group, |cursor| Query::Mirrors { share: share.clone(), cursor }, Appointments)
+    }
+
+    /// What this device mirrors.
+    pub async fn appointments(&self) -> Result<Vec<Appointment>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::Appointments { cursor }, Appointments)
     }
 
     /// This device as the group knows it.

@@ -80,6 +80,10 @@ impl Ledger {
             Command::Grant { share, issue, for_mirror } => {
                 self.grant(call, share, issue, *for_mirror)
             }
+            Command::GrantCopy { share, root, reads } => {
+                self.grant_copy(call, share, *root, *reads)
+            }
+            Command::ReportCopy { share, report } => self.report_copy(call, share, report),
             Command::Delegate { parent, issue, pooled } => {
                 self.delegate(call, *parent, issue, *pooled)
             }

@@ -3,7 +3,7 @@
 use countdown_model::command::{Done, Issue};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::{AuditAction, Units};
-use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
+use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
 
 use crate::Ledger;
 use crate::caps::{Cap, Subtree};
@@ -19,6 +19,18 @@ impl Ledger {
         issue: &Issue,
         for_mirror: bool,
     ) -> Result<Done, Refusal> {
+        let root = self.shares[self.shares.named(name)?].newest.root;
+        self.grant_version(call, name, root, issue, for_mirror)
+    }
+
+    pub(crate) fn grant_version(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        root: Hash,
+        issue: &Issue,
+        for_mirror: bool,
+    ) -> Result<Done, Refusal> {
         let share = self.shares.named(name)?;
         if for_mirror && self.is_own_repair(call.by, share, issue) {
             self.require_room_for_repair(share, call.by)?;
@@ -28,7 +40,7 @@ impl Ledger {
         let holders = self.holders(call.by, share, issue)?;
         let everything = Scope::everything();
         let scope = issue.scope.as_ref().unwrap_or(&everything);
-        // An order that was placed while its appointment was being narrowed must not widen it again.
+        // A grant that was sent while an appointment was being narrowed must not widen it again.
         for &peer in holders.iter().filter(|_| for_mirror) {
             if !self.shares.is_appointed_to(share, peer, scope) {
                 let peer = &self.devices[peer].name;
@@ -38,7 +50,7 @@ impl Ledger {
         }
         let model = Cap {
             share,
-            root: self.shares[share].newest.root,
+            root,
             scope: self.scopes.intern(call.by, scope),
             for_mirror,
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),

@@ -12,6 +12,7 @@ mod audit;
 mod caps;
 mod check;
 mod command;
+mod copies;
 mod devices;
 mod fair;
 mod ids;
@@ -48,6 +49,7 @@ pub struct Ledger {
     group: GroupId,
     devices: devices::Devices,
     shares: shares::Shares,
+    copies: copies::Copies,
     scopes: scopes::Scopes,
     caps: caps::Caps,
     runs: table::Table<runs::Run>,
@@ -184,6 +186,7 @@ impl Ledger {
             group,
             devices: Default::default(),
             shares: Default::default(),
+            copies: Default::default(),
             scopes: Default::default(),
             caps: caps::Caps::new(group),
             runs: Default::default(),

@@ -53,6 +53,12 @@ impl Ledger {
                 let shares = served.chain(owned).collect::<BTreeSet<_>>().into_iter();
                 Answer::Shares(page(shares.map(|share| (share.into(), self.share_view(by, share)))))
             }
+            Query::Mirrors { share, cursor } => {
+                Answer::Appointments(self.mirrors_page(by, self.shares.named(share)?, from(cursor)))
+            }
+            Query::Appointments { cursor } => {
+                Answer::Appointments(self.appointments_page(by, from(cursor)))
+            }
             Query::Myself => Answer::Device(self.device_view(by)),
             Query::Devices { only_peers, cursor } => {
                 let devices = (from(cursor)..self.devices.count())

@@ -4,7 +4,7 @@
 //! version, so nobody can be given a burden that it did not ask for. A holder can use up only as many
 //! of the publisher's capabilities as its limit on leaves allows.
 
-use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_ORDERS, SHARES_OWNED};
+use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_COPIES, SHARES_OWNED};
 use countdown_model::{Refusal, Scope, ShareId};
 use serde::{Deserialize, Serialize};
 
@@ -119,8 +119,8 @@ impl Ledger {
             return Ok(());
         }
         let open = self.held_for_mirroring(share, peer).filter(|cap| self.caps[*cap].in_force());
-        within(open.count() as u64 + 1, OPEN_ORDERS, || {
-            format!("this mirror has {OPEN_ORDERS} copies under way, the limit; let them finish")
+        within(open.count() as u64 + 1, OPEN_COPIES, || {
+            format!("this mirror has {OPEN_COPIES} copies under way, the limit; let them finish")
         })
     }
 

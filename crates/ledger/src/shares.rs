@@ -134,7 +134,8 @@ impl Ledger {
         } else {
             self.create_share(call.by, name, newest)?
         };
-        self.shares.all[share].newest = newest;
+        let previous = std::mem::replace(&mut self.shares.all[share].newest, newest);
+        self.copies.published(share, call.by, previous, newest);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))
     }
@@ -274,6 +275,7 @@ impl Ledger {
     }
 
     fn set_appointment(&mut self, share: ShareId, peer: DeviceRef, scope: Option<Scope>) {
+        self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);
         self.owned_mut(share).appointed_bytes += u64::from(scope.as_ref().map_or(0, weight));

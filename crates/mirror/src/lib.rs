@@ -1,20 +1,21 @@
 //! Mirrors: peers that serve another device's share.
 //!
-//! There is no copying protocol. The owner places an [`Order`], which is a counted capability for
-//! one version. The peer's [`Keeper`] finds it among its holdings, downloads what it lacks as any
-//! holder would, and revokes it. So the ledger is both the queue of work and its record.
-//! A peer that finds its copy damaged places the order itself.
+//! There is no copying protocol, and nobody sends a mirror orders. Its [`Replicator`] reads its
+//! appointments from the ledger, grants itself a counted capability for each version that it
+//! lacks, downloads as any holder would, and reports to the ledger how far it has come. An owner
+//! that needs the copies calls [`wait_for_copies`], which watches those reports.
 
-mod keeper;
-mod order;
+mod attempt;
+mod records;
+mod replicator;
 mod store;
-mod titles;
+mod wait;
 
 use countdown_model::Refusal;
 
-pub use keeper::{Holdings, Keeper};
-pub use order::{Fulfilment, Order};
-pub use titles::Titles;
+pub use records::ShareRecords;
+pub use replicator::{Holdings, Replicator};
+pub use wait::{Wanted, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;
@@ -22,5 +23,5 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
 }
 
 fn local(error: std::io::Error) -> Refusal {
-    Refusal::Unavailable(format!("the device's home cannot be used: {error}"))
+    Refusal::LocalFault(format!("the device's home cannot be used: {error}"))
 }

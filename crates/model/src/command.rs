@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::mirror::CopyReport;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
 
 /// Makes a retried command take effect once. The ledger remembers each issuer's latest results by
@@ -51,6 +52,11 @@ pub enum Command {
     StartRun { previous: Option<RunId>, whereabouts: Whereabouts, address: String },
     /// `Ok`. The run has stopped serving: what it still holds is forfeited and leaves the window.
     EndRun { run: RunId },
+    /// `Issued`. A mirror grants itself one leaf `for_mirror`, for its whole appointment in the
+    /// newest version or in one that it missed.
+    GrantCopy { share: Name, root: Hash, reads: u64 },
+    /// `Ok`. A mirror says how its copy stands.
+    ReportCopy { share: Name, report: CopyReport },
 }
 
 /// One version of a share.

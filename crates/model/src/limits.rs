@@ -44,7 +44,10 @@ pub const CAPABILITIES_OWNED: usize = 4_000_000;
 pub const APPOINTED_BYTES: usize = 256 << 20;
 
 /// A mirror that has this many capabilities for copying a share may not grant itself another.
-pub const OPEN_ORDERS: usize = 64;
+pub const OPEN_COPIES: usize = 64;
+
+/// Most replaced versions that a mirror still copies when it has fallen behind.
+pub const MISSED_VERSIONS: usize = 16;
 
 /// Most unused invitations in a group.
 pub const OPEN_INVITATIONS: usize = 100_000;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Holding, Receipt, Version};
 use crate::group::Endpoint;
+use crate::mirror::Appointment;
 use crate::refill::Terms;
 use crate::{CapId, DeviceId, Name, Position, RunId, Scope, ShareId, SharePath};
 
@@ -31,6 +32,10 @@ pub enum Query {
     Share(Name),
     /// `Shares`: those that the caller owns or is appointed to.
     Shares { cursor: u64 },
+    /// `Appointments`: all of a share's for its owners and administrators; otherwise the caller's.
+    Mirrors { share: Name, cursor: u64 },
+    /// `Appointments`: the caller's own, in every share.
+    Appointments { cursor: u64 },
     /// `Device`: the caller.
     Myself,
     /// `Devices`.
@@ -52,6 +57,7 @@ pub enum Answer {
     Names(Vec<Name>),
     Share(ShareView),
     Shares(Page<ShareView>),
+    Appointments(Page<Appointment>),
     Device(DeviceView),
     Devices(Page<DeviceView>),
     Audit(Page<AuditRecord>),

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod capabilities;
+mod copies;
 mod devices;
 mod floods;
 mod histories;

@@ -73,8 +73,8 @@ fn a_mirror_cannot_use_up_its_owners_capabilities_with_repairs() {
     let issue = Issue { scope: Some(Scope::everything()), leaves: Some(1), ..issue(&["p0"], 9) };
     let repair = Command::Grant { share: name("reel"), issue, for_mirror: true };
     let open: Vec<_> =
-        (0..limits::OPEN_ORDERS).map(|_| world.issued("p0", repair.clone())).collect();
-    assert_names_limit(world.ask("p0", repair.clone()), limits::OPEN_ORDERS);
+        (0..limits::OPEN_COPIES).map(|_| world.issued("p0", repair.clone())).collect();
+    assert_names_limit(world.ask("p0", repair.clone()), limits::OPEN_COPIES);
     world.ok("p0", Command::Revoke { cap: open[0][0] });
     world.ok("p0", repair.clone());
     world.ok("owner", repair);

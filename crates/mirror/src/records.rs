@@ -20,10 +20,10 @@ use crate::{blocking, local};
 const FOLDER: &str = "titles";
 
 /// A home's record of the owner and number of each share that it has files for.
-pub struct Titles<'a>(&'a Home);
+pub struct ShareRecords<'a>(&'a Home);
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Title {
+struct Record {
     owner: Name,
     /// The group in which `id` was last found to be this share's.
     group: GroupId,
@@ -31,8 +31,8 @@ struct Title {
     id: Option<ShareId>,
 }
 
-impl<'a> Titles<'a> {
-    /// The titles in `home`.
+impl<'a> ShareRecords<'a> {
+    /// The records in `home`.
     pub fn new(home: &'a Home) -> Self {
         Self(home)
     }
@@ -59,25 +59,25 @@ impl<'a> Titles<'a> {
         let _alone = self.lock().await?;
         self.review_alone(client).await?;
         let group = client.group().roster().group;
-        let title = Title { owner: owner.clone(), group, id: Some(id) };
+        let record = Record { owner: owner.clone(), group, id: Some(id) };
         match self.load(name)? {
-            Some(earlier) if earlier == title => return Ok(()),
+            Some(earlier) if earlier == record => return Ok(()),
             Some(earlier) if earlier.owner != *owner => Store(self.0).set_aside(name)?,
             _ => {}
         }
-        self.save(name, &title)
+        self.save(name, &record)
     }
 
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
         let group = client.group().roster().group;
         let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
         for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
-            let Some(title) = self.load(&name)?.filter(|title| title.group != group) else {
+            let Some(record) = self.load(&name)?.filter(|record| record.group != group) else {
                 continue;
             };
-            let Some(id) = title.id else { continue };
+            let Some(id) = record.id else { continue };
             let stands = match client.share(name.clone()).await {
-                Ok(ShareView { id: now, creator, .. }) => now == id && creator == title.owner,
+                Ok(ShareView { id: now, creator, .. }) => now == id && creator == record.owner,
                 Err(Refusal::NoSuchName(_)) => false,
                 Err(refusal) => return Err(refusal),
             };
@@ -85,7 +85,7 @@ impl<'a> Titles<'a> {
                 tracing::warn!(share = %name, "this group does not know it; share it again");
                 unbind(&self.0.library_dir(), id).map_err(local)?;
             }
-            self.save(&name, &Title { group, id: stands.then_some(id), ..title })?;
+            self.save(&name, &Record { group, id: stands.then_some(id), ..record })?;
         }
         Ok(())
     }
@@ -99,12 +99,12 @@ impl<'a> Titles<'a> {
         blocking(lock).await.map_err(local)
     }
 
-    fn load(&self, name: &Name) -> Result<Option<Title>, Refusal> {
+    fn load(&self, name: &Name) -> Result<Option<Record>, Refusal> {
         self.0.load(&format!("{FOLDER}/{name}.json")).map_err(local)
     }
 
-    fn save(&self, name: &Name, title: &Title) -> Result<(), Refusal> {
-        self.0.save(&format!("{FOLDER}/{name}.json"), title).map_err(local)
+    fn save(&self, name: &Name, record: &Record) -> Result<(), Refusal> {
+        self.0.save(&format!("{FOLDER}/{name}.json"), record).map_err(local)
     }
 
     fn folder(&self) -> PathBuf {

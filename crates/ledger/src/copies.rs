@@ -1,0 +1,201 @@
+//! How far each mirror's copy is behind its share.
+//!
+//! Nothing here is an order that could be lost or used up. What a mirror should hold follows from
+//! its appointment and the share's versions, and what it does hold is its own latest report.
+
+use countdown_model::command::{Done, Issue, Version};
+use countdown_model::group::Endpoint;
+use countdown_model::limits::MISSED_VERSIONS;
+use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
+use countdown_model::query::Page;
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, escape};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::query::page;
+
+/// The reason in a report is cut to this length.
+const MAX_REASON_CHARS: usize = 400;
+
+/// An absent entry stands for its default: one version, which the mirror has not reported on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Copies {
+    /// The last revision given to any target.
+    revision: u64,
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    histories: imbl::OrdMap<ShareId, History>,
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    progress: imbl::OrdMap<(ShareId, DeviceRef), Progress>,
+}
+
+/// One share's publications.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct History {
+    newest: Target,
+    /// The versions just before the newest, oldest first.
+    replaced: Vec<Version>,
+}
+
+/// One peer's copy of one share.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Progress {
+    /// The revision at which it was last appointed.
+    appointed: u64,
+    /// The number of the first version that it has yet to complete.
+    next_version: u64,
+    report: Option<CopyReport>,
+}
+
+impl Copies {
+    /// `publisher` has made `newest` follow `previous`, which may be the same version.
+    pub fn published(
+        &mut self,
+        share: ShareId,
+        publisher: DeviceRef,
+        previous: Version,
+        newest: Version,
+    ) {
+        self.revision += 1;
+        let history = self.histories.entry(share).or_default();
+        history.newest.revision = self.revision;
+        if previous != newest {
+            history.newest.version_number += 1;
+            if history.replaced.len() >= MISSED_VERSIONS {
+                history.replaced.remove(0);
+            }
+            history.replaced.push(previous);
+        }
+        // The publisher becomes a mirror if another owner publishes, and then has this version.
+        let next_version = history.newest.version_number + 1;
+        self.progress.insert((share, publisher), Progress { next_version, ..Progress::default() });
+    }
+
+    /// The appointment of `peer` was `before`, and is now `after`.
+    pub fn appointed(
+        &mut self,
+        share: ShareId,
+        peer: DeviceRef,
+        before: Option<&Scope>,
+        after: Option<&Scope>,
+    ) {
+        if after.is_none() {
+            self.progress.remove(&(share, peer));
+            return;
+        }
+        self.revision += 1;
+        let newest = self.histories.get(&share).map_or(0, |history| history.newest.version_number);
+        let progress = self.progress.entry((share, peer)).or_default();
+        if before != after {
+            // New paths open no version from before the appointment.
+            *progress = Progress { next_version: newest, ..Progress::default() };
+        }
+        progress.appointed = self.revision;
+    }
+}
+
+impl Ledger {
+    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one.
+    pub(crate) fn grant_copy(
+        &mut self,
+        call: &Call,
+        share: &Name,
+        root: Hash,
+        reads: u64,
+    ) -> Result<Done, Refusal> {
+        let Appointment { peer, scope, newest, missed, .. } =
+            self.own_appointment(call.by, share)?;
+        if !missed.iter().chain([&newest]).any(|version| version.root == root) {
+            return Err(Refusal::Denied(format!(
+                "a mirror of `{share}` may copy only the newest version, and those that it missed"
+            )));
+        }
+        let issue = Issue { to: vec![peer], reads, scope: Some(scope), leaves: Some(1) };
+        self.grant_version(call, share, root, &issue, true)
+    }
+
+    /// Keeps a mirror's report in place of its last, unless that was about a later target.
+    pub(crate) fn report_copy(
+        &mut self,
+        call: &Call,
+        share: &Name,
+        report: &CopyReport,
+    ) -> Result<Done, Refusal> {
+        let Appointment { share_id, target, .. } = self.own_appointment(call.by, share)?;
+        let Target { revision, version_number } = report.target;
+        if revision > target.revision || version_number > target.version_number {
+            return Err(Refusal::BadInput("the report is ahead of its share".into()));
+        }
+        let progress = self.copies.progress.entry((share_id, call.by)).or_default();
+        let latest = progress.report.as_ref().map_or(0, |report| report.target.revision);
+        if revision < latest.max(progress.appointed) {
+            return Ok(Done::Ok);
+        }
+        let mut report = report.clone();
+        match &mut report.state {
+            CopyState::Complete => progress.next_version = version_number.saturating_add(1),
+            CopyState::Failed(reason) => {
+                *reason = escape(reason).chars().take(MAX_REASON_CHARS).collect();
+            }
+            CopyState::Copying { .. } => {}
+        }
+        progress.report = Some(report);
+        Ok(Done::Ok)
+    }
+
+    /// The mirrors of a share, from `first` on. Only owners and administrators see other devices'.
+    pub(crate) fn mirrors_page(
+        &self,
+        by: DeviceRef,
+        share: ShareId,
+        first: DeviceRef,
+    ) -> Page<Appointment> {
+        let sees_all = self.shares[share].is_owner(by) || self.devices[by].admin;
+        let range = if sees_all { first..=DeviceRef::MAX } else { by..=by };
+        let peers = self.shares[share].appointments.range(range).map(|(peer, _)| *peer);
+        page(peers.filter_map(|peer| Some((peer.into(), self.appointment(share, peer)?))))
+    }
+
+    /// What `peer` mirrors, from the share `first` on.
+    pub(crate) fn appointments_page(&self, peer: DeviceRef, first: ShareId) -> Page<Appointment> {
+        let shares = self.shares.served_by(peer, first);
+        page(shares.filter_map(|share| Some((share.into(), self.appointment(share, peer)?))))
+    }
+
+    fn own_appointment(&self, by: DeviceRef, share: &Name) -> Result<Appointment, Refusal> {
+        self.appointment(self.shares.named(share)?, by).ok_or_else(|| {
+            Refusal::Denied(format!(
+                "this device is no mirror of `{share}`; ask an owner to add it"
+            ))
+        })
+    }
+
+    /// `None` unless `peer` is a mirror. The publisher is none: it serves its own files in place.
+    fn appointment(&self, id: ShareId, peer: DeviceRef) -> Option<Appointment> {
+        let (share, device) = (&self.shares[id], &self.devices[peer]);
+        let scope = share.appointments.get(&peer)?;
+        if share.publisher == peer || device.removed {
+            return None;
+        }
+        let History { newest, replaced } =
+            self.copies.histories.get(&id).cloned().unwrap_or_default();
+        let progress = self.copies.progress.get(&(id, peer)).cloned().unwrap_or_default();
+        let missed = newest.version_number.saturating_sub(progress.next_version);
+        Some(Appointment {
+            share: share.name.clone(),
+            share_id: id,
+            peer: device.name.clone(),
+            endpoint: device
+                .address
+                .clone()
+                .map(|address| Endpoint { device: device.key, address }),
+            scope: scope.clone(),
+            newest: share.newest,
+            missed: replaced[replaced.len().saturating_sub(missed as usize)..].to_vec(),
+            versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
+            target: Target { revision: newest.revision.max(progress.appointed), ..newest },
+            report: progress.report,
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! What the ledger says that a mirror should hold, and what it makes of the mirror's reports.
+
+use countdown_model::command::{Command, Version};
+use countdown_model::limits::MISSED_VERSIONS;
+use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
+use countdown_model::query::{Answer, Query};
+use countdown_model::{Hash, Outcome, Scope};
+
+use crate::world::{World, key, name, scope};
+
+#[test]
+fn a_report_counts_only_for_the_target_that_the_mirror_had_read() {
+    let mut world = World::new();
+    let requests = [publish(2), publish(2), appoint(Scope::everything()), appoint(scope(&["a"]))];
+    for request in requests {
+        let before = p0(&world).target;
+        world.ok("p0", report(before, CopyState::Complete));
+        assert!(p0(&world).is_complete());
+        world.ok("owner", request);
+        assert!(!p0(&world).is_complete());
+        world.ok("p0", report(before, CopyState::Complete));
+        assert!(!p0(&world).is_complete());
+    }
+
+    let old = p0(&world).target;
+    world.ok("owner", Command::Dismiss { share: name("reel"), peer: name("p0") });
+    world.ok("owner", appoint(scope(&["a"])));
+    world.ok("p0", report(old, CopyState::Complete));
+    assert_eq!(p0(&world).report, None);
+}
+
+#[test]
+fn a_late_report_does_not_replace_one_about_a_later_target() {
+    let mut world = World::new();
+    let old = p0(&world).target;
+    world.ok("owner", publish(2));
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    world.ok("p0", report(old, CopyState::Failed("late".into())));
+    assert!(p0(&world).is_complete());
+}
+
+#[test]
+fn a_mirror_may_copy_the_versions_that_it_missed_and_no_others() {
+    let mut world = World::new();
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    (2..=4).for_each(|root| drop(world.ok("owner", publish(root))));
+    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (3, vec![version(2), version(3)]));
+    for root in 2..=4 {
+        let cap = world.issued("p0", grant_copy(root))[0];
+        let cap = world.show(cap);
+        assert_eq!(
+            (cap.terms.root, cap.terms.for_mirror, cap.leaves),
+            (version(root).root, true, 1)
+        );
+    }
+    for (by, root) in [("p0", 1), ("p0", 5), ("ann", 4)] {
+        assert_eq!(world.ask(by, grant_copy(root)).unwrap_err().outcome(), Outcome::Denied);
+    }
+
+    world.ok("owner", appoint(scope(&["a"])));
+    assert_eq!(world.ask("p0", grant_copy(3)).unwrap_err().outcome(), Outcome::Denied);
+    let cap = world.issued("p0", grant_copy(4))[0];
+    assert_eq!(world.show(cap).terms.scope, scope(&["a"]));
+
+    (5..=40).for_each(|root| drop(world.ok("owner", publish(root))));
+    let behind = p0(&world);
+    assert_eq!((behind.versions_behind, behind.missed.len()), (37, MISSED_VERSIONS));
+    assert_eq!(behind.missed.last(), Some(&version(39)));
+    world.ok("p0", report(behind.target, CopyState::Complete));
+    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (0, vec![]));
+}
+
+#[test]
+fn only_a_mirror_reports_and_its_reason_is_kept_short_and_safe_to_print() {
+    let mut world = World::new();
+    let target = p0(&world).target;
+    let stranger = world.ask("ann", report(target, CopyState::Complete));
+    assert_eq!(stranger.unwrap_err().outcome(), Outcome::Denied);
+    let ahead = Target { version_number: 1, ..target };
+    let early = world.ask("p0", report(ahead, CopyState::Complete));
+    assert_eq!(early.unwrap_err().outcome(), Outcome::BadInput);
+
+    world.ok("p0", report(target, CopyState::Failed("\x1b[2J\n".repeat(10_000))));
+    let CopyState::Failed(reason) = p0(&world).report.unwrap().state else { panic!() };
+    assert!(reason.len() < 1000 && !reason.chars().any(char::is_control), "{reason}");
+}
+
+#[test]
+fn only_owners_and_administrators_see_other_devices_copies() {
+    let world = World::new();
+    let seen = |by| ask(&world, by, Query::Mirrors { share: name("reel"), cursor: 0 }).len();
+    assert_eq!(["owner", "admin", "p1", "ann"].map(seen), [4, 4, 1, 0]);
+    assert_eq!(ask(&world, "owner", Query::Appointments { cursor: 0 }), []);
+}
+
+fn p0(world: &World) -> Appointment {
+    ask(world, "p0", Query::Appointments { cursor: 0 }).remove(0)
+}
+
+fn ask(world: &World, by: &str, query: Query) -> Vec<Appointment> {
+    let Ok(Answer::Appointments(page)) = world.ledger.query(key(by), &query) else { panic!() };
+    page.rows
+}
+
+fn version(root: u8) -> Version {
+    Version { root: Hash([root; 32]), files: 1, bytes: 1 }
+}
+
+fn publish(root: u8) -> Command {
+    Command::Publish { share: name("reel"), version: version(root) }
+}
+
+fn appoint(scope: Scope) -> Command {
+    Command::Appoint { share: name("reel"), peer: name("p0"), scope }
+}
+
+fn grant_copy(root: u8) -> Command {
+    Command::GrantCopy { share: name("reel"), root: version(root).root, reads: 10 }
+}
+
+fn report(target: Target, state: CopyState) -> Command {
+    Command::ReportCopy { share: name("reel"), report: CopyReport { target, state, missing: None } }
+}

@@ -1,0 +1,263 @@
+//! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use countdown_client::{Capability, Inventory};
+use countdown_content::{Adopted, Manifest, Progress};
+use countdown_model::command::Version;
+use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
+use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
+use countdown_model::query::{CapState, CapView};
+use countdown_model::{CapId, Hash, Refusal};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::store::Store;
+use crate::{Replicator, blocking};
+
+/// How often a mirror that is at work tells the ledger how far it has come.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The units that the largest manifest costs. A version does not say how large its own is.
+const MAX_MANIFEST_READS: u64 = 8 << 10;
+
+pub(crate) struct Attempt<'a> {
+    replicator: &'a Replicator,
+    appointment: &'a Appointment,
+    /// What is known to be missing of the newest version.
+    missing: Mutex<Option<Missing>>,
+    bytes_done: Arc<AtomicU64>,
+    /// The report that the ledger has.
+    reported: Mutex<Option<CopyReport>>,
+    /// This device's capabilities for copying the share.
+    caps: Mutex<Vec<HeldCap>>,
+}
+
+#[derive(Clone, Copy)]
+struct HeldCap {
+    id: CapId,
+    root: Hash,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(replicator: &'a Replicator, appointment: &'a Appointment) -> Self {
+        let unfinished = appointment.current_report().filter(|_| !appointment.is_complete());
+        Self {
+            replicator,
+            appointment,
+            missing: Mutex::new(unfinished.and_then(|report| report.missing)),
+            bytes_done: Arc::default(),
+            reported: Mutex::new(appointment.report.clone()),
+            caps: Mutex::default(),
+        }
+    }
+
+    /// Checks every file, fetches what is missing, and reports the result.
+    pub async fn run(&self) -> Result<(), Refusal> {
+        let result = self.with_reports(self.copy_all()).await;
+        let state = match &result {
+            Ok(()) => CopyState::Complete,
+            Err(refusal) => CopyState::Failed(refusal.to_string()),
+        };
+        result.and(self.report(state).await)
+    }
+
+    /// Serves the newest version's files that `folder` has, and fetches only the manifest.
+    pub async fn adopt(
+        &self,
+        folder: PathBuf,
+        progress: impl Fn(Progress) + Send + Sync + 'static,
+    ) -> Result<Adopted, Refusal> {
+        self.retract_complete().await?;
+        let newest = self.appointment.newest;
+        let manifest = self.manifest(newest.root, Some(newest)).await;
+        // `serve` may be at work, so this uses and revokes no capability but its own.
+        self.revoke(|_| true).await?;
+        self.look_in(folder, &manifest?, progress).await
+    }
+
+    /// Versions go oldest first, because each reuses the unchanged files of the one before.
+    async fn copy_all(&self) -> Result<(), Refusal> {
+        let Appointment { share, newest, missed, .. } = self.appointment;
+        self.retract_complete().await?;
+        self.replicator.record_share(share).await?;
+        self.find_caps().await?;
+
+        let mut earlier: Vec<_> = missed.iter().map(|it| (it.root, Some(*it))).collect();
+        for cap in self.caps.lock().iter().rev() {
+            if !earlier.iter().any(|(root, _)| *root == cap.root) {
+                earlier.insert(0, (cap.root, None));
+            }
+        }
+        for (root, version) in earlier.into_iter().filter(|(root, _)| *root != newest.root) {
+            // An owner serves in place, so what it has overwritten since may be gone for good.
+            if let Err(refusal) = self.copy(root, version).await {
+                tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
+            }
+        }
+        self.copy(newest.root, Some(*newest)).await?;
+        self.revoke(|_| true).await
+    }
+
+    /// Copies the version `root`. Without `version`, the ledger would grant no new capability.
+    async fn copy(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
+        let result = self.check_and_fetch(root, version).await;
+        // Any other failure leaves a capability that the next attempt can use.
+        if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = result {
+            self.revoke(|cap| cap.root == root).await?;
+        }
+        result
+    }
+
+    async fn check_and_fetch(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
+        let (share, store) = (&self.appointment.share, Store(&self.replicator.home));
+        let manifest = self.manifest(root, version).await?;
+        let folder = store.version(share, root)?;
+        if let Some(copy) = store.adopted(share)?
+            && let Err(refusal) = self.look_in(copy, &manifest, drop).await
+        {
+            tracing::warn!(%share, "cannot use the adopted copy: {refusal}");
+        }
+        let files = self.look_in(folder.clone(), &manifest, drop).await?.missing;
+        if files.is_empty() {
+            return Ok(());
+        }
+
+        let inventory = Inventory { files, ..Inventory::default() };
+        let before = self.bytes_done.load(Ordering::Relaxed);
+        let progress = |so_far: &countdown_client::Progress| {
+            self.bytes_done.store(before + so_far.bytes_done, Ordering::Relaxed);
+            let (files, bytes) =
+                (so_far.files - so_far.files_done, so_far.bytes - so_far.bytes_done);
+            self.set_missing(root, Missing { files, bytes });
+        };
+        let capability = self.capability(root, version).await?;
+        let fetched = capability.download_to_serve(&folder, inventory, progress).await;
+        // Serve what did arrive, also if the rest did not.
+        let found = self.look_in(folder, &manifest, drop).await;
+        fetched?;
+        found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
+    }
+
+    async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
+        let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
+        match blocking(move || library.manifest(share, root)).await {
+            Ok(manifest) => Ok(manifest),
+            Err(_) => self.capability(root, version).await?.manifest().await,
+        }
+    }
+
+    async fn look_in(
+        &self,
+        folder: PathBuf,
+        manifest: &Manifest,
+        progress: impl Fn(Progress) + Send + Sync + 'static,
+    ) -> Result<Adopted, Refusal> {
+        let Appointment { share, share_id, scope, .. } = self.appointment.clone();
+        let (library, root) = (self.replicator.library.clone(), manifest.root());
+        let (manifest, bytes_done) = (manifest.clone(), self.bytes_done.clone());
+        let before = bytes_done.load(Ordering::Relaxed);
+        let progress = move |so_far: Progress| {
+            bytes_done.fetch_max(before + so_far.bytes, Ordering::Relaxed);
+            progress(so_far);
+        };
+        let adopt = move || library.adopt(&share, share_id, &manifest, &scope, &folder, &progress);
+        let adopted = blocking(adopt).await?;
+        let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
+        self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });
+        Ok(adopted)
+    }
+
+    /// Takes up the capabilities that earlier attempts left, and revokes those of no use.
+    async fn find_caps(&self) -> Result<(), Refusal> {
+        let (client, Appointment { share_id, scope, .. }) =
+            (&self.replicator.client, self.appointment);
+        let mut held = client.holdings().await?;
+        held.retain(|cap| cap.terms.for_mirror && cap.terms.share == *share_id);
+        let is_usable = |cap: &CapView| {
+            cap.state == CapState::Live && cap.terms.scope.first_outside(scope).is_none()
+        };
+        for cap in held {
+            // The ledger limits how many a mirror holds, and the newest version may need one more.
+            if is_usable(&cap) && self.caps.lock().len() < OPEN_COPIES / 2 {
+                self.caps.lock().push(HeldCap { id: cap.id, root: cap.terms.root });
+            } else {
+                client.revoke(cap.id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A capability for `root`, granted now if none is held. It pays for one whole copy.
+    async fn capability(
+        &self,
+        root: Hash,
+        version: Option<Version>,
+    ) -> Result<Capability, Refusal> {
+        let client = &self.replicator.client;
+        let held = self.caps.lock().iter().find(|cap| cap.root == root).copied();
+        if let Some(cap) = held {
+            return Ok(client.capability(cap.id).patient());
+        }
+        let Version { files, bytes, .. } = version.ok_or(Refusal::Revoked)?;
+        let blocks = bytes / u64::from(OPERATION_BYTES);
+        let reads = COUNT.min(files.saturating_add(blocks + MAX_MANIFEST_READS));
+        let id = client.grant_copy(self.appointment.share.clone(), root, reads).await?;
+        self.caps.lock().push(HeldCap { id, root });
+        Ok(client.capability(id).patient())
+    }
+
+    async fn revoke(&self, which: impl Fn(&HeldCap) -> bool) -> Result<(), Refusal> {
+        let chosen: Vec<_> = self.caps.lock().extract_if(.., |cap| which(cap)).collect();
+        for cap in chosen {
+            self.replicator.client.revoke(cap.id).await?;
+        }
+        Ok(())
+    }
+
+    fn set_missing(&self, root: Hash, missing: Missing) {
+        if root == self.appointment.newest.root {
+            *self.missing.lock() = Some(missing);
+        }
+    }
+
+    /// A check drops bad files from the library and clears their notes. If the ledger still said
+    /// "complete", a kill just then would leave no sign anywhere that they are missing.
+    async fn retract_complete(&self) -> Result<(), Refusal> {
+        if self.appointment.is_complete() { self.report_progress().await } else { Ok(()) }
+    }
+
+    /// Does `work`, and reports now and then while it lasts.
+    async fn with_reports<T>(&self, work: impl Future<Output = T>) -> T {
+        let reports = async {
+            loop {
+                sleep(REPORT_INTERVAL).await;
+                // The next report makes up for one that is lost.
+                let _ = self.report_progress().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            never = reports => never,
+        }
+    }
+
+    async fn report_progress(&self) -> Result<(), Refusal> {
+        self.report(CopyState::Copying { bytes_done: self.bytes_done.load(Ordering::Relaxed) })
+            .await
+    }
+
+    /// Sends nothing if the ledger knows it already, so a failure that repeats fills no log.
+    async fn report(&self, state: CopyState) -> Result<(), Refusal> {
+        let Appointment { share, target, .. } = self.appointment;
+        let report = CopyReport { target: *target, state, missing: *self.missing.lock() };
+        if self.reported.lock().take().as_ref() != Some(&report) {
+            self.replicator.client.report_copy(share.clone(), report.clone()).await?;
+        }
+        *self.reported.lock() = Some(report);
+        Ok(())
+    }
+}

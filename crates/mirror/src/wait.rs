@@ -1,0 +1,150 @@
+//! The owner's side: prompting mirrors, and waiting until they report their copies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use countdown_client::Client;
+use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
+use countdown_model::{Backoff, Hash, Name, Refusal};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+/// How long to wait for a mirror that reports nothing new.
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+/// How long a mirror that has failed may retry with no gain before the wait gives up on it.
+const FAILURE_LIMIT: Duration = Duration::from_secs(10);
+/// How often the wait checks that the mirrors are still there.
+const NUDGE_INTERVAL: Duration = Duration::from_secs(5);
+const POLLS: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
+
+/// The copies to wait for.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    /// This version, on every mirror.
+    Version(Hash),
+    /// The newest version or a later one, on these mirrors.
+    Peers(&'a [Name]),
+}
+
+/// Asks a mirror to look at the ledger now. Fails with [`Refusal::NoPeer`] if it is not serving.
+pub async fn nudge(client: &Client, mirror: &Appointment) -> Result<(), Refusal> {
+    client.nudge(mirror.endpoint.as_ref().ok_or(Refusal::NoPeer)?).await
+}
+
+/// Returns once each mirror has checked its disk since it was last appointed and since the share
+/// was last published, and has found its copy complete. Otherwise it waits for those that can
+/// finish, and names the rest. `progress` is given the mirrors that are still at work.
+pub async fn wait_for_copies(
+    client: &Client,
+    share: &Name,
+    wanted: Wanted<'_>,
+    progress: impl Fn(&[Appointment]),
+) -> Result<(), Refusal> {
+    let mut mirrors = client.mirrors(share.clone()).await?;
+    let names = match wanted {
+        Wanted::Version(_) => mirrors.iter().map(|mirror| mirror.peer.clone()).collect(),
+        Wanted::Peers(peers) => peers.to_vec(),
+    };
+    let mut pending: BTreeMap<Name, Option<Watch>> =
+        names.into_iter().map(|it| (it, None)).collect();
+    let (mut faults, mut polls, mut next_nudge) = (Vec::new(), POLLS, Instant::now());
+    loop {
+        let mut watches = std::mem::take(&mut pending);
+        mirrors.retain(|mirror| {
+            let Some(watch) = watches.remove(&mirror.peer) else { return false };
+            let mut watch = watch.unwrap_or_else(|| Watch::new(mirror, Instant::now()));
+            match watch.observe(mirror, wanted, Instant::now()) {
+                Ok(true) => {}
+                Ok(false) => drop(pending.insert(mirror.peer.clone(), Some(watch))),
+                Err(fault) => faults.push(format!("{} {fault}", mirror.peer)),
+            }
+            pending.contains_key(&mirror.peer)
+        });
+        faults.extend(watches.keys().map(|peer| format!("{peer} is no longer a mirror")));
+        if Instant::now() >= next_nudge {
+            let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
+            for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
+                pending.remove(&mirror.peer);
+                faults.push(format!(
+                    "{} is not serving, and will copy when `countdown serve` starts there",
+                    mirror.peer
+                ));
+            }
+            next_nudge = Instant::now() + NUDGE_INTERVAL;
+        }
+        if pending.is_empty() {
+            return summarize(share, faults);
+        }
+        progress(&mirrors);
+        sleep(polls.next_delay()).await;
+        mirrors = client.mirrors(share.clone()).await?;
+    }
+}
+
+fn summarize(share: &Name, mut faults: Vec<String>) -> Result<(), Refusal> {
+    const NAMED: usize = 5;
+    if faults.is_empty() {
+        return Ok(());
+    }
+    if faults.len() > NAMED {
+        let more = faults.split_off(NAMED).len();
+        faults.push(format!("and {more} more"));
+    }
+    Err(Refusal::Unavailable(format!(
+        "not every copy is confirmed: {}; `countdown mirror list {share}` shows how they stand",
+        faults.join("; ")
+    )))
+}
+
+/// What a wait has seen of one mirror.
+struct Watch {
+    target: Target,
+    root: Hash,
+    report: Option<CopyReport>,
+    changed: Instant,
+    /// The first failure since the mirror last gained, with the bytes that it lacked then.
+    failed: Option<(Instant, u64)>,
+}
+
+impl Watch {
+    fn new(mirror: &Appointment, now: Instant) -> Self {
+        let (target, root) = (mirror.target, mirror.newest.root);
+        Self { target, root, report: None, changed: now, failed: None }
+    }
+
+    /// Whether the copy is complete, or else why to wait no longer.
+    fn observe(
+        &mut self,
+        mirror: &Appointment,
+        wanted: Wanted,
+        now: Instant,
+    ) -> Result<bool, String> {
+        if mirror.report != self.report {
+            (self.report, self.changed) = (mirror.report.clone(), now);
+        }
+        let report = self.report.as_ref().filter(|it| it.target.revision >= self.target.revision);
+        let moved_on =
+            report.is_some_and(|it| it.target.version_number > self.target.version_number);
+        if matches!(wanted, Wanted::Version(root) if root != self.root || moved_on) {
+            return Err("has a newer version to copy, which was published meanwhile".into());
+        }
+        if let Some(CopyReport { state, missing, .. }) = report {
+            let lacking = missing.map_or(u64::MAX, |missing| missing.bytes);
+            self.failed = self.failed.filter(|(_, before)| lacking >= *before);
+            match state {
+                CopyState::Complete => return Ok(true),
+                CopyState::Failed(reason) => {
+                    let (since, _) = *self.failed.get_or_insert((now, lacking));
+                    if now - since >= FAILURE_LIMIT {
+                        return Err(format!("keeps trying, but reports: {reason}"));
+                    }
+                }
+                CopyState::Copying { .. } => {}
+            }
+        }
+        if now - self.changed >= SILENCE_LIMIT {
+            return Err("has reported no progress for a minute, and keeps trying".into());
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,75 @@
+//! What a mirror should hold, and what it last said that it holds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::command::Version;
+use crate::group::Endpoint;
+use crate::{Name, Scope, ShareId};
+
+/// One mirror of one share, as it stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    pub share: Name,
+    pub share_id: ShareId,
+    pub peer: Name,
+    /// Where the peer's latest run listens, unless that has ended.
+    pub endpoint: Option<Endpoint>,
+    pub scope: Scope,
+    pub newest: Version,
+    /// The latest versions that were replaced before the mirror had them, oldest first.
+    pub missed: Vec<Version>,
+    /// The versions, the newest included, since the last one that it reported complete.
+    pub versions_behind: u64,
+    pub target: Target,
+    /// The mirror's latest report. It may be about an earlier target.
+    pub report: Option<CopyReport>,
+}
+
+/// Names what a mirror is asked to hold, so that a report cannot be taken for a later request's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    /// Rises whenever the share is published or the mirror is appointed, even with no change.
+    pub revision: u64,
+    /// Rises whenever the share's newest version changes.
+    pub version_number: u64,
+}
+
+/// A mirror's word on its own copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// What the mirror had read from the ledger before it looked at its disk.
+    pub target: Target,
+    pub state: CopyState,
+    /// What it lacks of the target's version. Unknown until it has that version's manifest.
+    pub missing: Option<Missing>,
+}
+
+/// How a mirror's work on its target stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// The mirror is at work, and has hashed or fetched this much in this attempt.
+    Copying { bytes_done: u64 },
+    /// Every file of the appointment is on the mirror's disk and is served.
+    Complete,
+    /// The last attempt failed for this reason. The mirror keeps trying.
+    Failed(String),
+}
+
+/// Files that a mirror has yet to fetch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing {
+    pub files: u64,
+    pub bytes: u64,
+}
+
+impl Appointment {
+    /// The mirror's report, if it is about the present target.
+    pub fn current_report(&self) -> Option<&CopyReport> {
+        self.report.as_ref().filter(|report| report.target == self.target)
+    }
+
+    /// Whether the mirror has reported that it holds the present target.
+    pub fn is_complete(&self) -> bool {
+        self.current_report().is_some_and(|report| report.state == CopyState::Complete)
+    }
+}
