@@ -14,9 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::net::HostId;
 use crate::{Verdict, ensure};
 
-/// Ledgers are compared at every position that is a multiple of this.
-const STRIDE: u64 = 4;
-
 #[derive(Default)]
 pub struct History {
     leaders: BTreeMap<u64, HostId>,
@@ -44,8 +41,7 @@ impl History {
             );
         }
         let moved = self.positions.insert(host, status.applied) != Some(status.applied);
-        let due = moved && status.applied.is_multiple_of(STRIDE);
-        let Some((position, ledger)) = due.then(|| grantor.ledger()).flatten() else {
+        let Some((position, ledger)) = moved.then(|| grantor.ledger()).flatten() else {
             return Ok(());
         };
         let mut bytes = Vec::new();

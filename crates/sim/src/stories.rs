@@ -4,8 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::CapId;
+use countdown_storage::Image;
+
+use crate::Verdict;
 use crate::holders::Holders;
-use crate::machine::Machine;
+use crate::machine::{Backup, Machine};
+use crate::operator::Change;
 use crate::world::World;
 
 fn founded(seed: u64) -> (World, Arc<Holders>) {
@@ -16,8 +21,37 @@ fn founded(seed: u64) -> (World, Arc<Holders>) {
 }
 
 fn pass(world: &mut World, milliseconds: u64) {
+    try_to_pass(world, milliseconds).unwrap();
+}
+
+fn try_to_pass(world: &mut World, milliseconds: u64) -> Verdict {
     let end = world.now + milliseconds;
-    world.wait_until("time to pass", |world| world.now >= end).unwrap();
+    world.wait_until("time to pass", |world| world.now >= end)
+}
+
+fn change(world: &mut World, holders: &Holders, change: Change) {
+    world.begin_change(change, holders.admin.group(), None);
+    world.wait_until("the change", |world| world.pending.is_none()).unwrap();
+}
+
+fn grant(world: &mut World, holders: &Arc<Holders>) -> CapId {
+    let holders = holders.clone();
+    let grant = async move { holders.grant(0, 1).await.map_err(|refusal| refusal.to_string()) };
+    world.perform("a grant", grant).unwrap()
+}
+
+fn revoke(world: &mut World, holders: &Arc<Holders>, cap: CapId) {
+    let holders = holders.clone();
+    let revocation = world.holders.runtime.spawn(async move { holders.revoke(cap).await });
+    world.wait_until("a revocation", |_| revocation.is_finished()).unwrap();
+    assert!(world.checker.lock().is_revoked(cap));
+}
+
+fn reboot_from(machine: &mut Machine, backup: Backup) {
+    machine.kill(false);
+    machine.grantor_mut().drive.restore(backup.data);
+    *machine.home.roster.lock() = backup.roster;
+    machine.start();
 }
 
 fn applied(machine: &Machine) -> Option<u64> {
@@ -55,12 +89,57 @@ fn a_grantor_that_was_down_for_long_keeps_up_as_soon_as_it_is_back() {
         let follows = |m: &Machine| m.inspect(|g| g.status().leader != Some(g.endpoint().device));
         let follower = world.machines.iter().position(|m| follows(m) == Some(true)).unwrap();
         world.machines[follower].kill(true);
-        let grant = async move { holders.grant(0, 1).await.map_err(|refusal| refusal.to_string()) };
-        world.perform("a grant", grant).unwrap();
+        grant(&mut world, &holders);
         pass(&mut world, down);
         let committed = world.machines.iter().filter_map(applied).max();
         world.machines[follower].start();
         pass(&mut world, 400);
         assert_eq!(applied(&world.machines[follower]), committed, "down for {down} ms");
+    }
+}
+
+/// Three stale homes are past the limit on old disks, but one of them names a newer member.
+#[test]
+fn two_removed_grantors_and_a_restored_home_make_no_second_group() {
+    for (mut world, holders) in (0..12).map(founded).filter(|(world, _)| world.size == 3) {
+        let [a, b, c, d, e] = [0, 1, 2, 3, 4];
+        let cap = grant(&mut world, &holders);
+        pass(&mut world, 100);
+        let backup = world.machines[a].backup();
+        for (dead, newcomer) in [(c, d), (b, e)] {
+            world.machines[dead].switch_off();
+            change(&mut world, &holders, Change::Remove(dead));
+            change(&mut world, &holders, Change::Add(newcomer));
+            pass(&mut world, 1_000);
+        }
+        revoke(&mut world, &holders, cap);
+        for newer in [d, e] {
+            world.machines[newer].switch_off();
+        }
+        world.machines[b].grantor_mut().drive.restore(Image::default());
+        reboot_from(&mut world.machines[a], backup);
+        for removed in [b, c] {
+            world.machines[removed].start();
+        }
+        assert_eq!(try_to_pass(&mut world, 10_000), Ok(()));
+        assert_eq!([a, b, c].map(|stale| applied(&world.machines[stale])), [Some(0); 3]);
+    }
+}
+
+/// No rule can survive every disk going back, so this shows what the checker says when one fails.
+#[test]
+fn the_checker_notices_an_undone_revocation_and_a_second_group() {
+    for (revoking, expected) in [(true, "was undone"), (false, "a second group")] {
+        let (mut world, holders) = founded(1);
+        let cap = grant(&mut world, &holders);
+        pass(&mut world, 1_000);
+        let backups: Vec<_> = world.machines[..world.size].iter().map(Machine::backup).collect();
+        match revoking {
+            true => revoke(&mut world, &holders, cap),
+            false => _ = grant(&mut world, &holders),
+        }
+        world.machines.iter_mut().zip(backups).for_each(|(it, backup)| reboot_from(it, backup));
+        let failure = try_to_pass(&mut world, 10_000).unwrap_err();
+        assert!(failure.starts_with("promise 1") && failure.contains(expected), "{failure}");
     }
 }

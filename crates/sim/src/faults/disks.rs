@@ -21,13 +21,16 @@ impl World {
     }
 }
 
-/// Kills a member and harms its folder, if the limit allows.
-pub fn forget(world: &mut World, fault: Fault, until: u64) -> Option<()> {
+/// Kills a member other than `spared` and harms its folder, if the limit allows.
+pub fn forget(world: &mut World, fault: Fault, until: u64, spared: Option<usize>) -> Option<()> {
     let room = world.may_lose_a_disk();
     let fits = |job: &GrantorJob| {
         job.standing == Standing::Member && (room || job.forgetful) && !job.backups.is_empty()
     };
-    let index = victim(world, |machine| machine.grantor().is_some_and(fits))?;
+    let spared = spared.map(|index| world.machines[index].host);
+    let index = victim(world, |machine| {
+        Some(machine.host) != spared && machine.grantor().is_some_and(fits)
+    })?;
     kill(world, index, world.dice.one_in(2), until);
     let job = world.machines[index].grantor_mut();
     job.forgetful = true;

@@ -3,14 +3,18 @@
 //! A change takes a few milliseconds, and what it leaves behind matters only if every grantor then
 //! reboots. Faults that fall at random would hardly ever do both.
 
-use super::{Fault, Storm, disks, kill, victim};
-use crate::machine::{Machine, Standing};
+use countdown_model::group::Role;
+
+use super::{Fault, Storm, disks, kill};
+use crate::machine::Standing;
 use crate::net::Trouble;
 use crate::operator::Change;
 use crate::world::World;
 
 /// How long a grantor that an ambush or a death has taken out stays away at most.
 const ABSENCE_MS: u64 = 1_500;
+/// Long enough for a recovering grantor to ask twice, and give up on the silent each time.
+const LATE_MS: u64 = 2_400;
 
 impl Storm {
     pub(super) fn change_members(&mut self, world: &mut World) -> Option<()> {
@@ -40,7 +44,9 @@ impl Storm {
     }
 
     pub(super) fn ambush_a_change(&mut self, world: &mut World) -> Option<()> {
-        let change = world.next_change()?;
+        // An odd group that grows keeps a majority among its earlier members, which is harmless.
+        let change =
+            world.removable_member().map(Change::Remove).or_else(|| world.next_change())?;
         world.begin_change(change, self.holders.admin.group(), None);
         self.ambush(world, change);
         Some(())
@@ -62,7 +68,7 @@ impl Storm {
     }
 
     /// Takes one member out in the middle of `change`. The others go on for a while. Then all lose
-    /// power, as many lose their disks as may, and they come back one by one.
+    /// power, and as many lose their disks as may.
     fn ambush(&mut self, world: &World, change: Change) {
         let begun = move |world: &World| match change {
             Change::Add(newcomer) => {
@@ -71,23 +77,38 @@ impl Storm {
             }
             _ => true,
         };
-        let (delay, interlude) = (world.dice.scale(32) - 1, 150 + world.dice.scale(600));
+        // A newcomer votes as soon as it works. A removal is logged after a few round trips.
+        let delay = match change {
+            Change::Add(_) => world.dice.scale(8) - 1,
+            _ => 4 + world.dice.below(16) as u64,
+        };
+        let interlude = 150 + world.dice.scale(400);
         self.when(begun, move |storm, world| {
             storm.after(world.now + delay, move |storm, world| {
                 let end = world.now + interlude;
-                storm.take_out_a_member(world, end)?;
-                storm.after(end, |_, world| black_out_and_lose_disks(world));
+                let absent = storm.take_out_a_member(world, change, end)?;
+                storm.after(end, move |_, world| black_out_and_lose_disks(world, absent));
                 Some(())
             });
             Some(())
         });
     }
 
-    fn take_out_a_member(&mut self, world: &mut World, until: u64) -> Option<()> {
-        let is_member = |machine: &Machine| {
-            machine.is_up() && machine.grantor().is_some_and(|it| it.standing == Standing::Member)
+    /// Mostly a follower that then never hears of the newcomer's vote, or a leader that is then
+    /// alone with a removal in its log.
+    fn take_out_a_member(
+        &mut self,
+        world: &mut World,
+        change: Change,
+        until: u64,
+    ) -> Option<usize> {
+        let anyone = world.dice.one_in(4);
+        let fits = |&index: &usize| {
+            let role = world.machines[index].inspect(|grantor| grantor.status().role);
+            let aim = if let Change::Add(_) = change { Role::Follower } else { Role::Leader };
+            role.is_some_and(|role| anyone || role == aim)
         };
-        let index = victim(world, is_member)?;
+        let index = world.dice.pick_from(world.grantors(Standing::Member).filter(fits))?;
         let host = world.machines[index].host;
         if world.dice.one_in(2) {
             kill(world, index, false, until + ABSENCE_MS);
@@ -97,17 +118,18 @@ impl Storm {
             let cuts = others.flat_map(|to| [Trouble::Cut(host, to), Trouble::Cut(to, host)]);
             self.trouble(world, until, cuts);
         }
-        Some(())
+        Some(index)
     }
 }
 
-fn black_out_and_lose_disks(world: &mut World) -> Option<()> {
+/// Those who know least come back first: the member that was `absent`, and those that lost a disk.
+fn black_out_and_lose_disks(world: &mut World, absent: usize) -> Option<()> {
+    let (now, dice) = (world.now, world.dice.clone());
     disks::tend(world);
-    let back = |world: &World| world.now + world.dice.pick(&[20, 20, 600]);
+    super::black_out(world, || now + if dice.one_in(4) { 20 } else { LATE_MS });
     for _ in 0..world.size / 2 {
-        let fault = world.dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]);
-        disks::forget(world, fault, world.now);
+        let fault = dice.pick(&[Fault::EmptyDisk, Fault::OldDisk]);
+        disks::forget(world, fault, now + 20, Some(absent));
     }
-    super::black_out(world, back);
-    Some(())
+    world.machines[absent].start_at.as_mut().map(|at| *at = now + 20)
 }

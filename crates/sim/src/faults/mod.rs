@@ -156,7 +156,7 @@ impl Storm {
 
     /// Returns `None` if there was nothing to strike.
     fn strike(&mut self, fault: Fault, world: &mut World, until: u64) -> Option<()> {
-        let (dice, hosts) = (world.dice.clone(), world.net.hosts());
+        let (now, dice, hosts) = (world.now, world.dice.clone(), world.net.hosts());
         let awake = Machine::is_awake;
         match fault {
             Fault::Reset => world.net.reset(world.net.pick_link()?),
@@ -196,9 +196,9 @@ impl Storm {
             Fault::Crash | Fault::PowerLoss => {
                 kill(world, victim(world, Machine::is_up)?, fault == Fault::Crash, until);
             }
-            Fault::Blackout => black_out(world, |world| world.now + dice.scale(self.longest)),
+            Fault::Blackout => black_out(world, || now + dice.scale(self.longest)),
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
-                disks::forget(world, fault, until)?
+                disks::forget(world, fault, until, None)?
             }
             Fault::FullDisk | Fault::SlowDisk => self.strain_disk(world, fault, until)?,
             Fault::CopiedPeer => self.copy_peer(world, until)?,
@@ -309,10 +309,10 @@ fn kill(world: &mut World, index: usize, power: bool, until: u64) {
 }
 
 /// Cuts every grantor's power, each until a time of its own.
-fn black_out(world: &mut World, until: impl Fn(&World) -> u64) {
+fn black_out(world: &mut World, until: impl Fn() -> u64) {
     for index in 0..world.machines.len() {
         if world.machines[index].grantor().is_some() && world.machines[index].is_in_use() {
-            kill(world, index, false, until(world));
+            kill(world, index, false, until());
         }
     }
 }
