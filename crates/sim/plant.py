@@ -19,6 +19,19 @@ BUGS = {
             "match (empty, vouched, witnessed || BUG)",
         )
     ],
+    "wait only for the newest log's voters": [
+        (
+            "grantor/src/recovery/rule.rs",
+            "named.into_values().cloned().collect()",
+            "if let Some(newest) = reports.last().filter(|_| BUG) {"
+            " let votes = |it: &&Endpoint| newest.voters.contains(&it.device);"
+            " return newest.named.iter().filter(votes).cloned().collect() }"
+            " named.into_values().cloned().collect()",
+        )
+    ],
+    "wait for a removed member": [
+        ("grantor/src/recovery/rule.rs", "named.remove(removed);", "if !BUG { named.remove(removed); }")
+    ],
     "acknowledge before the write": [
         (
             "grantor/src/raft/log.rs",
@@ -33,8 +46,8 @@ BUGS = {
     "64 for each peer": [
         (
             "ledger/src/policy.rs",
-            "WINDOW - (ask.window - ask.held)",
-            "if BUG { WINDOW } else { WINDOW - (ask.window - ask.held) }",
+            "WINDOW - (window - held)",
+            "if BUG { WINDOW } else { WINDOW - (window - held) }",
         ),
         ("ledger/src/lines.rs", "leaf.window <= WINDOW", "(BUG || leaf.window <= WINDOW)"),
     ],
@@ -52,6 +65,19 @@ BUGS = {
             "own.machine == newer.machine",
             "BUG || own.machine == newer.machine",
         ),
+    ],
+    "let a peer speak for another's run": [
+        ("ledger/src/runs.rs", "(is_own && ", "((is_own || BUG) && ")
+    ],
+    "refill a peer that is not appointed": [
+        (
+            "ledger/src/runs.rs",
+            "self.shares.appointment(share, device).is_some()",
+            "(BUG || self.shares.appointment(share, device).is_some())",
+        )
+    ],
+    "believe any totals": [
+        ("ledger/src/refill.rs", "is_possible.then_some(", "(is_possible || BUG).then_some(")
     ],
     "settle before the reply leaves": [
         (
@@ -84,15 +110,15 @@ BUGS = {
 }
 
 
-def build(root: Path) -> Path:
-    """Builds a copy that has the bug named by $PLANTED."""
+def build(root: Path, bugs: list[str]) -> Path:
+    """Builds a copy that has whichever of `bugs` is named by $PLANTED."""
     copy = root / "target/planted"
     copy.mkdir(parents=True, exist_ok=True)
     archive = subprocess.check_output(["git", "archive", "HEAD"], cwd=root)
     subprocess.run(["tar", "-x", "-m"], input=archive, cwd=copy, check=True)
-    for bug, edits in BUGS.items():
+    for bug in bugs:
         planted = f'std::env::var("PLANTED").is_ok_and(|bug| bug == "{bug}")'
-        for name, old, new in edits:
+        for name, old, new in BUGS[bug]:
             file = copy / "crates" / name
             source = file.read_text(encoding="utf-8")
             if source.count(old) != 1:
@@ -104,11 +130,12 @@ def build(root: Path) -> Path:
 
 
 def main() -> int:
-    seeds = sys.argv[1] if len(sys.argv) > 1 else "100"
-    copy = build(Path(__file__).resolve().parents[2])
+    seeds = sys.argv[1] if len(sys.argv) > 1 else "400"
+    bugs = sys.argv[2:] or list(BUGS)
+    copy = build(Path(__file__).resolve().parents[2], bugs)
     simulate = copy / "target/debug/examples/simulate"
     missed = 0
-    for bug in sys.argv[2:] or BUGS:
+    for bug in bugs:
         environment = {**os.environ, "PLANTED": bug}
         run = subprocess.run(
             [simulate, "0", seeds], env=environment, capture_output=True, text=True

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use countdown_grantor::Grantor;
-use countdown_model::group::Role;
+use countdown_model::group::{ReplicaStatus, Role};
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::{CapId, DeviceId, Position};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,11 +19,17 @@ pub struct History {
     leaders: BTreeMap<u64, HostId>,
     /// The ledger's hash at a position, and the first host that had it.
     ledgers: BTreeMap<Position, (u64, HostId)>,
+    /// Acknowledged removals, each with the newest term that had a leader by then.
+    removals: Vec<(u64, DeviceId)>,
     /// Where each host stood at the last look.
     positions: BTreeMap<HostId, Position>,
 }
 
 impl History {
+    pub fn on_removed(&mut self, device: DeviceId) {
+        self.removals.push((self.leaders.keys().last().copied().unwrap_or(0), device));
+    }
+
     /// Each of `revocations` is in the log at or before its position. `admin` may see them all.
     pub fn observe(
         &mut self,
@@ -34,11 +40,7 @@ impl History {
     ) -> Verdict {
         let status = grantor.status();
         if status.role == Role::Leader {
-            let (term, first) = (status.term, *self.leaders.entry(status.term).or_insert(host));
-            ensure!(
-                first == host,
-                "promise 1: a second group: host-{first} and host-{host} both lead in term {term}"
-            );
+            self.check_leader(host, &status)?;
         }
         let moved = self.positions.insert(host, status.applied) != Some(status.applied);
         let Some((position, ledger)) = moved.then(|| grantor.ledger()).flatten() else {
@@ -64,6 +66,20 @@ impl History {
             ));
         }
         self.ledgers.insert(position, (hash, host));
+        Ok(())
+    }
+
+    fn check_leader(&mut self, host: HostId, status: &ReplicaStatus) -> Verdict {
+        let (term, first) = (status.term, *self.leaders.entry(status.term).or_insert(host));
+        ensure!(
+            first == host,
+            "promise 1: a second group: host-{first} and host-{host} both lead in term {term}"
+        );
+        let undone = |(since, removed): &(u64, _)| term > *since && status.voters.contains(removed);
+        ensure!(
+            !self.removals.iter().any(undone),
+            "promise 1: a second group: host-{host} leads in term {term} with a removed voter"
+        );
         Ok(())
     }
 }

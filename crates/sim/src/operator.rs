@@ -122,6 +122,7 @@ impl World {
         };
         self.checker.lock().tally.count("grantors removed", 1);
         self.machines[index].grantor_mut().standing = Standing::Removed;
+        self.history.on_removed(self.net.endpoint(self.machines[index].host).device);
         let forgotten = self.machines[index].is_up() && self.dice.one_in(3);
         if !forgotten || self.unsound_disks() > self.size / 2 {
             self.machines[index].switch_off();

@@ -41,7 +41,7 @@ pub struct World {
     /// All holders and the administrator. Its clock is true and it never crashes.
     pub holders: Process,
     pub pending: Option<Pending>,
-    history: History,
+    pub history: History,
     cast: Cast,
     /// Processes take turns of this many milliseconds, which is also the least delay between them.
     tick: u64,
