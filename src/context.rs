@@ -50,7 +50,7 @@ impl Context {
     /// The capability with this id or prefix, set to wait for a slow peer rather than pay twice.
     pub async fn capability(&self, id: &str) -> Result<Capability> {
         let client = self.client()?;
-        Ok(client.capability(client.resolve(id).await?).patient())
+        Ok(client.capability(client.resolve(id).await?))
     }
 
     /// Like [`Self::network`], but a mistyped `--home` does not become a new device.

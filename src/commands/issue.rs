@@ -93,7 +93,7 @@ impl Delegate {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
             }
             let _listing = context.out.waiting("listing");
-            let inventory = client.capability(parent).patient().walk(Some(&scope)).await?;
+            let inventory = client.capability(parent).walk(Some(&scope)).await?;
             measure = Some(measure_alone(&inventory, &scope));
         }
         let delegate = async |issue| client.delegate(parent, issue, self.pooled).await;

@@ -3,7 +3,6 @@
 use std::future::Future;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
@@ -14,14 +13,14 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::cache::{Weighted, launch};
+use crate::timing::STATUS_INTERVAL;
 use crate::{BLOCK_BYTES, Capability};
 
 /// Read-ahead starts once this many blocks were read in a row, so that a probe pays for none.
 const RUN_BEFORE_READ_AHEAD: u64 = 3;
-const MOST_BLOCKS_AHEAD: u64 = 8;
+const MAX_BLOCKS_AHEAD: u64 = 8;
 /// A small block keeps the rest of its receive buffer alive.
-const LEAST_WEIGHT: usize = 64 << 10;
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_WEIGHT: usize = 64 << 10;
 
 /// A bounded cache of one capability's verified 1 MiB blocks. Clones share it.
 ///
@@ -84,7 +83,7 @@ impl BlockReader {
     /// A cache of at most `most_bytes`, or one block if that is more. Needs a tokio runtime.
     pub fn new(capability: Capability, most_bytes: usize) -> Self {
         let inner = Arc::new(Inner {
-            capability: capability.patient(),
+            capability: capability.clone(),
             most_bytes,
             cache: Mutex::new(Weighted::new(most_bytes)),
             streams: AtomicUsize::new(0),
@@ -184,7 +183,7 @@ impl BlockReader {
         cache.fetching.pop(&key);
         self.check()?;
         if let Ok(block) = &fetched {
-            cache.keep(key, block.clone(), block.bytes.len().max(LEAST_WEIGHT));
+            cache.keep(key, block.clone(), block.bytes.len().max(MIN_WEIGHT));
         }
         fetched
     }
@@ -284,7 +283,7 @@ impl Run {
 
     /// Grows with the run, so that a reader that stops wastes less than it used.
     fn earned(&self) -> u64 {
-        (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD).min(MOST_BLOCKS_AHEAD)
+        (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD).min(MAX_BLOCKS_AHEAD)
     }
 }
 

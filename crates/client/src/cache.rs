@@ -19,7 +19,7 @@ pub(crate) struct Weighted<K, V> {
     ready: Lru<K, (V, usize)>,
     pub fetching: Lru<K, Flight<V>>,
     weight: usize,
-    most_weight: usize,
+    max_weight: usize,
 }
 
 /// An empty cache that takes no memory until it is used. [`trim`] bounds it.
@@ -46,8 +46,8 @@ pub(crate) fn interrupted(error: tokio::task::JoinError) -> Refusal {
 }
 
 impl<K: Hash + Eq, V: Clone> Weighted<K, V> {
-    pub fn new(most_weight: usize) -> Self {
-        Self { ready: lru(), fetching: lru(), weight: 0, most_weight }
+    pub fn new(max_weight: usize) -> Self {
+        Self { ready: lru(), fetching: lru(), weight: 0, max_weight }
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {
@@ -58,7 +58,7 @@ impl<K: Hash + Eq, V: Clone> Weighted<K, V> {
     pub fn keep(&mut self, key: K, value: V, weight: usize) {
         self.weight += weight;
         self.weight -= self.ready.put(key, (value, weight)).map_or(0, |(_, old)| old);
-        while self.weight > self.most_weight && self.ready.len() > 1 {
+        while self.weight > self.max_weight && self.ready.len() > 1 {
             self.weight -= self.ready.pop_lru().map_or(0, |(_, (_, old))| old);
         }
     }

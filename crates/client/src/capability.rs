@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
@@ -12,21 +11,20 @@ use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
-use crate::link::Request;
+use crate::failover::{Failover, Preference};
 use crate::listing::Listings;
-use crate::pool::{Fitness, Peer, Pool};
-use crate::routes::{Directory, Route};
-use crate::search::Search;
-use crate::{PROGRESS_LIMIT, queries};
+use crate::peers::{Peer, Pool, Request, Standing};
+use crate::queries;
+use crate::release::{Trail, Visit, Visits};
+use crate::routes::{Route, RouteCache};
+use crate::status::StatusCache;
+use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
 
 /// Paths whose route and entry are remembered.
-const MOST_PATHS: usize = 4_096;
-const PATIENCE: Duration = Duration::from_secs(1);
-/// The group is asked to explain a refusal at most this often, and given this long to answer.
-const STATUS_INTERVAL: Duration = Duration::from_millis(750);
+const MAX_PATHS: usize = 4_096;
 
 /// Reads under one capability. Cheap to clone; clones share routes and verified listings.
 ///
@@ -34,10 +32,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(750);
 #[derive(Clone)]
 pub struct Capability {
     shared: Arc<Shared>,
-    /// How long to stay with a peer that has gone silent.
-    pub(crate) patience: Duration,
-    /// Which of a path's best peers to start with. Only downloads spread out.
-    pub(crate) lane: usize,
+    pub(crate) preference: Preference,
+    /// Shared by clones, except that each lane of a download has its own.
+    trail: Arc<Mutex<Trail>>,
     tag: u64,
 }
 
@@ -45,10 +42,11 @@ struct Shared {
     id: CapId,
     group: Group,
     pool: Arc<Pool>,
-    directory: Arc<Directory>,
+    route_cache: Arc<RouteCache>,
     paths: Mutex<Lru<SharePath, Known>>,
     listings: Listings,
-    recent_status: tokio::sync::Mutex<Option<(Instant, Result<CapView, Refusal>)>>,
+    status_cache: StatusCache,
+    visits: Visits,
 }
 
 /// What is remembered of a path.
@@ -63,25 +61,20 @@ impl Capability {
     pub(crate) fn new(id: CapId, group: Group, pool: Arc<Pool>, cache_dir: Option<&Path>) -> Self {
         let shared = Arc::new(Shared {
             id,
-            directory: Directory::new(id, group.clone(), pool.clone()),
+            route_cache: RouteCache::new(id, group.clone(), pool.clone()),
+            status_cache: StatusCache::new(id, group.clone()),
             group,
             pool,
             paths: Mutex::new(lru()),
             listings: Listings::new(id, cache_dir),
-            recent_status: tokio::sync::Mutex::default(),
+            visits: Visits::new(id),
         });
-        Self { shared, patience: Duration::ZERO, lane: 0, tag: 0 }
+        Self { shared, preference: Preference::Rank(0), trail: Arc::default(), tag: 0 }
     }
 
     /// The capability's public id.
     pub fn id(&self) -> CapId {
         self.shared.id
-    }
-
-    /// A handle for work where units matter more than the tail. It gives a silent peer a second
-    /// more before it repeats a request elsewhere, as both peers may then charge for it.
-    pub fn patient(&self) -> Self {
-        Self { patience: PATIENCE, ..self.clone() }
     }
 
     /// A handle whose requests carry `tag` to the [`crate::Observer`].
@@ -108,9 +101,9 @@ impl Capability {
     /// and fetches units before the first. Free, and only a hint.
     pub async fn announce(&self, path: &SharePath, reads: u8) -> Result<(), Refusal> {
         let (route, now) = (self.route(path).await?, Instant::now());
-        let fit = route.peers.iter().find(|peer| self.pool().fitness(peer, now) == Fitness::Fit);
-        let link = self.pool().link(fit.ok_or(Refusal::NoPeer)?, now)?;
-        link.hint(ToPeer::Announce { cap: self.id(), reads }, now);
+        let mut peers = route.peers.iter().map(|peer| (self.pool().standing(peer, now), peer));
+        let (_, peer) = peers.find(|(it, _)| *it == Standing::Ready).ok_or(Refusal::NoPeer)?;
+        self.pool().link(peer, now)?.hint(ToPeer::Announce { cap: self.id(), reads });
         Ok(())
     }
 
@@ -127,7 +120,7 @@ impl Capability {
             Some(route) => route,
             None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
         };
-        match Search::new(self, path, self.request(operation), route, started).run(verify).await {
+        match Failover::new(self, path, self.request(operation), route, started).run(verify).await {
             Err(refusal @ (Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere)) => {
                 Err(Box::pin(self.explain(refusal)).await)
             }
@@ -141,8 +134,22 @@ impl Capability {
         says_revoked(&self.status().await)
     }
 
-    pub(crate) fn in_lane(self, lane: usize) -> Self {
-        Self { lane, ..self }
+    /// A handle for one of a download's concurrent lanes. Its peer is released when it is dropped.
+    pub(crate) fn in_lane(&self, lane: usize) -> Self {
+        self.preferring(Preference::Lane(lane))
+    }
+
+    pub(crate) fn preferring(&self, preference: Preference) -> Self {
+        Self { preference, trail: Arc::default(), ..self.clone() }
+    }
+
+    /// Records that a read goes to `peer`, which is not released while the result is held.
+    pub(crate) fn visit(&self, peer: &Arc<Peer>) -> Arc<Visit> {
+        self.trail.lock().on_read(peer, &self.shared.visits)
+    }
+
+    pub(crate) fn status_cache(&self) -> &StatusCache {
+        &self.shared.status_cache
     }
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
@@ -177,7 +184,7 @@ impl Capability {
         path: &SharePath,
         deadline: Instant,
     ) -> Result<Arc<Route>, Refusal> {
-        let table = timeout_at(deadline, self.directory().table_for(path)).await;
+        let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
         let table = table.map_err(|_| Refusal::NoMajority)??;
         // Every read that waits comes here when its table is replaced, and a route is dear to make.
         if let Some(route) = self.known(path).route.filter(|it| Arc::ptr_eq(&it.table, &table)) {
@@ -192,8 +199,8 @@ impl Capability {
         &self.shared.pool
     }
 
-    pub(crate) fn directory(&self) -> &Arc<Directory> {
-        &self.shared.directory
+    pub(crate) fn route_cache(&self) -> &Arc<RouteCache> {
+        &self.shared.route_cache
     }
 
     pub(crate) fn listings(&self) -> &Listings {
@@ -210,29 +217,24 @@ impl Capability {
     fn update(&self, path: &SharePath, change: impl FnOnce(&mut Known)) {
         let mut paths = self.shared.paths.lock();
         change(paths.get_or_insert_mut_ref(path, Known::default));
-        trim(&mut paths, MOST_PATHS);
+        trim(&mut paths, MAX_PATHS);
     }
 
     /// Adds what only the group knows: a revocation that no peer was there to tell of, and who
     /// holds the window.
     async fn explain(&self, refusal: Refusal) -> Refusal {
-        let mut recent = self.shared.recent_status.lock().await;
-        if recent.as_ref().is_none_or(|(at, _)| at.elapsed() >= STATUS_INTERVAL) {
-            let status = timeout(STATUS_INTERVAL, self.status()).await;
-            *recent = Some((Instant::now(), status.unwrap_or(Err(Refusal::NoMajority))));
-        }
-        match (recent.as_ref().map(|(_, status)| status), refusal) {
-            (Some(status), _) if says_revoked(status) => Refusal::Revoked,
-            (Some(Ok(view)), Refusal::WindowHeld(_)) => {
-                Refusal::WindowHeld(view.held_by.iter().map(|held| held.peer.clone()).collect())
+        match (self.status_cache().recent(Instant::now()).await, refusal) {
+            (status, _) if says_revoked(&status) => Refusal::Revoked,
+            (Ok(view), Refusal::WindowHeld(_)) => {
+                Refusal::WindowHeld(view.held_by.into_iter().map(|held| held.peer).collect())
             }
             (_, refusal) => refusal,
         }
     }
 
     /// Routes name only running peers, so only the group knows whether every copy was tried.
-    async fn explain_corrupt(&self, path: SharePath, started: Instant) -> Refusal {
-        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + STATUS_INTERVAL);
+    pub(crate) async fn explain_corrupt(&self, path: SharePath, started: Instant) -> Refusal {
+        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
         let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
         match timeout_at(deadline, stopped).await.unwrap_or(Err(Refusal::NoMajority)) {
             Ok(peers) if peers.is_empty() => Refusal::Corrupt(path),

@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::cache::{Lru, lru, trim};
-use crate::pool::Pool;
-use crate::{Capability, Invitation, Options, PROGRESS_LIMIT, RawPeer, unexpected};
+use crate::peers::Pool;
+use crate::timing::PROGRESS_LIMIT;
+use crate::{Capability, Invitation, Options, RawPeer, unexpected};
 
 /// Capabilities whose caches are kept after their last handle is dropped.
-const MOST_CAPABILITIES: usize = 256;
+const MAX_CAPABILITIES: usize = 256;
 
 /// One device's access to its group and the serving peers. Clones share connections and caches.
 ///
@@ -102,7 +103,7 @@ impl Client {
     pub fn capability(&self, id: CapId) -> Capability {
         let Inner { group, pool, cache_dir, capabilities } = &*self.0;
         let mut capabilities = capabilities.lock();
-        trim(&mut capabilities, MOST_CAPABILITIES);
+        trim(&mut capabilities, MAX_CAPABILITIES);
         let new = || Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref());
         capabilities.get_or_insert(id, new).clone()
     }

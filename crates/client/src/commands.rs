@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
 use countdown_model::mirror::CopyReport;
-use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
+use crate::timing::{FIRST_RETRY, REVIEW_INTERVAL};
 use crate::{Client, Invitation, unexpected};
-
-const FIRST_FENCE_POLL: Duration = Duration::from_millis(2);
-const LAST_FENCE_POLL: Duration = Duration::from_millis(200);
 
 /// What a revocation was aimed at.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,7 +140,7 @@ impl Client {
     ///
     /// ```no_run
     /// # use countdown_client::{Client, Revoked};
-    /// # use countdown_model::{CapId, Refusal};
+    /// # use countdown_model::{Backoff, CapId, Refusal};
     /// # async fn example(client: Client, cap: CapId) -> Result<(), Refusal> {
     /// client.revoke(cap).await?;
     /// let left = client.fence(&Revoked::Capability(cap), std::time::Duration::from_secs(5)).await?;
@@ -153,7 +151,7 @@ impl Client {
     /// ```
     pub async fn fence(&self, revoked: &Revoked, limit: Duration) -> Result<Receipt, Refusal> {
         let started = Instant::now();
-        let mut pause = FIRST_FENCE_POLL;
+        let mut pause = Backoff::new(FIRST_RETRY, REVIEW_INTERVAL);
         loop {
             let left = match revoked {
                 Revoked::Holder(holder) => self.outstanding_for(holder.clone()).await?,
@@ -171,8 +169,7 @@ impl Client {
             if left.outstanding == 0 || remaining.is_zero() {
                 return Ok(left);
             }
-            sleep_until(Instant::now() + pause.min(remaining)).await;
-            pause = (2 * pause).min(LAST_FENCE_POLL);
+            sleep_until(Instant::now() + pause.next_delay().min(remaining)).await;
         }
     }
 

@@ -26,25 +26,22 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
-mod crowding;
+mod disk_cache;
 mod download;
-mod driver;
-mod health;
+mod failover;
 mod invitation;
-mod link;
 mod listing;
 mod manifest;
 mod options;
-mod pool;
+mod peers;
 mod queries;
 mod raw;
 mod read;
+mod release;
 mod routes;
-mod search;
-mod shelf;
+mod status;
+mod timing;
 mod walk;
-
-use std::time::Duration;
 
 use countdown_model::Refusal;
 
@@ -59,9 +56,6 @@ pub use listing::Listed;
 pub use options::{Exchange, Observer, Options};
 pub use raw::RawPeer;
 pub use walk::Inventory;
-
-/// A call that makes no progress for this long ends, which leaves a margin to the promised 10 s.
-const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
 
 /// What one unit reads.
 pub const BLOCK_BYTES: u64 = countdown_model::limits::OPERATION_BYTES as u64;

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_content::{Entry, FileEntry, Kind, Listing, verify_page};
@@ -14,12 +13,11 @@ use tokio::time::{Instant, timeout};
 
 use crate::Capability;
 use crate::cache::{Weighted, launch};
-use crate::shelf::Shelf;
+use crate::disk_cache::DiskCache;
+use crate::timing::STATUS_INTERVAL;
 
 /// Entries that one capability keeps in memory: about 100 MiB.
-const MOST_ENTRIES: usize = 1 << 20;
-/// Before pages from disk are used the group is asked for a revocation, at most this often.
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ENTRIES: usize = 1 << 20;
 
 /// What a path holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +34,7 @@ pub enum Listed {
 /// One capability's cached listings.
 pub(crate) struct Listings {
     memory: Mutex<Weighted<SharePath, Listed>>,
-    shelf: Option<Shelf>,
+    disk_cache: Option<DiskCache>,
     seen_live_at: Mutex<Option<Instant>>,
 }
 
@@ -60,8 +58,8 @@ impl Listed {
 impl Listings {
     pub fn new(cap: CapId, cache_dir: Option<&Path>) -> Self {
         Self {
-            memory: Mutex::new(Weighted::new(MOST_ENTRIES)),
-            shelf: cache_dir.map(|folder| Shelf::new(folder, cap)),
+            memory: Mutex::new(Weighted::new(MAX_ENTRIES)),
+            disk_cache: cache_dir.map(|folder| DiskCache::new(folder, cap)),
             seen_live_at: Mutex::default(),
         }
     }
@@ -158,30 +156,30 @@ impl Capability {
             };
             in_order.then_some((page, body))
         };
-        let shelf = self.listings().shelf.as_ref();
-        if let Some(shelf) = shelf
-            && let Some(body) = shelf.load(path, cursor).await
+        let disk_cache = self.listings().disk_cache.as_ref();
+        if let Some(disk_cache) = disk_cache
+            && let Some(body) = disk_cache.load(path, cursor).await
             && let Some((page, _)) = verify(&self.terms().await?, body)
         {
-            return self.refuse_if_revoked(shelf).await.map(|()| page);
+            return self.refuse_if_revoked(disk_cache).await.map(|()| page);
         }
         let operation = Operation::List { path: path.clone(), cursor };
         let (page, body) = self.fetch(path, self.known(path), operation, verify).await?;
-        if let Some(shelf) = shelf {
-            shelf.store(path, cursor, body).await;
+        if let Some(disk_cache) = disk_cache {
+            disk_cache.store(path, cursor, body).await;
         }
         Ok(page)
     }
 
     /// The names were delivered long ago, but a listing that still works after a revocation would
     /// mislead whoever checks that it took.
-    async fn refuse_if_revoked(&self, shelf: &Shelf) -> Result<(), Refusal> {
+    async fn refuse_if_revoked(&self, disk_cache: &DiskCache) -> Result<(), Refusal> {
         let seen_live_at = *self.listings().seen_live_at.lock();
         if seen_live_at.is_some_and(|at| at.elapsed() < STATUS_INTERVAL) {
             return Ok(());
         }
         if timeout(STATUS_INTERVAL, self.is_revoked()).await == Ok(true) {
-            shelf.clear().await;
+            disk_cache.clear().await;
             return Err(Refusal::Revoked);
         }
         *self.listings().seen_live_at.lock() = Some(Instant::now());

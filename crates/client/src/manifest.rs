@@ -3,9 +3,10 @@
 use countdown_content::{Manifest, manifest_piece};
 use countdown_model::read::Operation;
 use countdown_model::{Refusal, SharePath};
+use tokio::time::Instant;
 
 use crate::Capability;
-use crate::search::MOST_LANE_PEERS;
+use crate::failover::Preference;
 
 impl Capability {
     /// Fetches and verifies the version's manifest, for a unit a MiB. Only a capability that was
@@ -13,14 +14,21 @@ impl Capability {
     pub async fn manifest(&self) -> Result<Manifest, Refusal> {
         let (top, root) = (SharePath::root(), self.terms().await?.root);
         // Only the whole can be verified, so after a failure all of it comes from the next peer.
-        let peers = self.route(&top).await?.peers.len();
-        for lane in 0..peers.clamp(1, MOST_LANE_PEERS) {
-            let encoded = self.patient().in_lane(lane).encoded_manifest(&top).await?;
+        let (route, mut asked_all) = (self.route(&top).await?, true);
+        for rank in 0..route.peers.len().max(1) {
+            let served = || route.peers.get(rank).map(|peer| peer.served());
+            let before = served();
+            let encoded = self.preferring(Preference::Rank(rank)).encoded_manifest(&top).await?;
             if let Ok(manifest) = Manifest::decode(root, &encoded) {
                 return Ok(manifest);
             }
+            asked_all &= served() != before;
         }
-        Err(Refusal::Corrupt(top))
+        Err(if asked_all {
+            self.explain_corrupt(top, Instant::now()).await
+        } else {
+            Refusal::NoPeer
+        })
     }
 
     async fn encoded_manifest(&self, top: &SharePath) -> Result<Vec<u8>, Refusal> {

@@ -12,8 +12,9 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::launch;
-use crate::link::News;
-use crate::{BLOCK_BYTES, Capability, PROGRESS_LIMIT};
+use crate::peers::Event;
+use crate::timing::PROGRESS_LIMIT;
+use crate::{BLOCK_BYTES, Capability};
 
 /// Operations of one long read that are in flight together.
 const PIPELINE: usize = 8;
@@ -83,10 +84,10 @@ impl Capability {
         let mut ticket = self.pool().link(&peer, now)?.submit(request, now)?;
         let answer = async {
             loop {
-                match poll_fn(|context| ticket.poll_news(context)).await {
-                    News::Answered(answer) => return answer,
-                    News::Lost => return Err(Refusal::NoPeer),
-                    News::Stalled | News::Late(_) => {}
+                match poll_fn(|context| ticket.poll_event(context)).await {
+                    Event::Answered(answer) => return answer,
+                    Event::Lost => return Err(Refusal::NoPeer),
+                    Event::Stalled | Event::Late(_) => {}
                 }
             }
         };

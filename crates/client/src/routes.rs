@@ -6,32 +6,25 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use countdown_model::query::{Answer, Mirror, Query, Routes};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, DeviceId, Refusal, SharePath};
+use countdown_model::{Backoff, CapId, DeviceId, Refusal, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
-use crate::pool::{Peer, Pool};
-use crate::{PROGRESS_LIMIT, unexpected};
+use crate::peers::{Peer, Pool};
+use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
+use crate::unexpected;
 
-const MOST_TABLES: usize = 1_024;
-const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const LAST_BACKOFF: Duration = Duration::from_secs(10);
-/// The most back-off that a read with nowhere else to go puts up with.
-const URGENT_BACKOFF: Duration = Duration::from_millis(500);
-/// Routes in use are refreshed at least this often, to find new mirrors. Each time is drawn from the
-/// second half, or a farm that started together would ask together for ever.
-const MOST_AGE: Duration = Duration::from_secs(60);
+const MAX_TABLES: usize = 1_024;
 
 type Asking = Flight<Arc<Table>>;
 
 /// The routes of one capability, by the path that the group was asked about.
-pub(crate) struct Directory {
+pub(crate) struct RouteCache {
     cap: CapId,
     group: Group,
     pool: Arc<Pool>,
@@ -58,10 +51,11 @@ struct Slot {
     table: Option<Arc<Table>>,
     asking: Option<Asking>,
     answered_at: Instant,
-    backoff: Duration,
+    /// Grows while the answers bring nothing new.
+    backoff: Backoff,
 }
 
-impl Directory {
+impl RouteCache {
     pub fn new(cap: CapId, group: Group, pool: Arc<Pool>) -> Arc<Self> {
         Arc::new(Self { cap, group, pool, slots: Mutex::new(lru()) })
     }
@@ -79,27 +73,34 @@ impl Directory {
         Ok(table)
     }
 
-    /// Asks the group again, unless it was asked too recently.
-    pub fn refresh(self: &Arc<Self>, table: &Table, urgent: bool, now: Instant) -> Option<Asking> {
+    /// Asks the group again in the background, unless it was asked too recently. A read with
+    /// nowhere else to go is `urgent`, and cuts the back-off short.
+    pub fn refresh(self: &Arc<Self>, table: &Table, urgent: bool, now: Instant) {
         let mut slots = self.slots.lock();
         let Some(slot) = slots.get_mut(&table.about) else {
-            table.replaced.store(true, Ordering::Relaxed);
-            return None;
+            return table.replaced.store(true, Ordering::Relaxed);
         };
-        let backoff = if urgent { slot.backoff.min(URGENT_BACKOFF) } else { slot.backoff };
-        let due = slot.asking.is_some() || now >= slot.answered_at + backoff;
-        due.then(|| slot.asking.get_or_insert_with(|| self.ask(table.about.clone())).clone())
+        let pause = slot.backoff.current();
+        let pause = if urgent { pause.min(SECOND_OPINION / 2) } else { pause };
+        if slot.asking.is_none() && now >= slot.answered_at + pause {
+            slot.asking = Some(self.ask(table.about.clone()));
+        }
+    }
+
+    /// Whether a refresh of `table` is under way.
+    pub fn is_asking(&self, table: &Table) -> bool {
+        self.slots.lock().peek(&table.about).is_some_and(|slot| slot.asking.is_some())
     }
 
     async fn table_about(self: &Arc<Self>, path: &SharePath) -> Result<Arc<Table>, Refusal> {
         let asking = {
             let mut slots = self.slots.lock();
-            trim(&mut slots, MOST_TABLES);
+            trim(&mut slots, MAX_TABLES);
             let slot = slots.get_or_insert_mut_ref(path, || Slot {
                 table: None,
                 asking: None,
                 answered_at: Instant::now(),
-                backoff: Duration::ZERO,
+                backoff: Backoff::new(REVIEW_INTERVAL, PROGRESS_LIMIT),
             });
             if let Some(table) = &slot.table {
                 return Ok(table.clone());
@@ -110,16 +111,16 @@ impl Directory {
     }
 
     fn ask(self: &Arc<Self>, path: SharePath) -> Asking {
-        let directory = self.clone();
+        let cache = self.clone();
         launch(async move {
-            let query = Query::Routes { cap: directory.cap, path: path.clone() };
-            let routes = match timeout(PROGRESS_LIMIT, directory.group.query(query)).await {
+            let query = Query::Routes { cap: cache.cap, path: path.clone() };
+            let routes = match timeout(PROGRESS_LIMIT, cache.group.query(query)).await {
                 Ok(Ok(Answer::Routes(routes))) => Ok(routes),
                 Ok(Ok(_)) => Err(unexpected()),
                 Ok(Err(refusal)) => Err(refusal),
                 Err(_) => Err(Refusal::NoMajority),
             };
-            directory.store(&path, routes)
+            cache.store(&path, routes)
         })
     }
 
@@ -129,8 +130,9 @@ impl Directory {
         routes: Result<Routes, Refusal>,
     ) -> Result<Arc<Table>, Refusal> {
         let now = Instant::now();
-        let early = MOST_AGE / 2 * (self.group.network().random() % 1024) as u32 / 1024;
-        let old_at = now + MOST_AGE - early;
+        // Without jitter, a farm that started together would ask together for ever.
+        let random = self.group.network().random();
+        let old_at = now + Backoff::new(MAX_ROUTE_AGE, MAX_ROUTE_AGE).next_jittered(random);
         let table = routes.map(|mut routes| {
             routes.mirrors.sort_by_cached_key(|m| Reverse(affinity(self.cap, m.endpoint.device)));
             let peers = routes.mirrors.iter().map(|m| self.pool.peer(&m.endpoint)).collect();
@@ -139,15 +141,16 @@ impl Directory {
         });
         if let Some(slot) = self.slots.lock().get_mut(path) {
             (slot.asking, slot.answered_at) = (None, now);
-            slot.backoff = (2 * slot.backoff).clamp(FIRST_BACKOFF, LAST_BACKOFF);
+            slot.backoff.next_delay();
             if let Ok(new) = &table {
                 let old = slot.table.replace(new.clone());
                 old.iter().for_each(|old| old.replaced.store(true, Ordering::Relaxed));
                 if old.is_none_or(|old| old.routes != new.routes) {
-                    slot.backoff = Duration::ZERO;
+                    slot.backoff.reset();
                 }
             }
         }
+        self.pool.changed().notify_waiters();
         table
     }
 }

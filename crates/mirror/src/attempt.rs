@@ -199,14 +199,14 @@ impl<'a> Attempt<'a> {
         let client = &self.replicator.client;
         let held = self.caps.lock().iter().find(|cap| cap.root == root).copied();
         if let Some(cap) = held {
-            return Ok(client.capability(cap.id).patient());
+            return Ok(client.capability(cap.id));
         }
         let Version { files, bytes, .. } = version.ok_or(Refusal::Revoked)?;
         let blocks = bytes / u64::from(OPERATION_BYTES);
         let reads = COUNT.min(files.saturating_add(blocks + MAX_MANIFEST_READS));
         let id = client.grant_copy(self.appointment.share.clone(), root, reads).await?;
         self.caps.lock().push(HeldCap { id, root });
-        Ok(client.capability(id).patient())
+        Ok(client.capability(id))
     }
 
     async fn revoke(&self, which: impl Fn(&HeldCap) -> bool) -> Result<(), Refusal> {

@@ -51,7 +51,7 @@ struct Stored {
 
 impl<R: FnMut(&Progress)> Lanes<R> {
     pub fn new(capability: &Capability, lanes: usize, progress: Progress, report: R) -> Self {
-        let free = (0..lanes).rev().map(|lane| capability.patient().in_lane(lane)).collect();
+        let free = (0..lanes).rev().map(|lane| capability.in_lane(lane)).collect();
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_UNSYNCED_BYTES)));
         Self { free, tasks, unnamed: 0, disk, progress, report, failure: None, skipped: None }
     }

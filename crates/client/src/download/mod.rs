@@ -91,7 +91,7 @@ impl Capability {
         scope: Option<&Scope>,
         progress: impl FnMut(&Progress),
     ) -> Result<Progress, Refusal> {
-        let inventory = self.patient().walk(scope).await?;
+        let inventory = self.walk(scope).await?;
         self.download_inventory(destination, inventory, Existing::Refuse, progress).await
     }
 

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_client::{Capability, Exchange, Options};
+use countdown_client::{BlockReader, Capability, Exchange, Options};
 use countdown_model::{Outcome, Refusal, Scope};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -117,6 +117,7 @@ async fn three_peers_without_a_majority_speak_for_the_rest_only_if_none_serves_m
             world.set(peer, Mood::Dark);
             world.state().peers[peer].appointed = Some(Scope::parse(["f"]).unwrap());
         }
+        world.state().no_majority = true;
         let capability = world.capability();
         let other = async {
             for _ in 0..if busy { 10 } else { 1 } {
@@ -129,16 +130,96 @@ async fn three_peers_without_a_majority_speak_for_the_rest_only_if_none_serves_m
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_patient_reader_sits_out_a_short_pause() {
-    let (world, capability, first, _) = warm().await;
-    world.set(first, Mood::Paused);
-    let patient = capability.patient();
+async fn peers_without_a_majority_do_not_speak_for_a_group_that_answers() {
+    let world = World::new(6, &[("f", 10)]);
+    world.ranking().await[..5].iter().for_each(|peer| world.set(*peer, Mood::Dark));
+    read(&world.capability()).await.unwrap();
+    assert_eq!(world.spent(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_goes_back_to_a_mirror_that_had_no_majority_as_soon_as_it_serves_again() {
+    for (swapped, back_after) in [(false, ms(300)), (true, ms(300)), (true, ms(5_000))] {
+        let (world, capability, first, second) = warm().await;
+        let (mirror, silent) = if swapped { (second, first) } else { (first, second) };
+        world.set(mirror, Mood::Refusing(Refusal::NoMajority));
+        world.set(silent, Mood::Paused);
+        let rejoin = async {
+            sleep(back_after).await;
+            world.set(mirror, Mood::Well);
+        };
+        let wait = tokio::join!(read(&capability), rejoin).0.unwrap();
+        assert!(wait < back_after + ms(110), "{wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_is_not_refused_when_the_majority_is_back_before_its_peers_know() {
+    let (world, capability, first, second) = warm().await;
+    world.state().no_majority = true;
+    [first, second]
+        .into_iter()
+        .for_each(|peer| world.set(peer, Mood::Refusing(Refusal::NoMajority)));
+    let started = Instant::now();
+    assert_eq!(read(&capability).await, Err(Refusal::NoMajority));
+    assert!(started.elapsed() < ms(1_000));
+
+    world.state().no_majority = false;
+    let rejoin = async {
+        sleep(ms(2_000)).await;
+        world.set(second, Mood::Well);
+    };
+    assert!(tokio::join!(read(&capability), rejoin).0.unwrap() < ms(2_110));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_costs_no_unit_if_no_mirror_answers_meanwhile() {
+    let (world, capability, first, second) = warm().await;
+    capability.read_from(&endpoint(second), &path("f"), 0, 1).await.unwrap();
+    [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Paused));
     let wake = async {
         sleep(ms(800)).await;
-        world.set(first, Mood::Well);
+        [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Well));
     };
-    tokio::join!(read(&patient), wake).0.unwrap();
-    assert_eq!(world.spent(), 2);
+    tokio::join!(read(&capability), wake).0.unwrap();
+    sleep(ms(100)).await;
+    assert_eq!(world.spent(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_paused_mirror_adds_no_wait() {
+    let world = World::new(3, &[("f", 10)]);
+    let (ranking, capability) = (world.ranking().await, world.capability());
+    for peer in 0..3 {
+        capability.read_from(&endpoint(peer), &path("f"), 0, 1).await.unwrap();
+    }
+    ranking[..2].iter().for_each(|peer| world.set(*peer, Mood::Paused));
+    assert!(read(&capability).await.unwrap() < ms(100));
+    ranking[..2].iter().for_each(|peer| world.set(*peer, Mood::Well));
+    sleep(ms(100)).await;
+    assert_eq!(world.spent(), 3 + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_block_reader_is_on_a_mirror_within_100_ms_too() {
+    for mood in [Mood::Dead, Mood::Paused] {
+        let (world, capability, first, _) = warm().await;
+        let blocks = BlockReader::new(capability, BlockReader::DEFAULT_BYTES);
+        world.set(first, mood);
+        let started = Instant::now();
+        blocks.open(&path("f")).await.unwrap().read(0, 1).await.unwrap();
+        assert!(started.elapsed() < ms(100), "{:?}", started.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_is_corrupt_only_when_every_copy_was_tried() {
+    let (world, capability, first, second) = warm().await;
+    world.set(first, Mood::Lying);
+    world.set(second, Mood::Dead);
+    assert_eq!(capability.manifest().await.unwrap_err().outcome(), Outcome::Unavailable);
+    world.set(second, Mood::Lying);
+    assert_eq!(world.capability().manifest().await.unwrap_err().outcome(), Outcome::Corrupt);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,4 +7,6 @@ mod failover;
 mod listings;
 mod mixed;
 mod reads;
+mod release;
+mod thin_link;
 mod world;

@@ -34,6 +34,20 @@ async fn concurrent_reads_share_one_route_query_and_one_connection_to_one_peer()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_reads_of_a_burst_leave_in_one_write() {
+    let world = World::new(1, &[("f", 99)]);
+    let capability = world.capability();
+    for bursts in 1..=3 {
+        let read = |at| {
+            let capability = capability.clone();
+            tokio::spawn(async move { capability.read(&path("f"), at, 1).await.unwrap() })
+        };
+        try_join_all((0..16).map(read)).await.unwrap();
+        assert_eq!(world.state().peers[0].writes, bursts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn capabilities_spread_over_the_mirrors_and_share_connections() {
     let world = World::new(4, &[("f", 10)]);
     let client = world.client(Options::default());

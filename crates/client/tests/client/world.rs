@@ -18,6 +18,7 @@ use countdown_wire::{Connection, FrameWriter, Group, Listener, Network, async_tr
 use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::io::InspectWriter;
 
 pub const MIB: u64 = 1 << 20;
 pub const CAP: CapId = CapId([7; 8]);
@@ -31,6 +32,8 @@ struct Shared {
     source: MemorySource,
     terms: Terms,
     state: Mutex<State>,
+    /// The queue in front of the client's own link. Connections take turns at it.
+    downlink: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -41,6 +44,10 @@ pub struct State {
     pub units: u64,
     pub revoked: bool,
     pub grantors_down: bool,
+    /// The grantor answers only queries for routes, as one without a majority does.
+    pub no_majority: bool,
+    /// Bytes a millisecond that the client's own link carries from all peers together, if limited.
+    pub downlink_speed: Option<usize>,
     /// Makes the grantor name only the peers that cover the path asked about, as for a share with
     /// too many mirrors for one answer.
     pub partial_routes: bool,
@@ -62,6 +69,10 @@ pub struct Peer {
     pub served: u64,
     pub cancels: u64,
     pub announced: u64,
+    /// For each release, how many replies the peer had served by then.
+    pub releases: Vec<u64>,
+    /// How many writes the client has made to it.
+    pub writes: u64,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -105,7 +116,7 @@ impl World {
         let terms = Terms { holder: DeviceId::default(), share: 1, root, scope, for_mirror: true };
         let peers = (0..peers).map(|_| Peer::default()).collect();
         let state = Mutex::new(State { peers, units: u64::MAX, ..State::default() });
-        Self(Arc::new(Shared { source, terms, state }))
+        Self(Arc::new(Shared { source, terms, state, downlink: Arc::default() }))
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -146,6 +157,11 @@ impl World {
         loop {
             let reply = match connection.reader.message().await? {
                 _ if self.state().grantors_down => return Ok(()),
+                ToGrantor::Call { id, call: Call::Query(query) }
+                    if self.state().no_majority && !matches!(query, Query::Routes { .. }) =>
+                {
+                    FromGrantor::Reply { id, position: 1, result: Err(Refusal::NoMajority) }
+                }
                 ToGrantor::Call { id, call: Call::Query(query) } => {
                     let result = Ok(Reply::Answer(self.answer(query)));
                     FromGrantor::Reply { id, position: 1, result }
@@ -224,6 +240,10 @@ impl World {
                         connection.writer.push(&FromPeer::Refused { id, refusal })?;
                     }
                 }
+                Some(ToPeer::Release { .. }) => {
+                    let peer = &mut self.state().peers[peer];
+                    peer.releases.push(peer.served);
+                }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
                 _ => {}
             }
@@ -288,6 +308,7 @@ impl Network for World {
             return Ok(Connection::new(to.device, near));
         }
         self.state().peers[peer].dials += 1;
+        drop(self.0.downlink.lock().await);
         self.travel(peer).await;
         self.stay_paused(peer).await;
         if self.mood(peer) == Mood::Dead {
@@ -299,9 +320,15 @@ impl Network for World {
             world.state().peers[peer].open -= 1;
         });
         if let Some(speed) = self.state().peers[peer].speed {
-            near = throttled(near, speed);
+            near = throttled(near, speed, 20 * speed, Arc::default());
         }
-        Ok(Connection::new(to.device, near))
+        if let Some(speed) = self.state().downlink_speed {
+            near = throttled(near, speed, 64 << 10, self.0.downlink.clone());
+        }
+        let (from_peer, to_peer) = tokio::io::split(near);
+        let world = self.clone();
+        let counted = InspectWriter::new(to_peer, move |_| world.state().peers[peer].writes += 1);
+        Ok(Connection::new(to.device, tokio::io::join(from_peer, counted)))
     }
 
     async fn listen(&self, _: &str) -> io::Result<Listener> {
@@ -313,17 +340,26 @@ fn roster() -> Roster {
     Roster { group: GroupId::default(), members: vec![endpoint(GRANTOR.into())] }
 }
 
-/// A stream that gets `speed` bytes a millisecond from `inner`.
-fn throttled(inner: DuplexStream, speed: usize) -> DuplexStream {
+/// A stream that gets `speed` bytes a millisecond from `inner`, and up to `turn` bytes each time
+/// that it is first in `queue`.
+fn throttled(
+    inner: DuplexStream,
+    speed: usize,
+    turn: usize,
+    queue: Arc<tokio::sync::Mutex<()>>,
+) -> DuplexStream {
     let (outer, middle) = tokio::io::duplex(MIB as usize);
     let (mut from_peer, mut to_peer) = tokio::io::split(inner);
     let (mut from_client, mut to_client) = tokio::io::split(middle);
     tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_peer).await });
     tokio::spawn(async move {
-        let mut packet = vec![0; 20 * speed];
-        while let Ok(count @ 1..) = from_peer.read(&mut packet).await {
-            sleep(TICK * (count / speed) as u32).await;
-            to_client.write_all(&packet[..count]).await.ok();
+        let mut bytes = vec![0; turn];
+        while let Ok(count @ 1..) = from_peer.read(&mut bytes).await {
+            let _first = queue.lock().await;
+            for packet in bytes[..count].chunks(20 * speed) {
+                sleep(TICK * (packet.len() / speed) as u32).await;
+                to_client.write_all(packet).await.ok();
+            }
         }
     });
     outer

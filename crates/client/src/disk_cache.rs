@@ -1,7 +1,7 @@
 //! Pages of listings on disk, so that a second `ls` costs nothing.
 //!
 //! A page is kept as the peer sent it, proof and all, and is verified again when it is loaded. So
-//! the shelf needs no fsync, and a page that is torn, tampered with or of another format is simply
+//! the cache needs no fsync, and a page that is torn, tampered with or of another format is simply
 //! fetched again.
 
 use std::fs;
@@ -15,12 +15,12 @@ use tokio::task::spawn_blocking;
 
 const HEADER: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
-const MOST_CAPABILITIES: usize = 256;
+const MAX_CAPABILITIES: usize = 256;
 
 /// The folder that holds one capability's pages.
-pub(crate) struct Shelf(PathBuf);
+pub(crate) struct DiskCache(PathBuf);
 
-impl Shelf {
+impl DiskCache {
     pub fn new(cache_dir: &Path, cap: CapId) -> Self {
         Self(cache_dir.join("listings").join(cap.to_string()))
     }
@@ -55,12 +55,13 @@ impl Shelf {
     }
 }
 
-fn prune(shelves: &Path) -> io::Result<()> {
-    let dated = |shelf: fs::DirEntry| Some((shelf.metadata().ok()?.modified().ok()?, shelf.path()));
-    let mut all: Vec<_> = fs::read_dir(shelves)?.flatten().filter_map(dated).collect();
+fn prune(listings: &Path) -> io::Result<()> {
+    let dated =
+        |folder: fs::DirEntry| Some((folder.metadata().ok()?.modified().ok()?, folder.path()));
+    let mut all: Vec<_> = fs::read_dir(listings)?.flatten().filter_map(dated).collect();
     all.sort();
-    for (_, shelf) in all.iter().rev().skip(MOST_CAPABILITIES) {
-        fs::remove_dir_all(shelf).ok();
+    for (_, folder) in all.iter().rev().skip(MAX_CAPABILITIES) {
+        fs::remove_dir_all(folder).ok();
     }
     Ok(())
 }

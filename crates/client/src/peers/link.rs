@@ -1,4 +1,4 @@
-//! One connection to a serving peer, as readers see it. [`crate::driver`] moves its frames.
+//! One connection to a serving peer, as readers see it. [`super::connection`] moves its frames.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
@@ -14,31 +14,29 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use crate::timing::MIN_SILENCE;
+
 /// Most requests that one link holds, sent or not.
-const MOST_REQUESTS: usize = 8 * limits::READS_IN_FLIGHT;
+const MAX_REQUESTS: usize = 8 * limits::READS_IN_FLIGHT;
 /// Hints that find this many frames ahead of them are dropped.
-const MOST_HINTS: usize = 256;
+const MAX_HINTS: usize = 256;
 
 /// A longer reply holds up the short ones behind it for milliseconds.
-const LONGEST_SHORT: u32 = 256 << 10;
-/// Where a long reply takes more than this, a second connection's bytes would make the first seem silent.
-const QUICK: Duration = Duration::from_millis(40);
+const MAX_SHORT_BYTES: u32 = 256 << 10;
 
 /// The requests that wait on one connection, and how it fares.
-pub(crate) struct Link {
+pub struct Link {
     state: Mutex<State>,
-    /// Wakes the driver: there is something to send, or the link was retired.
+    /// Wakes the connection's task: there is something to send, or the link was retired.
     pub work: Notify,
-    /// Until when its peer is passed over for having a queue.
-    pub crowded_until: Mutex<Option<Instant>>,
 }
 
 /// How a link fares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Phase {
+pub enum Phase {
     Dialing,
     /// Still dialing, and not to be relied on until the handshake ends.
-    Probing,
+    Doubtful,
     Up,
     Silent {
         since: Instant,
@@ -52,21 +50,21 @@ pub(crate) enum Phase {
 
 /// What one unit is asked for.
 #[derive(Clone)]
-pub(crate) struct Request {
+pub struct Request {
     pub cap: CapId,
     pub operation: Operation,
     pub tag: u64,
 }
 
 /// A reader's claim on one reply. Dropping it cancels the request.
-pub(crate) struct Ticket {
+pub struct Ticket {
     link: Arc<Link>,
     id: u64,
     signal: Option<oneshot::Receiver<Signal>>,
 }
 
 /// What happened to a request.
-pub(crate) enum News {
+pub enum Event {
     Answered(Result<Bytes, Refusal>),
     /// The link's phase got worse. The ticket stays valid.
     Stalled,
@@ -78,15 +76,15 @@ pub(crate) enum News {
 
 /// How long a request has seen no progress.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lateness {
-    /// Longer than a refill should take, and the peer says that it is cut off from the grantors.
-    Held,
+pub enum Lateness {
+    /// Longer than a silence, and the peer says that it is cut off from the grantors.
+    CutOff,
     /// Longer than a peer lets a read wait.
     Overdue,
 }
 
 /// A request that has not been answered.
-pub(crate) struct Pending {
+pub struct Pending {
     pub request: Request,
     /// When it was queued, and from then on when it was sent.
     pub since: Instant,
@@ -96,8 +94,8 @@ pub(crate) struct Pending {
     reader: oneshot::Sender<Signal>,
 }
 
-/// News that is not final brings the channel for the next.
-struct Signal(News, Option<oneshot::Receiver<Signal>>);
+/// An event that is not final brings the channel for the next.
+struct Signal(Event, Option<oneshot::Receiver<Signal>>);
 
 struct State {
     phase: Phase,
@@ -107,8 +105,12 @@ struct State {
     /// Ids, among them some that were withdrawn since.
     unsent: VecDeque<u64>,
     /// Frames that get no reply.
-    notes: Vec<ToPeer>,
+    hints: Vec<ToPeer>,
     on_wire: usize,
+    /// When the latest ping or handshake that the peer has answered was sent.
+    answered_send: Option<Instant>,
+    /// A reader waits for an answer to something sent at this time or later.
+    probe: Option<Instant>,
     used_at: Instant,
     /// When the oldest request was last served, or a long reply last grew. Requests behind those
     /// are only queued, however long they take.
@@ -119,7 +121,7 @@ struct State {
 
 impl Request {
     pub fn is_long(&self) -> bool {
-        matches!(self.operation, Operation::Read { length, .. } if length > LONGEST_SHORT)
+        matches!(self.operation, Operation::Read { length, .. } if length > MAX_SHORT_BYTES)
     }
 }
 
@@ -137,34 +139,37 @@ impl Link {
             next_id: 0,
             pending: BTreeMap::new(),
             unsent: VecDeque::new(),
-            notes: Vec::new(),
+            hints: Vec::new(),
             on_wire: 0,
+            answered_send: None,
+            probe: None,
             used_at: now,
             progress_at: None,
             served_short: false,
             served_long_quickly: false,
         };
-        Self { state: Mutex::new(state), work: Notify::new(), crowded_until: Mutex::default() }
+        Self { state: Mutex::new(state), work: Notify::new() }
     }
 
     /// Queues a request. Fails only if too many are waiting.
     pub fn submit(self: Arc<Self>, request: Request, now: Instant) -> Result<Ticket, Refusal> {
         let (reader, signal) = oneshot::channel();
         let mut state = self.state.lock();
-        if state.pending.len() >= MOST_REQUESTS {
+        if state.pending.len() >= MAX_REQUESTS {
             return Err(Refusal::Unavailable(format!(
-                "too many reads wait for one peer: the limit is {MOST_REQUESTS}; try later"
+                "too many reads wait for one peer: the limit is {MAX_REQUESTS}; try later"
             )));
         }
         let id = state.next_id;
         state.next_id += 1;
         state.used_at = now;
+        state.hints.retain(|hint| *hint != ToPeer::Release { cap: request.cap });
         // On a link that has ended, dropping `reader` reports the request as lost.
         if !state.phase.has_ended() {
             let (cancelled, sent, lateness) = (false, false, None);
             let mut pending = Pending { request, since: now, cancelled, sent, lateness, reader };
             if !matches!(state.phase, Phase::Up | Phase::Dialing) {
-                pending.warn(News::Stalled);
+                pending.warn(Event::Stalled);
             }
             state.pending.insert(id, pending);
             state.unsent.push_back(id);
@@ -178,13 +183,23 @@ impl Link {
     }
 
     /// Queues a frame that may be lost without harm.
-    pub fn hint(&self, message: ToPeer, now: Instant) {
+    pub fn hint(&self, message: ToPeer) {
         let mut state = self.state.lock();
-        if state.notes.len() < MOST_HINTS {
-            state.notes.push(message);
-            state.used_at = now;
+        if state.hints.len() < MAX_HINTS {
+            state.hints.push(message);
             self.work.notify_one();
         }
+    }
+
+    /// Whether the peer has answered anything that was sent at `since` or later. If not, it is pinged.
+    pub fn probe(&self, since: Instant) -> bool {
+        let mut state = self.state.lock();
+        let answered = state.answered_send >= Some(since);
+        if !answered && state.probe < Some(since) {
+            state.probe = Some(since);
+            self.work.notify_one();
+        }
+        answered
     }
 
     pub fn phase(&self) -> Phase {
@@ -216,9 +231,9 @@ impl Link {
     }
 }
 
-/// The driver's side.
+/// What the connection's task calls.
 impl Link {
-    /// Changes the phase, and tells the readers if that is bad news. An ended link stays ended.
+    /// Changes the phase, and tells the readers if it got worse. An ended link stays ended.
     pub fn enter(&self, phase: Phase) {
         let mut state = self.state.lock();
         if state.phase.has_ended() {
@@ -227,8 +242,8 @@ impl Link {
         state.phase = phase;
         match phase {
             Phase::Dialing | Phase::Up => {}
-            Phase::Probing | Phase::Silent { .. } => {
-                state.pending.values_mut().for_each(|pending| pending.warn(News::Stalled));
+            Phase::Doubtful | Phase::Silent { .. } => {
+                state.pending.values_mut().for_each(|pending| pending.warn(Event::Stalled));
             }
             Phase::Closed | Phase::Failed { .. } => state.pending.clear(),
         }
@@ -237,7 +252,7 @@ impl Link {
     /// Hands over every frame that may be sent now.
     pub fn drain(&self, now: Instant, mut send: impl FnMut(&ToPeer)) {
         let state = &mut *self.state.lock();
-        state.notes.drain(..).for_each(|note| send(&note));
+        state.hints.drain(..).for_each(|hint| send(&hint));
         while state.on_wire < limits::READS_IN_FLIGHT {
             let Some(id) = state.unsent.pop_front() else { break };
             let Some(pending) = state.pending.get_mut(&id) else { continue };
@@ -262,11 +277,23 @@ impl Link {
         state.used_at = now;
         let pending = state.pending.remove(&id)?;
         if served && pending.request.is_long() {
-            state.served_long_quickly = now - pending.since < QUICK;
+            // On a slower link, a second connection's bytes would make the first seem silent.
+            state.served_long_quickly = now - pending.since < MIN_SILENCE;
         } else {
             state.served_short |= served;
         }
         Some(pending)
+    }
+
+    /// The peer answered what was sent at `sent_at`. Returns whether a probe waited for that.
+    pub fn on_answer(&self, sent_at: Instant) -> bool {
+        let mut state = self.state.lock();
+        state.answered_send = state.answered_send.max(Some(sent_at));
+        state.probe.take_if(|since| *since <= sent_at).is_some()
+    }
+
+    pub fn is_probed(&self) -> bool {
+        self.state.lock().probe.is_some()
     }
 
     /// A reply that has not all arrived has grown.
@@ -285,32 +312,41 @@ impl Link {
                 return Some(pending.since + limit);
             }
             pending.lateness = Some(lateness);
-            pending.warn(News::Late(lateness));
+            pending.warn(Event::Late(lateness));
         }
         None
     }
 
-    /// Whether the peer owes any reply.
-    pub fn is_owed(&self) -> bool {
+    pub fn has_requests_out(&self) -> bool {
         self.state.lock().on_wire > 0
+    }
+
+    /// Whether the peer owes a reply, or the pong for a probe.
+    pub fn is_owed(&self) -> bool {
+        let state = self.state.lock();
+        state.on_wire > 0 || state.probe.is_some()
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.state.lock().retired
     }
 
     /// Whether the connection is of no more use.
     pub fn is_spent(&self) -> bool {
         let state = self.state.lock();
-        let drained = state.pending.is_empty() && state.notes.is_empty();
+        let drained = state.pending.is_empty() && state.hints.is_empty();
         state.phase == Phase::Closed || (state.retired && drained)
     }
 }
 
 impl Pending {
     pub fn answer(self, result: Result<Bytes, Refusal>) {
-        self.reader.send(Signal(News::Answered(result), None)).ok();
+        self.reader.send(Signal(Event::Answered(result), None)).ok();
     }
 
-    fn warn(&mut self, news: News) {
+    fn warn(&mut self, event: Event) {
         let (reader, next) = oneshot::channel();
-        std::mem::replace(&mut self.reader, reader).send(Signal(news, Some(next))).ok();
+        std::mem::replace(&mut self.reader, reader).send(Signal(event, Some(next))).ok();
     }
 }
 
@@ -331,21 +367,21 @@ impl Ticket {
         let Some(pending) = state.pending.get_mut(&self.id) else { return };
         if !pending.sent {
             state.pending.remove(&self.id);
-            if state.unsent.len() > 2 * MOST_REQUESTS {
+            if state.unsent.len() > 2 * MAX_REQUESTS {
                 state.unsent.retain(|id| state.pending.contains_key(id));
             }
         } else if !std::mem::replace(&mut pending.cancelled, true) {
-            state.notes.push(ToPeer::Cancel { id: self.id });
+            state.hints.push(ToPeer::Cancel { id: self.id });
             self.link.work.notify_one();
         }
     }
 
-    pub fn poll_news(&mut self, context: &mut Context<'_>) -> Poll<News> {
-        let Some(signal) = &mut self.signal else { return Poll::Ready(News::Lost) };
-        let Signal(news, next) =
-            ready!(Pin::new(signal).poll(context)).unwrap_or(Signal(News::Lost, None));
+    pub fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
+        let Some(signal) = &mut self.signal else { return Poll::Ready(Event::Lost) };
+        let Signal(event, next) =
+            ready!(Pin::new(signal).poll(context)).unwrap_or(Signal(Event::Lost, None));
         self.signal = next;
-        Poll::Ready(news)
+        Poll::Ready(event)
     }
 }
 

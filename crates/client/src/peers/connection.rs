@@ -1,93 +1,106 @@
 //! The one task of a connection to a peer: it dials, moves frames both ways and watches the clock,
 //! so that a read needs no task or timer of its own.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::task::Poll;
 
 use bytes::Bytes;
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{DeviceId, Refusal};
-use countdown_wire::{Connection, Network};
+use countdown_wire::{Connection, FrameReader, Network};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::crowding::Crowding;
-use crate::health::{Health, LEAST_PATIENCE, Verdict};
-use crate::link::{Lateness, Link, Phase};
+use super::congestion::Congestion;
+use super::link::{Lateness, Link, Phase};
+use super::liveness::{Liveness, Verdict};
+use super::peer::{Fault, Peer};
+use crate::timing::{IDLE, MIN_SILENCE, OVERDUE};
 use crate::{Exchange, Observer, raw};
 
-const DIAL_LIMIT: Duration = Duration::from_secs(6);
-/// Beyond a few round trips. Long enough for most elections to end.
-const HELD: Duration = Duration::from_millis(100);
-const OVERDUE: Duration = Duration::from_secs(5);
-/// A connection on which no reader has waited for this long is closed.
-const IDLE: Duration = Duration::from_secs(60);
-/// How often a silent connection is checked for parts of frames.
-const SILENT_CHECK: Duration = Duration::from_millis(100);
+/// What all of a client's connections share.
+pub struct Context {
+    pub network: Arc<dyn Network>,
+    pub observer: Option<Observer>,
+    pub congestion: Mutex<Congestion>,
+    /// See [`super::Pool::changed`].
+    pub changed: Notify,
+}
 
-/// Runs `link` until it fails or is of no more use.
-pub(crate) async fn run(
-    link: Arc<Link>,
-    network: Arc<dyn Network>,
-    endpoint: Endpoint,
-    observer: Option<Observer>,
-    crowding: Arc<Mutex<Crowding>>,
-) {
+/// Runs `link` until it fails or is of no more use. If it is congested, `blamed` is avoided.
+pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, context: Arc<Context>) {
     let started = Instant::now();
-    let (error, failed) = match dial(&link, &*network, &endpoint).await {
+    let (error, failed) = match dial(&link, &*context.network, &endpoint).await {
         Err(error) => (error, true),
         Ok(connection) => {
             let now = Instant::now();
             let mut driver = Driver {
                 link: &link,
                 peer: endpoint.device,
-                observer,
-                network: &*network,
-                crowding: &crowding,
+                blamed,
+                context: &context,
+                received: connection.reader.received(),
                 connection,
-                health: Health::new(now - started, now),
-                received: 0,
+                liveness: Liveness::new(now - started, now),
+                answered: false,
                 watching: false,
                 silent: false,
                 cut_off: false,
                 check_at: now + IDLE,
             };
-            link.enter(Phase::Up);
+            link.on_answer(started);
+            driver.enter_up();
             let Err(error) = driver.exchange().await else { return link.enter(Phase::Closed) };
             // A peer may close a connection that it has served on. One that hangs up on every new
             // connection must not be redialed in a loop.
-            (error, link.is_owed() || driver.received == 0)
+            (error, link.is_owed() || !driver.answered)
         }
     };
     tracing::debug!(peer = %endpoint, %error, "connection to a peer ended");
     link.enter(if failed { Phase::Failed { at: Instant::now() } } else { Phase::Closed });
+    context.changed.notify_waiters();
 }
 
 async fn dial(link: &Link, network: &dyn Network, endpoint: &Endpoint) -> io::Result<Connection> {
-    let mut dialing = pin!(timeout(DIAL_LIMIT, network.dial(endpoint)));
+    let mut dialing = pin!(timeout(OVERDUE, network.dial(endpoint)));
     // Nothing has been sent yet, so readers can try a mirror meanwhile for free.
     tokio::select! {
         biased;
         dialed = &mut dialing => return dialed?,
-        () = sleep(LEAST_PATIENCE) => link.enter(Phase::Probing),
+        () = sleep(MIN_SILENCE) => link.enter(Phase::Doubtful),
     }
     dialing.await?
+}
+
+/// The next frame, or `None` as soon as part of one takes the reader's count past `received`.
+async fn arrival(reader: &mut FrameReader, received: u64) -> io::Result<Option<Bytes>> {
+    poll_fn(|context| {
+        let frame = pin!(reader.frame()).poll(context);
+        match frame {
+            Poll::Pending if reader.received() != received => Poll::Ready(Ok(None)),
+            frame => frame.map_ok(Some),
+        }
+    })
+    .await
 }
 
 struct Driver<'a> {
     link: &'a Link,
     peer: DeviceId,
-    observer: Option<Observer>,
-    network: &'a dyn Network,
-    crowding: &'a Mutex<Crowding>,
+    blamed: Weak<Peer>,
+    context: &'a Context,
     connection: Connection,
-    health: Health,
+    liveness: Liveness,
     /// The reader's count of bytes when we last looked.
     received: u64,
-    /// Whether `check_at` follows the health's verdicts rather than the idle limit.
+    /// The peer has sent a whole frame.
+    answered: bool,
+    /// Whether `check_at` follows the liveness verdicts rather than the idle limit.
     watching: bool,
     silent: bool,
     /// The peer has said that it cannot reach the grantors, and served nothing since.
@@ -111,7 +124,7 @@ impl Driver<'_> {
                     tokio::task::yield_now().await;
                     self.send()?;
                 }
-                frame = reader.frame() => self.receive(frame?)?,
+                arrived = arrival(reader, self.received) => self.receive(arrived?)?,
                 () = &mut timer => {
                     if !self.check(Instant::now())? {
                         return Ok(());
@@ -129,12 +142,10 @@ impl Driver<'_> {
 
     fn send(&mut self) -> io::Result<()> {
         let now = Instant::now();
-        if !self.link.is_owed() {
-            self.health.on_activity(now);
+        if !self.link.has_requests_out() {
+            self.liveness.restart_quiet(now);
         }
-        if self.health.wants_sample(now) {
-            self.connection.writer.push(&ToPeer::Ping)?;
-        }
+        self.ping_if_wanted(now)?;
         let mut pushed = Ok(());
         self.link.drain(now, |message| {
             if let Err(error) = self.connection.writer.push(message) {
@@ -147,19 +158,36 @@ impl Driver<'_> {
         pushed
     }
 
-    /// Handles `first` and every frame that arrived with it.
-    fn receive(&mut self, first: Bytes) -> io::Result<()> {
+    fn ping_if_wanted(&mut self, now: Instant) -> io::Result<()> {
+        if self.liveness.wants_ping(self.link.is_probed(), now) {
+            self.connection.writer.push(&ToPeer::Ping)?;
+        }
+        Ok(())
+    }
+
+    /// Handles `next` and every frame that arrived with it, or else part of a frame.
+    fn receive(&mut self, mut next: Option<Bytes>) -> io::Result<()> {
         let now = Instant::now();
-        self.note_arrivals(now);
-        let mut next = Some(first);
+        self.received = self.connection.reader.received();
+        if std::mem::take(&mut self.silent) {
+            self.enter_up();
+            self.check_at = now;
+        }
+        if next.is_some() {
+            self.answered = true;
+            self.liveness.on_frame(now);
+        } else {
+            self.liveness.on_bytes(now);
+            self.link.note_progress(now);
+        }
         while let Some(frame) = next {
             match raw::split(frame)? {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), now),
-                (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now),
+                (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now)?,
                 (FromPeer::Closing(refusal), _) => {
                     self.link.enter(Phase::Failed { at: now });
-                    return Err(io::Error::other(defused(refusal)));
+                    return Err(io::Error::other(escaped(refusal)));
                 }
                 #[allow(unreachable_patterns)]
                 _ => {}
@@ -173,24 +201,36 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn on_pong(&mut self, cut_off: bool, now: Instant) {
-        self.cut_off = cut_off;
-        if cut_off {
-            self.check_at = now;
+    fn enter_up(&self) {
+        self.link.enter(Phase::Up);
+        self.context.changed.notify_waiters();
+    }
+
+    fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
+        (self.cut_off, self.check_at) = (cut_off, now);
+        let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
+        if self.link.on_answer(sent_at) {
+            self.context.changed.notify_waiters();
         }
-        let Some(queueing) = self.health.on_pong(now) else { return };
-        let dice = || self.network.random();
-        if let Some(until) = self.crowding.lock().on_sample(self.peer, queueing, now, dice) {
-            *self.link.crowded_until.lock() = Some(until);
+        let queueing = (now - sent_at).saturating_sub(self.liveness.round_trip().min());
+        let dice = || self.context.network.random();
+        let congested =
+            |_: &_| self.context.congestion.lock().on_sample(self.peer, queueing, now, dice);
+        // The pong on a connection that was given up tells of a pause, not of a queue.
+        let blamed = self.blamed.upgrade().filter(|_| !self.link.is_retired());
+        if let Some(peer) = blamed.filter(congested) {
+            peer.avoid_jittered(Fault::Congested, now, dice());
         }
+        // A probe that came while this ping was out needs a later one.
+        self.ping_if_wanted(now)
     }
 
     fn answer(&mut self, id: u64, result: Result<Bytes, Refusal>, now: Instant) {
         let Some(pending) = self.link.settle(id, result.is_ok(), now) else { return };
         self.cut_off &= result.is_err();
-        self.health.on_reply(now - pending.since, result.as_ref().map_or(0, Bytes::len));
-        let result = result.map_err(defused);
-        if let Some(observer) = &self.observer {
+        self.liveness.on_reply(now - pending.since, result.as_ref().map_or(0, Bytes::len));
+        let result = result.map_err(escaped);
+        if let Some(observer) = &self.context.observer {
             observer(&Exchange {
                 peer: self.peer,
                 cap: pending.request.cap,
@@ -205,53 +245,40 @@ impl Driver<'_> {
         pending.answer(result);
     }
 
-    /// Returns whether any byte has arrived since the last call.
-    fn note_arrivals(&mut self, now: Instant) -> bool {
-        let received = self.connection.reader.received();
-        if std::mem::replace(&mut self.received, received) == received {
-            return false;
-        }
-        self.health.on_activity(now);
-        if std::mem::take(&mut self.silent) {
-            self.link.enter(Phase::Up);
-            self.check_at = now;
-        }
-        true
-    }
-
     /// Acts on the time and sets the next check. Returns whether to keep the connection.
     fn check(&mut self, now: Instant) -> io::Result<bool> {
-        if self.note_arrivals(now) {
-            self.link.note_progress(now);
-        }
         let close_at = self.link.idle_since().unwrap_or(now) + IDLE;
         self.watching = self.link.is_owed();
-        self.check_at = if self.watching { self.watch(now)? } else { close_at };
+        self.check_at = if self.watching { self.watch(now)?.min(close_at) } else { close_at };
         Ok(now < close_at)
     }
 
+    /// Pings, and warns the readers of what is late. Returns when to look again.
     fn watch(&mut self, now: Instant) -> io::Result<Instant> {
-        self.link.warn_late(Lateness::Overdue, OVERDUE, now);
+        let mut next =
+            self.link.warn_late(Lateness::Overdue, OVERDUE, now).unwrap_or(now + OVERDUE);
         // A peer that the grantors answer waits for units, which a mirror would wait for too.
-        let limit = HELD + 4 * self.health.round_trip();
-        let held_at = self.cut_off.then(|| self.link.warn_late(Lateness::Held, limit, now));
-        let latest = held_at.flatten().into_iter().fold(now + SILENT_CHECK, Instant::min);
+        if self.cut_off {
+            let limit = self.liveness.round_trip().silent_after();
+            next = next.min(self.link.warn_late(Lateness::CutOff, limit, now).unwrap_or(next));
+        }
         while !self.silent {
-            match self.health.judge(now) {
-                Verdict::AskAgainAt(due) => return Ok(due.min(latest)),
+            match self.liveness.judge(now) {
+                Verdict::AskAgainAt(due) => return Ok(due.min(next)),
                 Verdict::Ping => self.connection.writer.push(&ToPeer::Ping)?,
                 Verdict::Silent => {
                     self.silent = true;
                     self.link.enter(Phase::Silent { since: now });
+                    self.context.changed.notify_waiters();
                 }
             }
         }
-        Ok(latest)
+        Ok(next)
     }
 }
 
 /// A peer is not trusted to have made its text safe to print.
-fn defused(mut refusal: Refusal) -> Refusal {
+fn escaped(mut refusal: Refusal) -> Refusal {
     // A fault of the peer's machine is none of this one's.
     if let Refusal::LocalFault(text) = refusal {
         refusal = Refusal::Unavailable(text);

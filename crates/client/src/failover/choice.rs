@@ -1,0 +1,131 @@
+//! Which of a route's peers to ask next.
+
+use std::sync::Arc;
+
+use countdown_model::Refusal;
+use tokio::time::Instant;
+
+use super::Failover;
+use super::refusals::Retry;
+use crate::peers::{Peer, Phase, Standing};
+
+/// How many peers that answer a read considers at first. When the grantors are slow every peer
+/// looks bad, and each one tried is another line in the ledger to slow them.
+pub const FIRST_CANDIDATES: usize = 3;
+/// More peers would split a leaf's window too finely.
+const MAX_LANE_PEERS: usize = 4;
+
+/// Where in a route a handle starts.
+#[derive(Clone, Copy)]
+pub(crate) enum Preference {
+    /// At the peer with this rank. Ordinary reads start at 0.
+    Rank(usize),
+    /// A download's lanes take the best few peers in turn.
+    Lane(usize),
+}
+
+/// A peer that could be asked now.
+pub struct Candidate {
+    pub peer: Arc<Peer>,
+    pub standing: Standing,
+    /// It has refused this read, and has served nothing since.
+    pub has_refused: bool,
+}
+
+impl Candidate {
+    /// Better candidates sort first.
+    fn order(&self) -> (bool, Standing) {
+        (self.has_refused, self.standing)
+    }
+}
+
+impl Failover<'_> {
+    /// The best candidate. Among equals the route's order decides.
+    pub(super) fn choose(&self, now: Instant) -> Option<Candidate> {
+        let mut best = None::<Candidate>;
+        self.for_each_candidate(now, |candidate| {
+            let is_ideal = candidate.order() == (false, Standing::Ready);
+            if best.as_ref().is_none_or(|best| candidate.order() < best.order()) {
+                best = Some(candidate);
+            }
+            !is_ideal
+        });
+        best
+    }
+
+    /// The best candidate that has answered a message which was sent after `since`, when the
+    /// current peer fell silent. If the silence comes from this machine's own link, such as a queue
+    /// of long replies or a gap in Wi-Fi, no mirror answers sooner, and no unit is spent twice.
+    pub(super) fn choose_answering(&self, since: Instant, now: Instant) -> Option<Candidate> {
+        let mut all = Vec::new();
+        self.for_each_candidate(now, |candidate| {
+            all.push(candidate);
+            true
+        });
+        all.sort_by_key(Candidate::order);
+        let is_promising = |it: &Candidate| it.standing.is_serving() && !it.has_refused;
+        if all.first().is_some_and(is_promising) {
+            all.retain(is_promising);
+        }
+        // All are probed together, so that a second silent peer adds no wait.
+        all.into_iter().find(|candidate| self.capability.pool().probe(&candidate.peer, since, now))
+    }
+
+    /// Considers one more peer for each sign that the fault is with these peers and not with the
+    /// grantors: the client was served another read, or the group answered.
+    pub(super) fn widen_if_grantors_work(&mut self, now: Instant) {
+        let doubted = self.refusals.iter().any(|refused| refused.refusal == Refusal::NoMajority);
+        let seen_at = doubted.then(|| self.capability.status_cache().majority_seen_at(now));
+        let signs = (self.capability.pool().served(), seen_at.flatten());
+        if self.signs_of_life.replace(signs).is_some_and(|before| before != signs) {
+            self.max_candidates += 1;
+        }
+    }
+
+    /// Offers candidates in the route's order while `wants_more`. Refreshes the routes in the
+    /// background if they are old or name peers that do not answer.
+    fn for_each_candidate(&self, now: Instant, mut wants_more: impl FnMut(Candidate) -> bool) {
+        let peers = &self.route.peers;
+        let first = match self.capability.preference {
+            Preference::Rank(rank) => rank % peers.len().max(1),
+            Preference::Lane(lane) => lane % peers.len().clamp(1, MAX_LANE_PEERS),
+        };
+        let mut stale = peers.is_empty() || self.route.table.is_old(now);
+        let (mut answering, mut found) = (0, false);
+        for peer in peers[first..].iter().chain(&peers[..first]) {
+            let retry = self.may_retry(peer, now);
+            if retry == Retry::Never {
+                continue;
+            }
+            // Judged even if it has the request already, since that is what redials it.
+            let standing = self.capability.pool().standing(peer, now);
+            if standing >= Standing::Silent {
+                stale = true;
+                continue;
+            }
+            answering += 1;
+            if answering > self.max_candidates {
+                break;
+            }
+            if retry == Retry::Later || self.is_asking(peer) {
+                continue;
+            }
+            found = true;
+            let has_refused = retry == Retry::Due;
+            if !wants_more(Candidate { peer: peer.clone(), standing, has_refused }) {
+                break;
+            }
+        }
+        if stale {
+            self.capability.route_cache().refresh(&self.route.table, !found, now);
+        }
+    }
+
+    /// Whether `peer` has the request on a connection that works.
+    fn is_asking(&self, peer: &Arc<Peer>) -> bool {
+        self.current.iter().chain(&self.earlier).any(|attempt| {
+            Arc::ptr_eq(attempt.peer(), peer)
+                && !matches!(attempt.ticket.phase(), Phase::Silent { .. })
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! Sees one operation through: picks a peer, and moves to a mirror when that one fails.
+//!
+//! A repeat may cost a unit, so a request is repeated only when its peer has refused it, is gone, or
+//! is silent while a mirror answers. The first attempt sets no timer: the connection's task wakes it
+//! if anything goes wrong.
+
+mod choice;
+mod refusals;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use countdown_model::refill::Terms;
+use countdown_model::{Refusal, SharePath};
+use tokio::time::{Instant, sleep_until};
+
+use crate::Capability;
+use crate::peers::{Event, Fault, Lateness, Peer, Phase, Request, Standing, Ticket};
+use crate::release::Visit;
+use crate::routes::Route;
+use crate::timing::{OVERDUE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
+pub(crate) use choice::Preference;
+use choice::{Candidate, FIRST_CANDIDATES};
+use refusals::Refused;
+
+/// Each lost connection may have cost a unit.
+const MAX_LOSSES: usize = 4;
+
+/// The state of one operation.
+pub(crate) struct Failover<'a> {
+    capability: &'a Capability,
+    path: &'a SharePath,
+    request: Request,
+    route: Arc<Route>,
+    current: Option<Attempt>,
+    /// Cancelled, but a reply that was already paid for is still welcome.
+    earlier: Vec<Attempt>,
+    /// The latest from each peer.
+    refusals: Vec<Refused>,
+    losses: usize,
+    /// How many of the route's peers that answer are considered.
+    max_candidates: usize,
+    /// The client's count of served reads, and the group's last answer, at the last review.
+    signs_of_life: Option<(u64, Option<Instant>)>,
+    /// Since when it has had no new peer to ask, and has heard nothing new.
+    stuck_since: Option<Instant>,
+    refreshed_routes: bool,
+    deadline: Instant,
+}
+
+/// The request at one peer.
+struct Attempt {
+    /// Dropped before the visit, so that a cancellation precedes the release.
+    ticket: Ticket,
+    visit: Arc<Visit>,
+    chosen_as: Standing,
+    late: Option<Lateness>,
+    /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
+    withdrawn: bool,
+}
+
+impl<'a> Failover<'a> {
+    pub fn new(
+        capability: &'a Capability,
+        path: &'a SharePath,
+        request: Request,
+        route: Arc<Route>,
+        started: Instant,
+    ) -> Self {
+        Self {
+            capability,
+            path,
+            request,
+            route,
+            current: None,
+            earlier: Vec::new(),
+            refusals: Vec::new(),
+            losses: 0,
+            max_candidates: FIRST_CANDIDATES,
+            signs_of_life: None,
+            stuck_since: None,
+            refreshed_routes: false,
+            deadline: started + PROGRESS_LIMIT,
+        }
+    }
+
+    /// Returns the first reply that `verify` accepts.
+    pub async fn run<T>(
+        mut self,
+        verify: impl Fn(&Terms, Bytes) -> Option<T>,
+    ) -> Result<T, Refusal> {
+        let (pool, mut now) = (self.capability.pool(), Instant::now());
+        // The connection reports an overdue request in time only if the routes came quickly.
+        let mut untroubled = now + OVERDUE + SECOND_OPINION < self.deadline;
+        loop {
+            let changed = pool.changed().notified();
+            self.review(now)?;
+            let event = if untroubled && self.current.is_some() {
+                Some(self.next_event().await)
+            } else {
+                let review_at = self.deadline.min(now + REVIEW_INTERVAL);
+                Box::pin(self.next_event_until(changed, review_at)).await
+            };
+            match event {
+                Some((attempt, _, Event::Answered(Ok(body)))) => {
+                    match verify(self.route.table.terms(), body) {
+                        Some(verified) => {
+                            pool.on_served(attempt.peer(), attempt.chosen_as);
+                            return Ok(verified);
+                        }
+                        None => self.on_bad_proof(attempt.peer()),
+                    }
+                }
+                Some((attempt, true, event)) => self.on_event(attempt, event)?,
+                Some((attempt, false, Event::Stalled | Event::Late(_))) => {
+                    self.earlier.push(attempt);
+                }
+                Some((_, false, _)) | None => {}
+            }
+            (now, untroubled) = (Instant::now(), false);
+            if let Some(attempt) = &self.current {
+                self.deadline = attempt.extend(self.deadline);
+            }
+            if now >= self.deadline {
+                return Err(self.best_refusal());
+            }
+            if self.route.table.is_replaced() {
+                self.route = Box::pin(self.capability.route_by(self.path, self.deadline)).await?;
+            }
+            self.widen_if_grantors_work(now);
+        }
+    }
+
+    /// Sends, moves or withdraws the request if that is due. Fails if no peer will serve it.
+    fn review(&mut self, now: Instant) -> Result<(), Refusal> {
+        let next = match self.current.as_ref().map(|it| (it.ticket.phase(), it.late)) {
+            None => {
+                let next = self.choose(now);
+                if next.as_ref().is_none_or(|next| next.has_refused) {
+                    self.give_up_if_hopeless(now)?;
+                }
+                next
+            }
+            Some((Phase::Silent { since }, _)) => self.choose_answering(since, now),
+            Some((Phase::Doubtful, _) | (_, Some(Lateness::Overdue))) => self.choose(now),
+            Some((_, Some(Lateness::CutOff))) => {
+                self.withdraw_if_a_mirror_serves(now);
+                None
+            }
+            // The connection is in order, or has ended and is about to say so.
+            Some(_) => None,
+        };
+        next.map_or(Ok(()), |next| self.send(&next, now))
+    }
+
+    fn send(&mut self, to: &Candidate, now: Instant) -> Result<(), Refusal> {
+        let visit = self.capability.visit(&to.peer);
+        let ticket = self.capability.pool().submit(&to.peer, self.request.clone(), now)?;
+        let chosen_as = to.standing;
+        let attempt = Attempt { ticket, visit, chosen_as, late: None, withdrawn: false };
+        if let Some(old) = self.current.replace(attempt) {
+            old.ticket.cancel();
+            self.earlier.push(old);
+        }
+        Ok(())
+    }
+
+    /// The request moves only once its peer confirms that it spent no unit. That peer is then
+    /// avoided, so when the grantors themselves are away the moving soon stops.
+    fn withdraw_if_a_mirror_serves(&mut self, now: Instant) {
+        if self.choose(now).is_some_and(|next| next.standing.is_serving() && !next.has_refused)
+            && let Some(attempt) = &mut self.current
+        {
+            attempt.withdrawn = true;
+            attempt.ticket.cancel();
+        }
+    }
+
+    fn on_event(&mut self, mut attempt: Attempt, event: Event) -> Result<(), Refusal> {
+        match event {
+            Event::Answered(Ok(_)) => {}
+            Event::Answered(Err(Refusal::Unavailable(_))) | Event::Lost if attempt.withdrawn => {
+                attempt.peer().avoid(Fault::Unable, Instant::now());
+            }
+            Event::Answered(Err(refusal)) => return self.on_refusal(attempt.peer(), refusal),
+            Event::Stalled => self.current = Some(attempt),
+            Event::Late(lateness) => {
+                if lateness == Lateness::Overdue {
+                    attempt.peer().avoid(Fault::Broken, Instant::now());
+                }
+                attempt.late = Some(lateness);
+                self.current = Some(attempt);
+            }
+            Event::Lost => {
+                self.deadline = attempt.extend(self.deadline);
+                self.losses += 1;
+                if self.losses >= MAX_LOSSES {
+                    self.record(attempt.peer(), Refusal::NoPeer, Instant::now());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes out the next attempt that has an event, and says whether it was the current one.
+    async fn next_event(&mut self) -> (Attempt, bool, Event) {
+        poll_fn(|context| {
+            for index in 0..self.earlier.len() {
+                if let Poll::Ready(event) = self.earlier[index].ticket.poll_event(context) {
+                    return Poll::Ready((self.earlier.swap_remove(index), false, event));
+                }
+            }
+            match self.current.as_mut().map(|attempt| attempt.ticket.poll_event(context)) {
+                Some(Poll::Ready(event)) => {
+                    self.current.take().map_or(Poll::Pending, |one| Poll::Ready((one, true, event)))
+                }
+                _ => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    async fn next_event_until(
+        &mut self,
+        changed: impl Future,
+        until: Instant,
+    ) -> Option<(Attempt, bool, Event)> {
+        tokio::select! {
+            biased;
+            event = self.next_event() => Some(event),
+            _ = changed => None,
+            () = sleep_until(until) => None,
+        }
+    }
+}
+
+impl Attempt {
+    fn peer(&self) -> &Arc<Peer> {
+        &self.visit.peer
+    }
+
+    /// Time spent behind replies that are arriving does not count against a read.
+    fn extend(&self, deadline: Instant) -> Instant {
+        self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + OVERDUE))
+    }
+}

@@ -1,0 +1,154 @@
+//! What a peer's refusal means for a read: whom to ask again, when to give up, and what to report.
+
+use std::sync::Arc;
+
+use countdown_model::Refusal;
+use tokio::time::Instant;
+
+use super::{Failover, MAX_LOSSES};
+use crate::peers::{Fault, Peer, Standing};
+use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
+
+/// One peer's refusal of the read.
+pub struct Refused {
+    peer: Arc<Peer>,
+    pub refusal: Refusal,
+    at: Instant,
+    /// How many reads the peer had served by then.
+    served: u64,
+}
+
+/// Whether a peer may be asked, going by what it has told this read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Retry {
+    /// It has not refused, or it has served other reads since.
+    Freely,
+    /// It could not serve a moment ago, and may be asked again as a last resort.
+    Due,
+    Later,
+    Never,
+}
+
+impl Failover<'_> {
+    pub(super) fn may_retry(&self, peer: &Arc<Peer>, now: Instant) -> Retry {
+        let Some(refused) = self.refusal_by(peer) else { return Retry::Freely };
+        // A peer rejoins the grantors, and one that is stopping starts again.
+        let is_temporary = refused.refusal == Refusal::NoMajority
+            || (refused.refusal == Refusal::NoPeer && self.losses < MAX_LOSSES);
+        if !is_temporary {
+            Retry::Never
+        } else if now < refused.at + REVIEW_INTERVAL {
+            Retry::Later
+        } else if peer.served() == refused.served {
+            Retry::Due
+        } else {
+            Retry::Freely
+        }
+    }
+
+    pub(super) fn on_bad_proof(&mut self, peer: &Arc<Peer>) {
+        tracing::warn!(peer = %peer.endpoint, path = %self.path, "a reply did not verify");
+        let now = Instant::now();
+        peer.avoid(Fault::Broken, now);
+        self.record(peer, Refusal::Corrupt(self.path.clone()), now);
+    }
+
+    /// Fails if no other peer could answer differently.
+    pub(super) fn on_refusal(&mut self, peer: &Arc<Peer>, refusal: Refusal) -> Result<(), Refusal> {
+        let now = Instant::now();
+        let refusal = match refusal {
+            Refusal::NoSuchPath(_) => {
+                let missing = Refusal::NoSuchPath(self.path.clone());
+                match self.capability.is_proven_to_exist(self.path, self.route.table.terms()) {
+                    Some(true) => Refusal::NotHere,
+                    None if !self.refusals.iter().any(|earlier| earlier.refusal == missing) => {
+                        self.deadline = self.deadline.min(now + SECOND_OPINION);
+                        missing
+                    }
+                    _ => return Err(missing),
+                }
+            }
+            Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
+            Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
+            Refusal::NotHere => {
+                self.capability.route_cache().refresh(&self.route.table, false, now);
+                refusal
+            }
+            Refusal::NoMajority
+            | Refusal::NoPeer
+            | Refusal::Unavailable(_)
+            | Refusal::Superseded => {
+                peer.avoid(Fault::Unable, now);
+                refusal
+            }
+            _ => return Err(refusal),
+        };
+        if refusal == Refusal::NotHere || refusal.concerns_one_file() {
+            self.capability.demote(self.path, peer);
+        }
+        self.record(peer, refusal, now);
+        Ok(())
+    }
+
+    pub(super) fn record(&mut self, peer: &Arc<Peer>, refusal: Refusal, at: Instant) {
+        if self.refusal_by(peer).is_none_or(|earlier| earlier.refusal != refusal) {
+            self.stuck_since = None;
+        }
+        self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
+        self.refusals.push(Refused { peer: peer.clone(), refusal, at, served: peer.served() });
+    }
+
+    /// Called with no request out and no new peer to ask. Returns `Ok` if one may yet serve.
+    pub(super) fn give_up_if_hopeless(&mut self, now: Instant) -> Result<(), Refusal> {
+        let (best, since) = (self.best_refusal(), *self.stuck_since.get_or_insert(now));
+        let hopeful = match best {
+            Refusal::NoPeer => self.may_recover(since, now),
+            // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
+            Refusal::NoMajority => {
+                let seen_at = self.capability.status_cache().majority_seen_at(now);
+                now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
+                    && self.may_recover(since, now)
+            }
+            // Fresh routes may name another copy.
+            Refusal::NotHere | Refusal::Corrupt(_) | Refusal::Unreadable(_) => {
+                let (routes, table) = (self.capability.route_cache(), &self.route.table);
+                if !std::mem::replace(&mut self.refreshed_routes, true) {
+                    routes.refresh(table, true, now);
+                }
+                now < since + SECOND_OPINION && (routes.is_asking(table) || table.is_replaced())
+            }
+            _ => false,
+        };
+        if hopeful { Ok(()) } else { Err(best) }
+    }
+
+    /// What to tell the caller. A copy that could not be asked may be good, so it outranks the
+    /// corrupt ones.
+    pub(super) fn best_refusal(&self) -> Refusal {
+        let unheard = self.unheard().next().map(|_| &Refusal::NoPeer);
+        let heard = self.refusals.iter().map(|refused| &refused.refusal);
+        let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
+            Refusal::NoSuchPath(_) => 0,
+            Refusal::NoMajority => 1,
+            Refusal::NoPeer => 3,
+            Refusal::Corrupt(_) => 4,
+            Refusal::NotHere => 5,
+            _ => 2,
+        });
+        best.cloned().unwrap_or(Refusal::NoPeer)
+    }
+
+    fn may_recover(&self, stuck_since: Instant, now: Instant) -> bool {
+        let pool = self.capability.pool();
+        now < stuck_since + RESTART_WAIT
+            || self.unheard().any(|peer| pool.standing(peer, now) != Standing::Down)
+    }
+
+    fn refusal_by(&self, peer: &Arc<Peer>) -> Option<&Refused> {
+        self.refusals.iter().find(|refused| Arc::ptr_eq(&refused.peer, peer))
+    }
+
+    fn unheard(&self) -> impl Iterator<Item = &Arc<Peer>> {
+        self.route.peers.iter().filter(|peer| self.refusal_by(peer).is_none())
+    }
+}

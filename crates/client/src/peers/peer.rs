@@ -1,0 +1,167 @@
+//! What the client knows of one serving peer: its connections, and whether to avoid it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use countdown_model::group::Endpoint;
+use countdown_model::read::ToPeer;
+use countdown_model::{Backoff, CapId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::link::Link;
+use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID};
+
+/// One serving peer.
+pub struct Peer {
+    pub endpoint: Endpoint,
+    pub(super) state: Mutex<State>,
+    served: AtomicU64,
+}
+
+/// Whether a peer is worth asking. Better ones sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Ready,
+    /// It answers, but is asked only if no mirror is ready.
+    Avoided(Fault, Instant),
+    /// It may yet answer.
+    Silent,
+    /// The last connection to it failed.
+    Down,
+}
+
+/// Why a peer is avoided. Milder faults sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// It serves, but has a queue.
+    Congested,
+    /// It could not serve a read: it has no majority, is overloaded or is stopping.
+    Unable,
+    /// It sent bytes that do not verify, or never answered a read.
+    Broken,
+}
+
+pub(super) struct State {
+    pub link: Option<Arc<Link>>,
+    /// A second connection, for long reads.
+    pub bulk: Option<Arc<Link>>,
+    /// Paces dials after a failure. Reset when a connection works.
+    pub redial: Backoff,
+    avoid_until: Option<(Fault, Instant)>,
+    avoid_for: Backoff,
+}
+
+impl Peer {
+    pub(super) fn new(endpoint: Endpoint) -> Self {
+        let state = State {
+            link: None,
+            bulk: None,
+            redial: Backoff::new(4 * FIRST_RETRY, MAX_STALL),
+            avoid_until: None,
+            avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
+        };
+        Self { endpoint, state: Mutex::new(state), served: AtomicU64::new(0) }
+    }
+
+    /// Puts the peer behind its mirrors. For one that is unable, the time doubles while that recurs.
+    pub fn avoid(&self, fault: Fault, now: Instant) {
+        self.avoid_jittered(fault, now, 0);
+    }
+
+    /// Like [`Self::avoid`]. `random` spreads the return of readers that left together.
+    pub(super) fn avoid_jittered(&self, fault: Fault, now: Instant, random: u64) {
+        let state = &mut *self.state.lock();
+        match state.avoid_until {
+            Some((known, until)) if now < until && fault <= known => return,
+            Some((_, until)) if now >= until + state.avoid_for.current() => state.avoid_for.reset(),
+            _ => {}
+        }
+        let time = match fault {
+            Fault::Unable => state.avoid_for.next_jittered(random),
+            Fault::Congested | Fault::Broken => {
+                Backoff::new(MAX_AVOID, MAX_AVOID).next_jittered(random)
+            }
+        };
+        state.avoid_until = Some((fault, now + time));
+    }
+
+    /// The peer served a read for which it was chosen with this standing.
+    pub(super) fn on_served(&self, chosen_as: Standing) {
+        self.served.fetch_add(1, Relaxed);
+        if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) {
+            self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable);
+        }
+    }
+
+    /// How many reads it has served this client.
+    pub fn served(&self) -> u64 {
+        self.served.load(Relaxed)
+    }
+
+    /// Tells the peer that the reads of `cap` have left. It is never dialed for that.
+    pub fn release(&self, cap: CapId) {
+        self.state.lock().link.iter().for_each(|link| link.hint(ToPeer::Release { cap }));
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.state.lock().link.as_ref().is_some_and(|link| !link.phase().has_ended())
+    }
+}
+
+impl State {
+    /// The standing of a peer whose connection is in order.
+    pub fn standing(&self, now: Instant) -> Standing {
+        match self.avoid_until {
+            Some((fault, until)) if now < until => Standing::Avoided(fault, until),
+            _ => Standing::Ready,
+        }
+    }
+}
+
+impl Standing {
+    /// Whether nothing suggests that the peer would fail a read.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Ready | Self::Avoided(Fault::Congested, _))
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let State { link, bulk, .. } = self.state.get_mut();
+        link.iter().chain(&*bulk).for_each(|link| link.retire());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::DeviceId;
+
+    use super::*;
+
+    fn peer() -> Peer {
+        Peer::new(Endpoint { device: DeviceId::default(), address: String::new() })
+    }
+
+    /// Returns for how many seconds the peer is then avoided.
+    fn fail(peer: &Peer, fault: Fault, now: Instant, random: u64) -> u64 {
+        peer.avoid_jittered(fault, now, random);
+        let Standing::Avoided(_, until) = peer.state.lock().standing(now) else { panic!() };
+        (until - now).as_secs()
+    }
+
+    #[test]
+    fn a_peer_that_keeps_failing_is_avoided_for_longer_until_it_has_had_a_good_spell() {
+        let (peer, start) = (peer(), Instant::now());
+        let at = |second| start + std::time::Duration::from_secs(second);
+        let times = [0, 1, 2, 6, 14, 30, 99].map(|s| fail(&peer, Fault::Unable, at(s), 0));
+        assert_eq!(times, [2, 1, 4, 8, 16, 30, 2]);
+    }
+
+    #[test]
+    fn the_readers_of_a_congested_peer_return_at_different_times() {
+        let times =
+            [0, 512, 1023].map(|dice| fail(&peer(), Fault::Congested, Instant::now(), dice));
+        assert_eq!(times, [30, 22, 15]);
+    }
+}

@@ -1,0 +1,64 @@
+//! The group's latest word on a capability, shared by all the reads that are in trouble.
+
+use std::sync::Arc;
+
+use countdown_model::query::CapView;
+use countdown_model::{CapId, Outcome, Refusal};
+use countdown_wire::Group;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::cache::{Flight, launch};
+use crate::queries;
+use crate::timing::SECOND_OPINION;
+
+/// Asks the group one question at a time, however many reads want the answer.
+pub(crate) struct StatusCache {
+    cap: CapId,
+    group: Group,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest question, and when it was asked.
+    latest: Option<(Instant, Flight<CapView>)>,
+    asking: bool,
+    answered_at: Option<Instant>,
+}
+
+impl StatusCache {
+    pub fn new(cap: CapId, group: Group) -> Self {
+        Self { cap, group, state: Arc::default() }
+    }
+
+    /// A recent status, or one that ends within [`SECOND_OPINION`]. It is fetched even if nobody
+    /// awaits it.
+    pub fn recent(&self, now: Instant) -> Flight<CapView> {
+        let mut state = self.state.lock();
+        if let Some((asked_at, flight)) = &state.latest
+            && (state.asking || now < *asked_at + SECOND_OPINION / 2)
+        {
+            return flight.clone();
+        }
+        let (cap, group, shared) = (self.cap, self.group.clone(), self.state.clone());
+        let flight = launch(async move {
+            let status = timeout(SECOND_OPINION, queries::show(&group, cap)).await;
+            let status = status.unwrap_or(Err(Refusal::NoMajority));
+            let mut state = shared.lock();
+            state.asking = false;
+            if !status.as_ref().is_err_and(|refusal| refusal.outcome() == Outcome::Unavailable) {
+                state.answered_at = Some(Instant::now());
+            }
+            status
+        });
+        (state.latest, state.asking) = (Some((now, flight.clone())), true);
+        flight
+    }
+
+    /// When the group last answered, which it does only with a majority. Asks again if that is due.
+    pub fn majority_seen_at(&self, now: Instant) -> Option<Instant> {
+        drop(self.recent(now));
+        self.state.lock().answered_at
+    }
+}

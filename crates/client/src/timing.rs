@@ -1,0 +1,42 @@
+//! Every duration that the client uses. Waits that depend on the network come from
+//! [`countdown_model::RoundTrip`] instead.
+
+use std::time::Duration;
+
+/// A call that makes no progress for this long ends, which leaves a margin to the promised 10 s.
+pub const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
+/// A peer has this long to finish a handshake, or to make progress toward a read.
+pub const OVERDUE: Duration = Duration::from_secs(5);
+/// How long a read that no peer can serve waits for one to restart, or to rejoin the grantors.
+pub const RESTART_WAIT: Duration = Duration::from_secs(3);
+/// How long a refusal is held back for the word of a mirror or of the group.
+pub const SECOND_OPINION: Duration = Duration::from_millis(750);
+/// How often a read in trouble reviews its choice of peer, if no event prompts it sooner.
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A peer that owes a reply is pinged after this much quiet beyond one round trip.
+pub const PING_AFTER: Duration = Duration::from_millis(20);
+/// The least time that a peer gets to answer a ping. With [`PING_AFTER`] it leaves 30 of the 100 ms
+/// that a failover may take to the mirror's handshake and first refill.
+pub const MIN_SILENCE: Duration = Duration::from_millis(50);
+/// The longest stall that a slow link is allowed beyond its round trip, and how long a connection
+/// may be silent before a new one is tried. TCP itself backs off far longer after a cut.
+pub const MAX_STALL: Duration = Duration::from_secs(1);
+/// How often a busy connection's round trip is measured.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// Queueing at a peer below this is not worth a new connection and a refill at a mirror.
+pub const TOLERATED_QUEUEING: Duration = Duration::from_millis(4);
+
+/// How long a peer that failed a read comes after its mirrors, the first time.
+pub const MIN_AVOID: Duration = Duration::from_secs(2);
+/// The same, for a peer that keeps failing or has sent bad bytes.
+pub const MAX_AVOID: Duration = Duration::from_secs(30);
+/// The first pause before a dial, a query for routes or the poll of a fence is repeated.
+pub const FIRST_RETRY: Duration = Duration::from_millis(5);
+
+/// An unused connection is closed after this long.
+pub const IDLE: Duration = Duration::from_secs(60);
+/// Routes in use are refreshed at least this often, to find new mirrors.
+pub const MAX_ROUTE_AGE: Duration = Duration::from_secs(60);
+/// How often a cache of verified content asks the group whether its capability is revoked.
+pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
