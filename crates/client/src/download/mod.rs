@@ -55,13 +55,14 @@ pub struct Progress {
     pub bytes_fetched: u64,
 }
 
-/// What a count needs in addition to survive a kill in a download of `blocks` blocks. A block is
-/// paid for when it is sent, so those in flight are lost.
+/// What a count needs in addition to survive one mishap in a download of `blocks` blocks. A block is
+/// paid for when it is sent, so a kill loses all that are in flight, and a peer that fails loses its
+/// part of them, which is half if it has one mirror.
 ///
-/// It is an eighth of the download at most. One of under 32 blocks gets nothing, though it can lose
-/// four, as that could pay for much of a second copy.
+/// A download of under 32 blocks gets only the half, as more could pay for much of a second copy.
 pub fn spare_reads(blocks: u64) -> u64 {
-    Some(lanes(blocks)).filter(|lanes| 8 * lanes <= blocks).unwrap_or(0)
+    let in_flight = lanes(blocks).min(blocks);
+    if 8 * in_flight <= blocks { in_flight } else { in_flight.div_ceil(2) }
 }
 
 /// How many blocks are in flight.

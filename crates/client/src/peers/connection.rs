@@ -189,8 +189,6 @@ impl Driver<'_> {
                     self.link.enter(Phase::Failed { at: now });
                     return Err(io::Error::other(escaped(refusal)));
                 }
-                #[allow(unreachable_patterns)]
-                _ => {}
             }
             next = self.connection.reader.buffered()?;
         }
