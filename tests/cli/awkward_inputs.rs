@@ -63,7 +63,8 @@ fn a_symlink_in_a_share_is_named_and_never_followed() {
     cluster.agent(1).refused(7, &format!("cat {before} f"));
 
     fs::rename(cluster.path("reel/f"), cluster.path("reel/shortcut")).unwrap();
-    assert!(cluster.admin().run("share reel --name reel").stderr.contains("shortcut"));
+    let shared = cluster.admin().run("share reel --name reel --allow-shrink");
+    assert!(shared.code == 0 && shared.stderr.contains("shortcut"), "{shared:?}");
     let read = cluster.agent(1).run(&format!("cat {} shortcut", cluster.grant(10)));
     assert_eq!((read.code, read.stdout.len()), (3, 0));
 }

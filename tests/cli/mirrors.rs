@@ -244,6 +244,24 @@ fn a_mirror_that_was_away_also_serves_the_versions_that_it_missed() {
     assert_eq!(cluster.agent(1).bytes(&format!("cat {missed} b")), noise("b", 10));
 }
 
+#[test]
+fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lacks() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("big", 20 * MIB), ("note", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    copy_folder(&cluster.path("reel"), &cluster.path("theirs"));
+    write(cluster.path("theirs/note"), "second version");
+    cluster.device("peer-1").ok("share theirs --name reel --wait");
+    assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
+    let fetched = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap().next();
+    assert!(!fetched.unwrap().unwrap().path().join("big").exists());
+
+    let cap = cluster.grant(100);
+    cluster.stop("peer-1");
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} note")), "second version");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} big")) == noise("big", 20 * MIB));
+}
+
 /// Owners used to grant these, one for each version, and stored homes may still hold some.
 #[test]
 fn a_mirror_uses_the_capabilities_for_copying_that_it_already_holds_and_gives_them_up() {
