@@ -39,6 +39,10 @@ impl History {
         revocations: &[(Position, CapId)],
     ) -> Verdict {
         let status = grantor.status();
+        ensure!(
+            !status.ledger_differs,
+            "host-{host} says that its ledger differs from the others'"
+        );
         if status.role == Role::Leader {
             self.check_leader(host, &status)?;
         }

@@ -244,6 +244,7 @@ impl GrantorJob {
             save_roster: Box::new(move |roster| Kept(home.clone()).keep_roster(roster)),
             founder: Some(self.founder),
             snapshot_bytes: self.snapshot_bytes,
+            digest_every: Duration::from_secs(1),
             clock: || 0,
             ..GrantorConfig::new(network, "", Box::new(move || Ok(drive.mount())))
         }
