@@ -42,4 +42,4 @@ three probes can still be refused; the manual says so.
 
 **Times.** A share keeps none. One fixed time is stable, but tools that compare size and time would
 miss a re-rendered frame of the same size, which uncompressed frames always are. The time of mounting
-is not stable. So a file's time is drawn from its hash.
+is not stable. So a file's time was drawn from its hash, which misled `cp -u`: see [dates-and-damage.md](dates-and-damage.md).

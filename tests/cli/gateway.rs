@@ -107,6 +107,29 @@ fn share_frames(cluster: &Cluster, frames: u32) {
 }
 
 #[test]
+fn no_date_makes_a_file_look_unchanged() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let gateway = Gateway::start(&cluster, 10);
+    let reply = gateway.get("f", &["-H", "If-Modified-Since: Fri, 01 Jan 2100 00:00:00 GMT"]);
+    assert_eq!((reply.status, reply.header("last-modified")), (200, ""));
+    assert_eq!(reply.body, noise("f", 10));
+}
+
+#[test]
+fn a_file_that_is_away_or_changed_has_a_status_of_its_own() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let gateway = Gateway::start(&cluster, 10);
+    fs::remove_file(cluster.path("reel/f")).unwrap();
+    assert_eq!(gateway.get("f", &[]).outcome(), (503, "unavailable"));
+    write(cluster.path("reel/f"), noise("other", 10));
+    assert_eq!(gateway.get("f", &[]).outcome(), (502, "corrupt"));
+    write(cluster.path("reel/f"), noise("f", 10));
+    assert_eq!(gateway.get("f", &[]).body, noise("f", 10));
+}
+
+#[test]
 fn curl_reads_files_and_ranges_for_a_unit_a_block() {
     let (cluster, size) = (Cluster::new(), 5 * MIB + 1);
     cluster.share(&[("f.mov", size), ("empty", 0)]);

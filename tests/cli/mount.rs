@@ -98,22 +98,44 @@ fn nothing_outside_the_scope_or_the_share_is_shown() {
 }
 
 #[test]
-fn inodes_and_times_outlast_a_mount_and_times_change_with_the_bytes() {
+fn inodes_outlast_a_version_and_dates_outlast_a_mount() {
     let cluster = Cluster::new();
-    cluster.share(&[("same", 10), ("changed", 10)]);
-    let stamps = || {
-        let mount = Mount::start(&cluster, 10);
-        ["same", "changed"].map(|path| {
-            let metadata = fs::metadata(mount.path(path)).unwrap();
-            (metadata.ino(), metadata.mtime())
-        })
+    cluster.share(&[("f", 10)]);
+    let stamp = |cap: String| {
+        let mount = Mount::of(&cluster, cap);
+        let metadata = fs::metadata(mount.path("f")).unwrap();
+        (metadata.ino(), metadata.modified().unwrap())
     };
-    let before = stamps();
-    write(cluster.path("reel/changed"), noise("other", 10));
-    cluster.share(&[]);
-    let after = stamps();
-    assert_eq!((before[0], before[1].0), (after[0], after[1].0));
-    assert_ne!(before[1].1, after[1].1);
+    let old = cluster.grant(10);
+    let before = stamp(old.clone());
+    assert_eq!(stamp(cluster.grant(10)), before);
+    cluster.share(&[("other", 10)]);
+    assert_eq!(stamp(cluster.grant(10)).0, before.0);
+    assert_eq!(stamp(old), before);
+}
+
+#[test]
+fn tools_that_go_by_dates_copy_every_changed_file_even_one_that_was_changed_back() {
+    let cluster = Cluster::new();
+    let rule = "made/%: mnt/%\n\tcp -f $< $@\n";
+    let names: Vec<String> = (0..20).map(|number| format!("f{number}")).collect();
+    let all = String::from_iter(names.iter().map(|name| format!(" made/{name}")));
+    write(cluster.path("Makefile"), format!("all:{all}\n{rule}"));
+    fs::create_dir(cluster.path("made")).unwrap();
+    for version in ["first", "second", "first"] {
+        for name in &names {
+            write(cluster.path("reel").join(name), noise(&format!("{version} {name}"), 10));
+        }
+        cluster.share(&[]);
+        let _mount = Mount::start(&cluster, 100);
+        let tools =
+            "cp -afu mnt/. copied && rsync -rt mnt/ synced && make && chmod -R u+w copied synced";
+        let ran = Ran::of(cluster.command("sh").args(["-c", tools]), "");
+        assert_eq!(ran.code, 0, "{}", ran.stderr);
+        for copy in ["copied", "synced", "made"] {
+            assert_same_folders(&cluster.path("reel"), &cluster.path(copy));
+        }
+    }
 }
 
 #[test]

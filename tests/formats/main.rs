@@ -8,6 +8,7 @@ mod stage;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use countdown_client::Client;
@@ -53,6 +54,9 @@ async fn the_download_pays_only_for_what_is_missing(stage: &Stage, download: &Pa
     let holder = stage.client("holder")?;
     let cap = holder.holdings().await?[0].id;
     stage.client("owner")?.top_up(cap, 1).await?;
+    // Later than any date that a mount made up for a file before versions had dates.
+    let published = holder.capability(cap).published().await?;
+    assert!(published > UNIX_EPOCH + Duration::from_secs(1_000_000_000 + (1 << 28)));
     holder.capability(cap).download(download, None, |_| {}).await?;
     let (path, size) = FILES[0];
     assert!(fs::read(download.join(path))? == contents(size));

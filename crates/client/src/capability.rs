@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
@@ -90,6 +91,12 @@ impl Capability {
     /// The version and the paths that the capability is for. Free, and cached.
     pub async fn terms(&self) -> Result<Terms, Refusal> {
         Ok(self.route(&SharePath::root()).await?.table.terms().clone())
+    }
+
+    /// When its version was published. Each version of a share is at least 2 s later than the one
+    /// before, whatever the grantors' clocks say. Free, and cached.
+    pub async fn published(&self) -> Result<SystemTime, Refusal> {
+        Ok(self.route(&SharePath::root()).await?.table.published())
     }
 
     /// The running peers that are appointed to `path`, in the order that reads try them. Free.

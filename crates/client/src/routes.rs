@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
 
 use countdown_model::query::{Answer, Mirror, Query, Routes};
 use countdown_model::refill::Terms;
@@ -158,6 +159,10 @@ impl RouteCache {
 impl Table {
     pub fn terms(&self) -> &Terms {
         &self.routes.terms
+    }
+
+    pub fn published(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.routes.published_unix_ms)
     }
 
     pub fn is_replaced(&self) -> bool {

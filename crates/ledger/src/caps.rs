@@ -21,6 +21,8 @@ pub struct Cap {
     pub holder: DeviceRef,
     pub share: ShareId,
     pub root: Hash,
+    /// The date of that version. Only a capability with no parent has it.
+    pub published_unix_ms: u64,
     pub scope: ScopeRef,
     pub for_mirror: bool,
     pub pooled: bool,

@@ -21,7 +21,7 @@ pub struct Call {
 impl Ledger {
     /// Applies a command committed at `position`, and appends the pushes that it causes, each with
     /// the device that it is for. A refused command changes no permission and moves no unit. A
-    /// repeat of `request` gets the first result again. `at_unix_ms` only goes into the audit trail.
+    /// repeat of `request` gets the first result again. `at_unix_ms` only dates audit rows and versions.
     pub fn command(
         &mut self,
         position: Position,

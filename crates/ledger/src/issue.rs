@@ -51,6 +51,7 @@ impl Ledger {
         let model = Cap {
             share,
             root,
+            published_unix_ms: self.shares[share].published_unix_ms,
             scope: self.scopes.intern(call.by, scope),
             for_mirror,
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
@@ -139,7 +140,7 @@ impl Ledger {
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
         let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
             self.caps[slot];
-        let Cap { subtree, units: before, .. } = self.caps[slot];
+        let Cap { subtree, units: before, published_unix_ms, .. } = self.caps[slot];
         if let Some(parent) = parent {
             self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())?;
         }
@@ -147,8 +148,17 @@ impl Ledger {
         // No parked line is woken in between, so the freed units are still there to reserve.
         receipt.revoked = self.revoke_subtree(call, slot);
         let reads = self.caps[slot].units.returned - before.returned;
-        let model =
-            Cap { parent, share, root, scope, for_mirror, pooled, leaves, ..Cap::default() };
+        let model = Cap {
+            parent,
+            share,
+            root,
+            scope,
+            published_unix_ms,
+            for_mirror,
+            pooled,
+            leaves,
+            ..Cap::default()
+        };
         let cap = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
         Ok(Done::Renewed { cap, receipt })
     }

@@ -31,6 +31,7 @@ const COMPARISONS_PER_ANSWER: usize = 1 << 22;
 pub struct Atlas {
     cap: CapId,
     terms: Terms,
+    published_unix_ms: u64,
     share: Share,
     devices: Paged<Device>,
 }
@@ -142,7 +143,9 @@ impl Ledger {
         }
         let terms = self.terms(slot);
         let share = self.shares[terms.share].clone();
-        Ok(Atlas { cap, terms, share, devices: self.devices.records() })
+        let grant = self.caps.lineage(slot).last().unwrap_or(slot);
+        let published_unix_ms = self.caps[grant].published_unix_ms;
+        Ok(Atlas { cap, terms, published_unix_ms, share, devices: self.devices.records() })
     }
 }
 
@@ -160,7 +163,7 @@ impl Atlas {
 
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath) -> Routes {
-        let Self { cap, terms, share, devices } = self;
+        let Self { cap, terms, published_unix_ms, share, devices } = self;
         let spread = u64::from_be_bytes(cap.0);
         let (top, searching, narrowing) = (SharePath::root(), Effort::default(), Effort::default());
         let near = share.mirrors.visible(&top, &terms.scope, &narrowing);
@@ -198,7 +201,7 @@ impl Atlas {
                 mirrors.push(mirror);
             }
         }
-        Routes { terms, mirrors, complete: complete && !searching.is_spent() }
+        Routes { terms, published_unix_ms, mirrors, complete: complete && !searching.is_spent() }
     }
 }
 

@@ -16,6 +16,11 @@ use crate::routes::Mirrors;
 use crate::scopes::weight;
 use crate::table::{Paged, Slot};
 
+/// Some file systems keep times only to this, and a copy there must still tell versions apart.
+const DATE_STEP_MS: u64 = 2_000;
+/// 2011-01-01. Copies that were made from mounts of format 2 have dates up to 2010.
+const EARLIEST_DATE_MS: u64 = 1_293_840_000_000;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Share {
     pub name: Name,
@@ -26,6 +31,8 @@ pub struct Share {
     /// Sorted, and none is removed. Empty only after a restore that trusted none of them.
     pub owners: Vec<DeviceRef>,
     pub newest: Version,
+    /// The date of `newest`. See [`next_date`].
+    pub published_unix_ms: u64,
     /// The publisher is among them, for everything, unless it is no owner and was dismissed.
     #[serde(deserialize_with = "crate::snapshot::map")]
     pub appointments: imbl::OrdMap<DeviceRef, Scope>,
@@ -134,7 +141,9 @@ impl Ledger {
         } else {
             self.create_share(call.by, name, newest)?
         };
-        let previous = std::mem::replace(&mut self.shares.all[share].newest, newest);
+        let record = &mut self.shares.all[share];
+        record.published_unix_ms = next_date(record.published_unix_ms, call.at_unix_ms);
+        let previous = std::mem::replace(&mut record.newest, newest);
         self.copies.published(share, call.by, previous, newest);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))
@@ -155,6 +164,7 @@ impl Ledger {
             publisher: by,
             owners: Vec::new(),
             newest,
+            published_unix_ms: 0,
             appointments: Default::default(),
             mirrors: Default::default(),
         });
@@ -296,6 +306,12 @@ fn is_the_publisher() -> Refusal {
     let fault =
         "that device published the newest version and serves it in place; name another peer";
     Refusal::BadInput(fault.into())
+}
+
+/// The date of a version that is published at `now_ms`. It follows the clock, but is later than
+/// the `previous` version's whatever the clock says, so that a changed file never looks older.
+pub fn next_date(previous: u64, now_ms: u64) -> u64 {
+    now_ms.max(previous.saturating_add(DATE_STEP_MS)).max(EARLIEST_DATE_MS)
 }
 
 impl Index<ShareId> for Shares {

@@ -123,6 +123,8 @@ pub struct Units {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routes {
     pub terms: Terms,
+    /// When the version was published. Each version of a share is later than the one before.
+    pub published_unix_ms: u64,
     /// Running peers appointed to something in scope at, above or below the path asked about.
     pub mirrors: Vec<Mirror>,
     /// False if there were too many to name those below the path. Ask again about a deeper path.

@@ -1,17 +1,13 @@
 //! The files and folders that the kernel knows, by number, and their attributes.
 
 use std::collections::HashMap;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use countdown_client::Kind;
 use countdown_model::SharePath;
 use fuser::{FileAttr, FileType, INodeNo};
 use rustix::process::{getgid, getuid};
 
-/// 2001-09-09, the time of every folder. Some tools take time 0 for a missing file.
-const EARLIEST_SECONDS: u64 = 1_000_000_000;
-/// Files' times spread over the next eight years or so.
-const SPREAD_SECONDS: u64 = 1 << 28;
 /// What `stat` suggests as a buffer size: the kernel's own read-ahead.
 const BUFFER_BYTES: u32 = 128 << 10;
 
@@ -20,6 +16,8 @@ const BUFFER_BYTES: u32 = 128 << 10;
 pub struct Inodes {
     nodes: HashMap<INodeNo, Node>,
     owner: (u32, u32),
+    /// The date of every file and folder.
+    pub date: SystemTime,
 }
 
 struct Node {
@@ -34,7 +32,7 @@ impl Inodes {
     pub fn new() -> Self {
         let top = Node::new(SharePath::root(), Kind::Folder);
         let owner = (getuid().as_raw(), getgid().as_raw());
-        Self { nodes: HashMap::from([(INodeNo::ROOT, top)]), owner }
+        Self { nodes: HashMap::from([(INodeNo::ROOT, top)]), owner, date: SystemTime::UNIX_EPOCH }
     }
 
     pub fn get(&self, inode: INodeNo) -> Option<(SharePath, Kind)> {
@@ -83,22 +81,19 @@ impl Inodes {
         self.nodes.iter().filter(|(_, node)| node.opened).map(|(inode, _)| *inode).collect()
     }
 
-    /// A share keeps no times. A file's follows from its hash, so that tools that compare size and
-    /// time see a change exactly when a new version has other bytes.
     pub fn attributes(&self, inode: INodeNo, kind: Kind) -> FileAttr {
-        let (size, seconds, perm) = match kind {
-            Kind::File(file) => (file.size, prefix(&file.hash.0) % SPREAD_SECONDS, 0o444),
-            Kind::Folder => (0, 0, 0o555),
+        let (size, perm) = match kind {
+            Kind::File(file) => (file.size, 0o444),
+            Kind::Folder => (0, 0o555),
         };
-        let time = UNIX_EPOCH + Duration::from_secs(EARLIEST_SECONDS + seconds);
         FileAttr {
             ino: inode,
             size,
             blocks: size.div_ceil(512),
-            atime: time,
-            mtime: time,
-            ctime: time,
-            crtime: time,
+            atime: self.date,
+            mtime: self.date,
+            ctime: self.date,
+            crtime: self.date,
             kind: file_type(kind),
             perm,
             // For a folder, 1 tells `find` that its subfolders are not counted.

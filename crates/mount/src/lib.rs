@@ -71,6 +71,9 @@ impl Mount {
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let Self { mut session, state, unmounter } = self;
+        // A version keeps no times. Its own date makes a changed file look newer to `cp -u`.
+        let date = state.blocks.capability().published().await.map_err(io::Error::other)?;
+        state.inodes.lock().date = date;
         let mut detacher = session.unmount_callable();
         let purging = tokio::spawn(purge_when_revoked(state, session.notifier()));
         let ended = tokio::select! {

@@ -186,7 +186,12 @@ impl World {
             let (mirrors, left_out): (Vec<_>, Vec<_>) = mirrors
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
-            return Answer::Routes(Routes { terms, mirrors, complete: left_out.is_empty() });
+            return Answer::Routes(Routes {
+                terms,
+                published_unix_ms: 0,
+                mirrors,
+                complete: left_out.is_empty(),
+            });
         }
         if let Query::StoppedPeers { .. } = query {
             return Answer::Names(state.hidden.iter().copied().map(name).collect());

@@ -3,6 +3,8 @@
 //! Parked requests and the results of recent commands are dropped. Only a process that speaks the
 //! old protocol could ask after them, and none can connect.
 
+mod dates;
+
 use std::collections::BTreeSet;
 
 use countdown_model::command::{Version, Whereabouts};
@@ -41,6 +43,7 @@ pub(super) fn ledger(old: &old::Ledger) -> Ledger {
         place_window(old, leaf, &mut new);
     }
     old.runs.iter().for_each(|(run, _)| new.forget_run_if_done(run));
+    dates::assign(old, &mut new);
     finish_removals(&mut new);
     finish_narrowings(&mut new);
     new
@@ -209,6 +212,7 @@ fn shares(
             owners: vec![old.owner],
             appointments: old.appointments.clone(),
             newest: Version { root, files, bytes },
+            published_unix_ms: 0,
             mirrors,
         }
     };

@@ -1,6 +1,6 @@
-use countdown_model::command::{Command, Issue};
+use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::query::{Answer, Query, Routes};
-use countdown_model::{CapId, Refusal, Scope};
+use countdown_model::{CapId, Hash, Refusal, Scope};
 
 use crate::world::*;
 
@@ -126,4 +126,32 @@ fn a_question_about_many_paths_among_many_ranges_stops_early_but_still_routes_ea
     let cap = world.issued("owner", grant(Issue { scope: wanted, ..issue(&["ann"], 1) }))[0];
     assert!(!routes(&world, cap, "").complete);
     assert_eq!(named(&routes(&world, cap, "f/wanted7")), [("keeper", scope(&["f/wanted7"]))]);
+}
+
+#[test]
+fn each_version_is_dated_after_the_last_whatever_the_clock_says() {
+    const NOW: u64 = 1_800_000_000_000;
+    let mut world = World::new();
+    let date = |world: &World, cap| routes(world, cap, "").published_unix_ms;
+    let first = world.grant("ann", 10);
+    let mut dates = vec![date(&world, first)];
+    for (root, clock) in [(2, NOW), (3, NOW), (2, 0), (4, NOW + 60_000)] {
+        let version = Version { root: Hash([root; 32]), files: 1, bytes: 1 };
+        let publish = Command::Publish { share: name("reel"), version };
+        let (request, ledger) = (world.next_request(), &mut world.ledger);
+        world.position += 1;
+        ledger
+            .command(world.position, clock, key("owner"), request, &publish, &mut Vec::new())
+            .unwrap();
+        let cap = world.grant("ann", 10);
+        dates.push(date(&world, cap));
+    }
+    assert_eq!(dates[1..], [NOW, NOW + 2_000, NOW + 4_000, NOW + 60_000]);
+
+    let child = world.delegate(first, "ann", 1, false);
+    assert_eq!(date(&world, child), dates[0]);
+    let Done::Renewed { cap, .. } = world.ok("owner", Command::Renew { cap: first }) else {
+        panic!("nothing was renewed")
+    };
+    assert_eq!(date(&world, cap), dates[0]);
 }
