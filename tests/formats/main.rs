@@ -1,8 +1,9 @@
 //! Homes that earlier versions wrote. Every later version must open each of them whole.
 //!
-//! Never change or rewrite a folder in `stored/`. If one no longer opens, give the format a new
+//! Never change or rewrite a folder in `stored/` or `killed/`. If one no longer opens, give the format a new
 //! version, keep a reader for the old one, and add a folder with `write.rs`.
 
+mod killed;
 mod stage;
 
 use std::fs;
@@ -24,10 +25,7 @@ async fn every_stored_home_opens_whole() -> Result<()> {
     let fixtures: Vec<_> = fs::read_dir(stored)?.collect::<Result<_, _>>()?;
     assert!(!fixtures.is_empty());
     for fixture in fixtures {
-        let copy = TempDir::new()?;
-        let source = fixture.path().join(".");
-        assert!(Command::new("cp").arg("-R").arg(source).arg(copy.path()).status()?.success());
-
+        let copy = copy_of(fixture.path())?;
         let stage = Stage::new(copy.path())?;
         let grantor = stage.grantor(u64::MAX).await?;
         the_ledger_is_as_it_was(&stage, copy.path()).await?;
@@ -39,6 +37,16 @@ async fn every_stored_home_opens_whole() -> Result<()> {
         grantor.stop().await;
     }
     Ok(())
+}
+
+/// `fixture` is a folder beside this file.
+fn copy_of(fixture: impl AsRef<Path>) -> Result<TempDir> {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(fixture);
+    let copy = TempDir::new()?;
+    assert!(
+        Command::new("cp").arg("-R").arg(source.join(".")).arg(copy.path()).status()?.success()
+    );
+    Ok(copy)
 }
 
 async fn the_ledger_is_as_it_was(stage: &Stage, folder: &Path) -> Result<()> {

@@ -88,13 +88,17 @@ impl Stage {
     }
 
     pub async fn grantor(&self, snapshot_bytes: u64) -> Result<Grantor> {
-        let (home, witness) = (self.home("grantor"), self.runtime.path().join("witness"));
+        self.grantor_named("grantor", snapshot_bytes).await
+    }
+
+    pub async fn grantor_named(&self, device: &str, snapshot_bytes: u64) -> Result<Grantor> {
+        let (home, witness) = (self.home(device), self.runtime.path().join(device));
         let folder = home.grantor_dir();
         let config = GrantorConfig {
             open_disk: Box::new(move || Ok(FileDisk::with_witness(&folder, &witness, b"boot")?)),
             founder: Some(self.home("owner").identity()?.device()),
             snapshot_bytes,
-            ..GrantorConfig::for_home(&home, self.network("grantor")?, "127.0.0.1:0")?
+            ..GrantorConfig::for_home(&home, self.network(device)?, "127.0.0.1:0")?
         };
         Ok(Grantor::start(config).await?)
     }
