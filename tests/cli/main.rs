@@ -5,6 +5,7 @@ mod common;
 mod awkward_inputs;
 mod capabilities;
 mod damage;
+mod divergence;
 mod faults;
 mod full_disk;
 mod gateway;

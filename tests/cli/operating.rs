@@ -121,6 +121,10 @@ fn a_second_up_or_serve_on_the_same_folder_is_refused() {
 /// Restarts a node with a monitoring port, and gives that port's address.
 fn monitored(cluster: &Cluster, node: &str, line: &str) -> (Process, String) {
     cluster.stop(node);
+    start_monitored(cluster, node, line)
+}
+
+pub fn start_monitored(cluster: &Cluster, node: &str, line: &str) -> (Process, String) {
     let log = cluster.path(format!("{node}.log"));
     let mut command = cluster.device(node).command(&format!("{line} --metrics 127.0.0.1:0"));
     let process = Process::start(command.stderr(File::create(&log).unwrap()));
@@ -128,7 +132,7 @@ fn monitored(cluster: &Cluster, node: &str, line: &str) -> (Process, String) {
     (process, log.split_once("http://").unwrap().1.split_once('/').unwrap().0.into())
 }
 
-fn get(address: &str, path: &str) -> String {
+pub fn get(address: &str, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     write!(stream, "GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
     stream.read_to_string(&mut response).unwrap();
