@@ -1,6 +1,7 @@
 //! Small models that are searched exhaustively. Each drives production code, and says at its top
 //! what it leaves out. The configurations and the planted bugs are in `tests/`.
 
+pub mod dispenser;
 pub mod recovery;
 pub mod refill;
 

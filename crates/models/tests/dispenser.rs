@@ -1,0 +1,55 @@
+//! Searches of the rules for advances. `--nocapture` shows their sizes.
+
+use countdown_models::dispenser::{Bounds, Bug, Dispenser, EXACT, PROMISE_3, WINDOW_COVERS};
+use countdown_models::{counterexample, verify};
+
+const FAILOVER: Bounds = Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, liar: false };
+
+fn holds(bounds: Bounds) {
+    println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));
+}
+
+#[test]
+fn a_revocation_binds_a_deposed_leader() {
+    holds(Bounds { revocations: 1, ..FAILOVER });
+}
+
+#[test]
+fn a_dead_witness_costs_units_and_adds_none() {
+    holds(Bounds { deaths: 1, ..FAILOVER });
+}
+
+#[test]
+fn a_liar_frees_nothing_that_an_honest_peer_holds() {
+    holds(Bounds { liar: true, ..FAILOVER });
+}
+
+#[test]
+fn claims_outlast_a_second_change_of_leader() {
+    holds(Bounds { elections: 2, ..FAILOVER });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn longer_histories_hold_too() {
+    holds(Bounds { batches: 4, elections: 2, liar: true, ..FAILOVER });
+    holds(Bounds { batches: 4, revocations: 1, deaths: 1, ..FAILOVER });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    let cases = [
+        (Bug::UncommittedCredit, FAILOVER, WINDOW_COVERS),
+        (Bug::UncommittedEnrolment, FAILOVER, WINDOW_COVERS),
+        (Bug::NoSeal, Bounds { liar: true, batches: 4, ..FAILOVER }, WINDOW_COVERS),
+        (Bug::ClaimTwice, Bounds { batches: 4, ..FAILOVER }, EXACT),
+        (Bug::OldLeader, FAILOVER, WINDOW_COVERS),
+        (Bug::Gap, FAILOVER, WINDOW_COVERS),
+        (Bug::NoForfeit, Bounds { deaths: 1, ..FAILOVER }, PROMISE_3),
+    ];
+    for (bug, bounds, property) in cases {
+        let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);
+        let steps = steps.unwrap_or_else(|| panic!("{bug:?} is not found"));
+        println!("{bug:?} is found in {} steps", steps.len());
+    }
+}
