@@ -1,53 +1,51 @@
 //! The running totals of one line.
 
+use countdown_model::limits::WINDOW;
+use countdown_model::refill::{LineAdvance, LineTotals};
+
 /// Where a line's units are. Always `granted = free + taken + served + returned`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Account {
-    granted: u64,
-    /// Set aside for a read whose reply has not yet left.
+    totals: LineTotals,
+    /// Set aside for reads whose replies have not yet left.
     taken: u64,
-    served: u64,
-    returned: u64,
 }
 
 impl Account {
-    pub fn granted(&self) -> u64 {
-        self.granted
+    pub fn totals(&self) -> LineTotals {
+        self.totals
     }
 
     pub fn taken(&self) -> u64 {
         self.taken
     }
 
-    pub fn served(&self) -> u64 {
-        self.served
-    }
-
-    pub fn returned(&self) -> u64 {
-        self.returned
-    }
-
     /// Units that a read could take now.
     pub fn free(&self) -> u64 {
-        self.granted - self.used()
+        self.totals.held() - self.taken
     }
 
     /// Units that are no longer free.
     pub fn used(&self) -> u64 {
-        self.taken + self.settled()
+        self.totals.settled() + self.taken
     }
 
-    /// Units that may leave the window.
-    pub fn settled(&self) -> u64 {
-        self.served + self.returned
+    /// Learns a committed granted total. A late or repeated total adds nothing, and nor does one
+    /// that no window could hold.
+    pub fn credit(&mut self, granted: u64) {
+        if granted <= self.totals.settled() + WINDOW {
+            self.totals.granted = self.totals.granted.max(granted);
+        }
     }
 
-    /// Learns the ledger's granted total, and returns how many units are new. A late or repeated
-    /// total adds none.
-    pub fn credit(&mut self, granted: u64) -> u64 {
-        let new = granted.saturating_sub(self.granted);
-        self.granted += new;
-        new
+    /// Takes an advance, unless it has missed an earlier grant, which it could never prove.
+    #[must_use]
+    pub fn take_advance(&mut self, advance: &LineAdvance) -> bool {
+        let continues = advance.before.granted == self.totals.granted;
+        if continues {
+            self.credit(self.totals.granted + u64::from(advance.units));
+        }
+        continues
     }
 
     /// Sets a unit aside, if one is free.
@@ -61,7 +59,7 @@ impl Account {
     /// A taken unit's reply has left, or was cut off after its first byte.
     pub fn serve(&mut self) {
         self.put_back();
-        self.served += 1;
+        self.totals.served += 1;
     }
 
     /// A taken unit was not spent after all.
@@ -71,6 +69,6 @@ impl Account {
 
     /// Gives up every free unit for good.
     pub fn give_back(&mut self) {
-        self.returned += self.free();
+        self.totals.returned += self.free();
     }
 }

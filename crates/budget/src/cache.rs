@@ -5,19 +5,18 @@ use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::refill::{Batch, Notice, Terms};
+use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
 use countdown_model::{CapId, DeviceId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
-use crate::line::{Line, Urgency};
-use crate::pacer::Pacer;
-use crate::{BudgetStats, Policy, Time};
+use crate::account::Account;
+use crate::exchange::{Exchange, Heard, Urgency};
+use crate::line::Line;
+use crate::{BudgetStats, Time};
 
-const MOST_LINES: usize = 1 << 18;
+const MAX_LINES: usize = 1 << 18;
 /// Revocations are remembered in two generations of this size. Forgetting one costs a question.
 const REVOKED_GENERATION: usize = 1 << 19;
-/// How long a report that nobody waits for may wait for company.
-const SETTLE_DELAY: Duration = Duration::from_millis(10);
 
 /// A capability, and the device that asks under it. Only the holder's line ever gets units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,45 +47,48 @@ pub type Taken = Result<Unit, Refusal>;
 #[derive(Debug)]
 pub struct Budget<W> {
     run: RunId,
-    policy: Policy,
     lines: HashMap<LineId, Line<W>, FixedState>,
     by_leaf: HashMap<Leaf, LineId, FixedState>,
     next_line: LineId,
     revoked: [HashSet<CapId, FixedState>; 2],
     /// Why no read is served any more.
     closed: Option<Refusal>,
-    /// Lines to report, and by when.
+    /// The ledger has no record of the run.
+    ended: bool,
+    /// Lines to report, how soon, and whether the run must hear of that batch's commit.
     queue: VecDeque<LineId>,
-    send_at: Option<Time>,
+    urgency: Urgency,
+    confirm: bool,
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
-    pacer: Pacer,
+    exchange: Exchange,
+    /// Reads that have no unit yet.
+    waiting: usize,
     woken: VecDeque<(W, Taken)>,
     stats: BudgetStats,
 }
 
 impl<W> Budget<W> {
-    /// An empty budget: a run never inherits a unit.
-    pub fn new(run: RunId, policy: Policy) -> Self {
+    /// An empty budget: a run never inherits a unit. `registering` is how long the run took to
+    /// register, which is all that its first refill knows of the grantors.
+    pub fn new(run: RunId, registering: Duration) -> Self {
         Self {
             run,
-            policy,
             lines: HashMap::default(),
             by_leaf: HashMap::default(),
             next_line: 0,
             revoked: Default::default(),
             closed: None,
+            ended: false,
             queue: VecDeque::new(),
-            send_at: None,
+            // An empty batch finds the leader's epoch before any read waits for that.
+            urgency: Urgency::Soon,
+            confirm: false,
             timers: BinaryHeap::new(),
-            pacer: Pacer::default(),
+            exchange: Exchange::new(run, registering),
+            waiting: 0,
             woken: VecDeque::new(),
             stats: BudgetStats::default(),
         }
-    }
-
-    /// How long the run took to register, which is all that its first refill knows of its distance.
-    pub fn on_registered(&mut self, took: Duration) {
-        self.pacer.on_commit(took);
     }
 
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes
@@ -103,6 +105,7 @@ impl<W> Budget<W> {
         };
         if taken.is_none() {
             line.waiters.push_back((now, waiter()));
+            self.waiting += 1;
             self.stats.waited += 1;
         }
         self.review(now, id);
@@ -119,81 +122,50 @@ impl<W> Budget<W> {
         known
     }
 
+    /// The reader has moved to another peer, which needs the units that are spare here.
+    pub fn release(&mut self, now: Time, leaf: Leaf) {
+        if let Some(&id) = self.by_leaf.get(&leaf) {
+            self.change(now, id, |line| line.demand.end_stay());
+        }
+    }
+
     /// Whether the grantors have owed an answer for so long that a mirror may do better.
     pub fn is_cut_off(&self, now: Time) -> bool {
-        self.pacer.is_cut_off(now)
+        self.exchange.owed_since().is_some_and(|since| since + self.exchange.patience() <= now)
     }
 
     /// The unit's reply has been handed to the network, or its connection ended part way.
     pub fn spend(&mut self, now: Time, unit: Unit) {
-        let line = self.lines.get_mut(&unit.line).expect("a line with a unit out is kept");
-        line.account.serve();
-        line.on_progress(now);
         self.stats.served += 1;
-        self.review(now, unit.line);
+        self.change(now, unit.line, |line| line.on_served(now));
     }
 
     /// No byte was sent for this unit.
     pub fn put_back(&mut self, now: Time, unit: Unit) {
-        let line = self.lines.get_mut(&unit.line).expect("a line with a unit out is kept");
-        line.account.put_back();
-        self.review(now, unit.line);
+        self.change(now, unit.line, |line| line.account.put_back());
     }
 
     /// Takes in a notice. One that is late, repeated or meant for another run adds nothing.
     pub fn handle_notice(&mut self, now: Time, notice: Notice) {
-        if notice.run != self.run {
-            return;
-        }
-        if notice.superseded {
+        if notice.run == self.run && notice.status > RunStatus::Serving {
+            self.ended |= notice.status == RunStatus::Ended;
             self.close(now, Refusal::Superseded);
         }
-        for update in notice.updates {
-            let id = update.line;
-            let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == update.cap)
-            else {
-                continue;
-            };
-            // No ledger overfills a window, so this update is damaged. The line's timers ask again.
-            if update.granted > line.account.settled() + limits::WINDOW {
-                continue;
-            }
-            if update.granted > line.account.granted() {
-                self.stats.refills += 1;
-                if let Some((since, _)) = line.waiters.front() {
-                    self.stats.refill_wait.record(now.saturating_sub(*since));
-                }
-            }
-            let cap = update.cap;
-            let refusal = line.on_update(now, update, notice.answers);
-            if self.closed.is_some() || self.revoked.iter().any(|set| set.contains(&cap)) {
-                line.bar();
-            }
-            if let Some(refusal) = refusal {
-                self.wake_waiters(id);
-                self.refuse_waiters(id, &refusal);
-                if refusal == Refusal::Revoked {
-                    self.remember_revoked(cap);
-                }
-            }
-            self.review(now, id);
+        match self.exchange.hear(now, &notice) {
+            Heard::Stale => return,
+            Heard::AfterGap => self.report_everything(now),
+            Heard::Next => {}
         }
-        if let Some(sequence) = notice.answers {
-            for id in self.pacer.on_answer(now, sequence) {
-                self.doubt(now, id, Some(sequence));
-            }
-        }
+        self.exchange.on_logged(now, notice.logged);
+        // The advance comes first, so that a line whose reads it serves can obey a recall.
+        notice.advance.into_iter().for_each(|advance| self.take_advance(now, &advance));
+        notice.updates.into_iter().for_each(|update| self.take_update(now, update));
     }
 
-    /// Messages may have been lost: every line that the ledger might know is reported again, which
-    /// finds any grant that went astray.
+    /// The link to the grantors has a new connection, so messages may have been lost.
     pub fn resynchronise(&mut self, now: Time) {
-        self.pacer.forget_in_flight();
-        for id in self.line_ids() {
-            self.doubt(now, id, None);
-        }
-        // Even an empty batch, since a grantor pushes only to runs that it has had one from.
-        self.send_at = Some(now);
+        self.exchange.on_new_connection();
+        self.report_everything(now);
     }
 
     /// Refuses all reads from now on, and gives everything back.
@@ -202,11 +174,11 @@ impl<W> Budget<W> {
             return;
         }
         for id in self.line_ids() {
-            self.lines.entry(id).and_modify(Line::bar);
             self.refuse_waiters(id, &refusal);
-            self.review(now, id);
+            self.change(now, id, Line::bar);
         }
         self.closed = Some(refusal);
+        self.urgency = self.urgency.max(Urgency::Soon);
     }
 
     /// Why the budget was closed, if it was.
@@ -216,29 +188,32 @@ impl<W> Budget<W> {
 
     /// Whether the ledger has confirmed that the run holds nothing.
     pub fn is_settled(&self) -> bool {
-        self.lines.values().all(Line::is_settled)
+        self.ended || self.lines.values().all(|line| line.is_settled(self.exchange.logged()))
     }
 
     /// Does what has fallen due, and returns a batch if one should be sent now.
     pub fn poll_batch(&mut self, now: Time) -> Option<Batch> {
         self.run_timers(now);
-        if self.batch_at()? > now {
-            return None;
+        let [ready, probe] = self.send_times().map(|at| at.is_some_and(|at| at <= now));
+        if !ready {
+            probe.then(|| self.exchange.on_probe())?;
+            self.confirm = true;
         }
-        let sequence = self.pacer.next_sequence();
-        let ids: Vec<LineId> =
-            self.queue.drain(..self.queue.len().min(limits::BATCH_LINES)).collect();
-        let mut reports = Vec::with_capacity(ids.len());
-        for &id in &ids {
+        let (sequence, path) = (self.exchange.next_sequence(), self.exchange.path());
+        let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
+        let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;
-            reports.push(line.report(id, sequence, self.policy, self.pacer.round_trip()));
+            line.report(id, sequence, path)
+        };
+        let reports: Vec<_> = ids.map(report).collect();
+        let confirm = self.confirm || self.closed.is_some();
+        if self.queue.is_empty() {
+            (self.urgency, self.confirm) = (Urgency::None, false);
         }
-        self.send_at = self.send_at.filter(|_| !self.queue.is_empty());
-        self.pacer.on_send(now, ids);
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
-        Some(Batch { run: self.run, sequence, reports })
+        Some(self.exchange.send(now, reports, confirm))
     }
 
     /// The next read whose wait is over.
@@ -249,7 +224,7 @@ impl<W> Budget<W> {
     /// When to call [`Self::poll_batch`] next. Any other call may bring that forward.
     pub fn poll_timeout(&self) -> Option<Time> {
         let timer = self.timers.peek().map(|Reverse((at, _))| *at);
-        [self.batch_at(), self.pacer.retry_at(), timer].into_iter().flatten().min()
+        self.send_times().into_iter().chain([timer]).flatten().min()
     }
 
     pub fn stats(&self) -> &BudgetStats {
@@ -258,11 +233,14 @@ impl<W> Budget<W> {
 
     /// Units in this run's hands: free, or set aside for a reply.
     pub fn holding(&self) -> u64 {
-        self.lines.values().map(|line| line.account.free() + line.account.taken()).sum()
+        self.lines.values().map(|line| line.account.totals().held()).sum()
     }
 
-    fn batch_at(&self) -> Option<Time> {
-        Some(self.send_at?.max(self.pacer.ready_at()?))
+    /// When a batch is due for what is queued, and when one is due as a probe.
+    fn send_times(&self) -> [Option<Time>; 2] {
+        let times =
+            [self.exchange.ready_at(self.urgency), self.exchange.probe_at(self.waiting > 0)];
+        times.map(|at| at.filter(|_| !self.ended))
     }
 
     fn line_for(&mut self, leaf: Leaf) -> Result<(LineId, &mut Line<W>), Refusal> {
@@ -274,9 +252,9 @@ impl<W> Budget<W> {
         }
         let id = match self.by_leaf.get(&leaf) {
             Some(&id) => id,
-            None if self.lines.len() >= MOST_LINES => {
+            None if self.lines.len() >= MAX_LINES => {
                 return Err(Refusal::Unavailable(format!(
-                    "the peer is serving {MOST_LINES} capabilities, its limit; try later"
+                    "the peer is serving {MAX_LINES} capabilities, its limit; try later"
                 )));
             }
             None => {
@@ -288,26 +266,78 @@ impl<W> Budget<W> {
         Ok((id, self.lines.entry(id).or_insert_with(|| Line::new(leaf))))
     }
 
+    fn take_advance(&mut self, now: Time, advance: &Advance) {
+        let kept = self.exchange.keep(advance);
+        for part in &advance.lines {
+            let mut taken = false;
+            self.add_units(now, part.cap, part.line, |it| taken = kept && it.take_advance(part));
+            self.stats.advances += u64::from(taken);
+            self.change(now, part.line, |line| (!taken).then(|| line.on_missed_grant()));
+        }
+    }
+
+    fn take_update(&mut self, now: Time, update: Update) {
+        let (cap, id) = (update.cap, update.line);
+        let Some(line) = self.add_units(now, cap, id, |account| account.credit(update.granted))
+        else {
+            return;
+        };
+        if let Some(refusal) = line.on_update(now, update) {
+            self.review(now, id);
+            self.refuse_waiters(id, &refusal);
+            if refusal == Refusal::Revoked {
+                self.remember_revoked(cap);
+            }
+        }
+        self.review(now, id);
+    }
+
+    /// Lets `add` raise the account of a line, if that is a line of `cap`.
+    fn add_units(
+        &mut self,
+        now: Time,
+        cap: CapId,
+        id: LineId,
+        add: impl FnOnce(&mut Account),
+    ) -> Option<&mut Line<W>> {
+        let line = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap)?;
+        let before = line.account.totals().granted;
+        add(&mut line.account);
+        if line.account.totals().granted > before {
+            self.stats.refills += 1;
+            if let Some((since, _)) = line.waiters.front() {
+                self.stats.refill_wait.record(now.saturating_sub(*since));
+            }
+            if self.closed.is_none() && !self.revoked.iter().any(|set| set.contains(&cap)) {
+                line.on_units(now);
+            }
+        }
+        Some(line)
+    }
+
+    fn change<T>(&mut self, now: Time, id: LineId, change: impl FnOnce(&mut Line<W>) -> T) {
+        self.lines.get_mut(&id).map(change);
+        self.review(now, id);
+    }
+
     /// Follows up any change to a line: wakes reads, gives back, queues a report, sets its timer.
     fn review(&mut self, now: Time, id: LineId) {
-        let round_trip = self.pacer.round_trip();
+        let path = self.exchange.path();
         let Some(line) = self.lines.get_mut(&id) else { return };
-        hand_out(id, line, &mut self.woken);
-        line.mind_distance(now, &self.pacer);
-        line.shed(now, round_trip);
-        let urgency = line.urgency(now, self.policy, round_trip);
+        while !line.waiters.is_empty()
+            && let Some(terms) = line.take()
+            && let Some((_, waiter)) = line.waiters.pop_front()
+        {
+            self.waiting -= 1;
+            self.woken.push_back((waiter, Ok(Unit { line: id, terms })));
+        }
+        line.shed(now, path);
+        let urgency = line.urgency(now, path);
         if urgency > Urgency::None && !std::mem::replace(&mut line.queued, true) {
             self.queue.push_back(id);
         }
-        let send_at = match urgency {
-            Urgency::None | Urgency::Along => None,
-            Urgency::Soon => Some(now + SETTLE_DELAY),
-            Urgency::Now => Some(now),
-        };
-        if let Some(at) = send_at {
-            self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
-        }
-        let wake = line.wake_at(now, &self.pacer);
+        self.urgency = self.urgency.max(urgency);
+        let wake = line.wake_at(now, &self.exchange);
         if line.timer.is_none_or(|set| wake < set) {
             line.timer = Some(wake);
             self.timers.push(Reverse((wake, id)));
@@ -315,39 +345,43 @@ impl<W> Budget<W> {
     }
 
     fn run_timers(&mut self, now: Time) {
-        if self.pacer.retry_at().is_some_and(|at| at <= now) {
-            self.resynchronise(now);
-        }
         while let Some(&Reverse((at, id))) = self.timers.peek().filter(|next| next.0.0 <= now) {
             self.timers.pop();
             let Some(line) = self.lines.get_mut(&id).filter(|line| line.timer == Some(at)) else {
                 continue;
             };
             line.timer = None;
-            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.pacer) {
+            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.exchange) {
+                self.waiting -= 1;
                 self.stats.timed_out += 1;
                 self.woken.push_back((waiter, Err(refusal)));
             }
-            if line.may_be_forgotten(now) {
-                self.by_leaf.remove(&line.leaf);
-                self.lines.remove(&id);
+            if line.is_disused(now) && !line.queued {
+                if self.ended || line.is_settled(self.exchange.logged()) {
+                    self.by_leaf.remove(&line.leaf);
+                    self.lines.remove(&id);
+                } else {
+                    (self.urgency, self.confirm) = (self.urgency.max(Urgency::Soon), true);
+                }
             }
             self.review(now, id);
         }
     }
 
-    fn doubt(&mut self, now: Time, id: LineId, before: Option<u64>) {
-        self.lines.entry(id).and_modify(|line| line.doubt(before));
-        self.review(now, id);
-    }
-
-    fn wake_waiters(&mut self, id: LineId) {
-        self.lines.entry(id).and_modify(|line| hand_out(id, line, &mut self.woken));
+    /// Reports every line that the ledger might know, which finds any grant that went astray. The
+    /// batch leaves even if it is empty, since a new leader waits for the run's claims.
+    fn report_everything(&mut self, now: Time) {
+        let logged = self.exchange.logged();
+        for id in self.line_ids() {
+            self.change(now, id, |line| line.doubt(logged));
+        }
+        self.urgency = self.urgency.max(Urgency::Soon);
     }
 
     fn refuse_waiters(&mut self, id: LineId, refusal: &Refusal) {
-        let waiters = self.lines.get_mut(&id).into_iter().flat_map(|line| line.waiters.drain(..));
-        self.woken.extend(waiters.map(|(_, waiter)| (waiter, Err(refusal.clone()))));
+        let Some(line) = self.lines.get_mut(&id) else { return };
+        self.waiting -= line.waiters.len();
+        self.woken.extend(line.waiters.drain(..).map(|(_, waiter)| (waiter, Err(refusal.clone()))));
     }
 
     fn remember_revoked(&mut self, cap: CapId) {
@@ -362,15 +396,5 @@ impl<W> Budget<W> {
         let mut ids: Vec<LineId> = self.lines.keys().copied().collect();
         ids.sort_unstable();
         ids
-    }
-}
-
-/// Gives the line's free units to its waiting reads, oldest first.
-fn hand_out<W>(id: LineId, line: &mut Line<W>, woken: &mut VecDeque<(W, Taken)>) {
-    while !line.waiters.is_empty()
-        && let Some(terms) = line.take()
-        && let Some((_, waiter)) = line.waiters.pop_front()
-    {
-        woken.push_back((waiter, Ok(Unit { line: id, terms })));
     }
 }

@@ -1,50 +1,28 @@
-//! One leaf at this run: its units, the reads that wait for them, and what the ledger has been told.
+//! One leaf at this run: the reads that wait for its units, and what the leader has been told.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::refill::{Report, Terms, Update, Verdict};
-use countdown_model::{LineId, Refusal, limits};
+use countdown_model::{Backoff, LineId, Refusal, limits};
 
-use crate::appetite::Appetite;
-use crate::pacer::Pacer;
-use crate::policy::{Demand, Stock};
-use crate::{Account, Leaf, Policy, Time};
+use crate::account::Account;
+use crate::exchange::{Exchange, Urgency};
+use crate::stock::{Demand, Path};
+use crate::{Leaf, Time};
 
-/// A read is refused once its line has got nowhere for this long.
+/// A read is refused once its line, or the whole run, has got nowhere for this long.
 const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
-/// The same, once the grantors have said nothing to the whole run for that long: time enough for an
-/// answer if they are back, and little enough for the reader to look elsewhere.
-const CUT_OFF_WAIT_LIMIT: Duration = Duration::from_millis(50);
 /// The same, while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
-/// A parked line asks again after this long. It is owed no answer, so it could not otherwise learn
-/// that its push was lost, or that its grantor has died without a word.
-/// The longer it has waited the less often it asks, or a backlog would feed itself.
-const PARKED_RECHECK: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
-const FIRST_BACK_OFF: Duration = Duration::from_millis(10);
-const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
-/// A settled line is kept for its terms.
+/// How long reads wait before a line that was refused asks again.
+const AFTER_REFUSAL: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(200));
+/// A settled line is kept this long for its terms.
 const KEEP_TERMS: Duration = Duration::from_secs(20);
-const KEEP_REFUSAL: Duration = Duration::from_secs(1);
-/// Assumed at the start of each run of reads, until the ledger says what the share is now.
-const FIRST_SHARE: u8 = (limits::WINDOW / 2) as u8;
-/// A line that is this far below its full stock tops it up with any batch that leaves. A report costs
-/// the grantors far less than a packet.
-const LEAST_TOP_UP: u64 = 4;
-
-/// How soon the ledger should hear of a line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    #[default]
-    None,
-    /// With the next batch, whenever that leaves.
-    Along,
-    /// With the next batch, or after a short delay.
-    Soon,
-    Now,
-}
+/// A line that has settled this many units reports them with any batch that leaves. A report costs
+/// the leader far less than a packet.
+const MIN_REPORT: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -57,38 +35,26 @@ pub struct Line<W> {
     pub queued: bool,
     /// The time of its entry among the timers.
     pub timer: Option<Time>,
-    share: u8,
-    /// Only on a distant peer.
-    appetite: Option<Appetite>,
     told: Told,
     parked: bool,
-    /// Someone else waits for its units.
-    recalled: bool,
     /// No unit may be taken, whatever the account says.
     barred: bool,
-    refused: Option<Refused>,
+    /// The latest refusal, and when to ask again.
+    refused: Option<(Refusal, Time)>,
+    backoff: Backoff,
+    /// When it last got a unit or sent a reply.
     progressed: Time,
-    /// When the ledger last spoke of it.
-    heard: Time,
 }
 
 /// The line's latest report.
 #[derive(Clone, Copy, Debug, Default)]
 struct Told {
-    /// Its batch, until that is answered.
-    unanswered: Option<u64>,
-    /// It may not have arrived, or its answer was lost.
+    sequence: u64,
+    /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
     settled: u64,
     need: u64,
     want: u64,
-}
-
-#[derive(Clone, Debug)]
-struct Refused {
-    refusal: Refusal,
-    back_off: Duration,
-    until: Time,
 }
 
 impl<W> Line<W> {
@@ -101,15 +67,12 @@ impl<W> Line<W> {
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
-            share: FIRST_SHARE,
-            appetite: None,
             told: Told::default(),
             parked: false,
-            recalled: false,
             barred: false,
             refused: None,
+            backoff: AFTER_REFUSAL,
             progressed: Time::ZERO,
-            heard: Time::ZERO,
         }
     }
 
@@ -122,227 +85,154 @@ impl<W> Line<W> {
     /// The refusal for one more read, if enough already wait to learn whether it still holds.
     pub fn standing_refusal(&self) -> Option<Refusal> {
         let crowded = self.waiters.len() as u64 >= limits::WINDOW;
-        self.refused.as_ref().filter(|_| crowded).map(|refused| refused.refusal.clone())
+        self.refused.as_ref().filter(|_| crowded).map(|(refusal, _)| refusal.clone())
     }
 
-    pub fn mind_distance(&mut self, now: Time, pacer: &Pacer) {
-        let served = self.account.served();
-        self.appetite = pacer.is_distant().then(|| {
-            self.appetite.unwrap_or(Appetite::new(now, served)).at(now, served, pacer.round_trip())
-        });
-    }
-
-    pub fn on_progress(&mut self, now: Time) {
+    pub fn on_served(&mut self, now: Time) {
+        self.account.serve();
+        self.demand.on_served(now);
         self.progressed = now;
+    }
+
+    /// New units have come, so whatever the leader said before no longer holds.
+    pub fn on_units(&mut self, now: Time) {
+        (self.progressed, self.refused, self.barred, self.parked) = (now, None, false, false);
+        self.backoff.reset();
     }
 
     /// Stops all spending, and gives back whatever is or becomes free.
     pub fn bar(&mut self) {
         self.barred = true;
-        self.demand.end();
+        self.demand.end_stay();
     }
 
-    /// Takes in the ledger's word. Returns the refusal, if any, for reads that it leaves waiting.
-    pub fn on_update(
-        &mut self,
-        now: Time,
-        update: Update,
-        answers: Option<u64>,
-    ) -> Option<Refusal> {
-        if self.account.credit(update.granted) > 0 {
-            (self.progressed, self.refused) = (now, None);
-        }
+    /// Takes in a verdict. Returns the refusal, if any, for reads that it leaves waiting.
+    pub fn on_update(&mut self, now: Time, update: Update) -> Option<Refusal> {
         self.terms = self.terms.take().or(update.terms);
-        (self.share, self.heard) = (update.share, now);
-        let current = self.told.unanswered.is_none() || self.told.unanswered == answers;
-        if current {
-            self.told.unanswered = None;
-        }
-        let granted = update.granted;
         let refusal = match update.verdict {
-            Verdict::Recall => {
-                self.recalled = true;
-                self.demand.end();
-                // A recall that answers a report may stand for a parked need as well.
-                self.parked = (self.parked || answers.is_some()) && self.told.need > granted;
-                // Only a line that may serve gets this answer.
-                self.barred &= answers.is_none();
+            Verdict::Open => return None,
+            Verdict::Parked => {
+                (self.parked, self.refused) = (true, None);
                 return None;
             }
-            Verdict::Open | Verdict::Parked => None,
-            Verdict::Exhausted => Some(Refusal::Exhausted),
-            Verdict::Revoked => Some(Refusal::Revoked),
-            Verdict::Unknown => Some(Refusal::UnknownCapability),
-            Verdict::NotYours => Some(Refusal::NotYours),
-            Verdict::NotAppointed => Some(Refusal::NotHere),
+            Verdict::Recall => {
+                self.demand.end_stay();
+                return None;
+            }
+            Verdict::Exhausted => Refusal::Exhausted,
+            Verdict::Revoked => Refusal::Revoked,
+            Verdict::Unknown => Refusal::UnknownCapability,
+            Verdict::NotYours => Refusal::NotYours,
+            Verdict::NotAppointed => Refusal::NotHere,
         };
-        self.parked = update.verdict == Verdict::Parked;
         self.barred = matches!(update.verdict, Verdict::Revoked | Verdict::NotAppointed);
-        if current && !self.parked {
-            self.told.need = self.told.need.min(granted);
-        }
-        let refusal = refusal?;
-        let back_off = self.refused.as_ref().map_or(FIRST_BACK_OFF, |last| 2 * last.back_off);
-        let back_off = back_off.min(LONGEST_BACK_OFF);
-        self.refused = Some(Refused { refusal: refusal.clone(), back_off, until: now + back_off });
-        self.demand.end();
+        (self.parked, self.told.need, self.told.want) = (false, 0, 0);
+        self.refused = Some((refusal.clone(), now + self.backoff.next_delay()));
+        self.demand.end_stay();
         Some(refusal)
     }
 
-    /// A report sent `before` that batch, or any report if `None`, may have been lost.
-    pub fn doubt(&mut self, before: Option<u64>) {
-        self.told.in_doubt |= match before {
-            Some(answered) => self.told.unanswered.is_some_and(|sequence| sequence < answered),
-            None => !self.is_settled(),
-        };
+    /// Has the line reported again, unless the ledger is known to have no record of it.
+    pub fn doubt(&mut self, logged: u64) {
+        self.told.in_doubt = !self.is_settled(logged);
     }
 
-    /// Whether the ledger is known to have no record of the line.
-    pub fn is_settled(&self) -> bool {
-        let Told { unanswered, in_doubt, settled, .. } = self.told;
-        let open = in_doubt || self.parked || settled != self.account.granted();
-        unanswered.is_none() && !open
+    /// Has the line reported again, since the leader has granted it more than it knows.
+    pub fn on_missed_grant(&mut self) {
+        self.told.in_doubt = true;
+    }
+
+    /// Whether the ledger is known to have no record of the line, and the leader no request.
+    pub fn is_settled(&self, logged: u64) -> bool {
+        let Told { sequence, in_doubt, settled, need, .. } = self.told;
+        let granted = self.account.totals().granted;
+        sequence <= logged && !in_doubt && settled == granted && need <= granted
     }
 
     /// Gives back what the line should not keep.
-    pub fn shed(&mut self, now: Time, round_trip: Duration) {
-        let idle = self.waiters.is_empty() && now >= self.idle_at(round_trip);
-        if idle {
-            self.demand.end();
-            self.share = FIRST_SHARE;
-        }
-        if idle || self.barred || (self.recalled && self.waiters.is_empty()) {
+    pub fn shed(&mut self, now: Time, path: Path) {
+        self.demand.pass_time(now, path, !self.waiters.is_empty());
+        if self.barred || (self.waiters.is_empty() && self.demand.pause_at(path).is_none()) {
             self.account.give_back();
         }
     }
 
     /// The read that has waited too long, if there is one, with the reason.
-    pub fn pop_overdue(&mut self, now: Time, pacer: &Pacer) -> Option<(W, Refusal)> {
-        self.overdue_at(pacer).filter(|at| *at <= now)?;
-        // A parked line hears nothing until units return, so silence alone proves no majority.
-        let held = self.parked || self.account.taken() > 0;
+    pub fn pop_overdue(&mut self, now: Time, exchange: &Exchange) -> Option<(W, Refusal)> {
+        self.overdue_at(exchange).filter(|at| *at <= now)?;
+        let cut_off = exchange.owed_since().is_some_and(|since| since + exchange.patience() <= now);
+        let held = self.account.taken() > 0 || (self.parked && !cut_off);
         let refusal = if held { Refusal::WindowHeld(Vec::new()) } else { Refusal::NoMajority };
         self.waiters.pop_front().map(|(_, waiter)| (waiter, refusal))
     }
 
-    pub fn urgency(&self, now: Time, policy: Policy, round_trip: Duration) -> Urgency {
-        let unreported = self.account.settled() - self.told.settled;
-        let waits = !self.waiters.is_empty();
-        let backs_off = |refused: &Refused| now < refused.until || self.told.unanswered.is_some();
-        let holds_back = self.refused.as_ref().is_some_and(backs_off);
-        let (asks, tops_up) = if holds_back {
-            (false, false)
-        } else if self.parked {
-            (!waits && self.told.need > self.account.granted(), false)
-        } else {
-            let left = self.covered().saturating_sub(self.need());
-            let stock = self.stock(policy, round_trip);
-            let asks = (waits && self.need() > self.awaited()) || left < stock.low;
-            (asks, left + LEAST_TOP_UP <= stock.full)
-        };
-        let pressed = waits || self.recalled || self.barred;
-        let emptied = self.account.free() == 0;
-        let rechecks = self.recheck_at().is_some_and(|at| at <= now);
-        if asks || rechecks || self.told.in_doubt || (unreported > 0 && pressed) {
+    pub fn urgency(&self, now: Time, path: Path) -> Urgency {
+        let totals = self.account.totals();
+        let (need, want) = self.asks(path);
+        let may_ask = self.refused.as_ref().is_none_or(|(_, until)| *until <= now);
+        // A refusal is the answer to any number of reads, so one request is enough.
+        let asked = self.told.need > totals.granted;
+        let repeats = asked && self.refused.is_some();
+        let withdraws = asked && need <= totals.granted;
+        let runs_low = need + (want - need) / 2 > self.told.want.max(totals.granted);
+        let unreported = totals.settled() - self.told.settled;
+        if may_ask && !repeats && need > self.told.need.max(totals.granted) {
             Urgency::Now
-        } else if unreported > 0 && emptied {
+        } else if self.told.in_doubt || withdraws || runs_low {
             Urgency::Soon
-        } else if unreported > 0 && tops_up {
+        } else if unreported > 0 && self.account.free() == 0 {
+            // These units fill the window, and may be all that keeps a read waiting.
+            Urgency::Soon
+        } else if unreported >= MIN_REPORT {
             Urgency::Along
         } else {
             Urgency::None
         }
     }
 
-    pub fn report(
-        &mut self,
-        id: LineId,
-        sequence: u64,
-        policy: Policy,
-        round_trip: Duration,
-    ) -> Report {
-        let (need, settled) = (self.need(), self.account.settled());
-        let want = need + self.stock(policy, round_trip).full;
-        let unanswered = Some(sequence);
-        self.told = Told { unanswered, in_doubt: false, settled, need, want };
-        self.recalled &= self.account.taken() > 0;
-        Report {
-            cap: self.leaf.cap,
-            line: id,
-            served: self.account.served(),
-            returned: self.account.returned(),
-            need,
-            want,
-            claim: self.terms.is_none().then(|| Box::new(self.leaf.reader)),
-        }
+    pub fn report(&mut self, line: LineId, sequence: u64, path: Path) -> Report {
+        let (totals, (need, want)) = (self.account.totals(), self.asks(path));
+        self.told = Told { sequence, in_doubt: false, settled: totals.settled(), need, want };
+        let reader = self.terms.is_none().then(|| Box::new(self.leaf.reader));
+        Report { cap: self.leaf.cap, line, totals, need, want, reader }
     }
 
     /// When the line next needs attention unasked.
-    pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
-        if let Some(overdue) = self.overdue_at(pacer) {
-            let retry = self.refused.as_ref().map(|refused| refused.until);
-            let sooner = [retry, self.recheck_at()].into_iter().flatten().filter(|at| *at > now);
-            return sooner.fold(overdue, Time::min);
-        }
-        let idle = self.idle_at(pacer.round_trip());
-        if idle > now { idle } else { self.forget_at().max(now + KEEP_REFUSAL) }
+    pub fn wake_at(&self, now: Time, exchange: &Exchange) -> Time {
+        let Some(overdue) = self.overdue_at(exchange) else {
+            let forget = Some(self.forget_at()).filter(|at| *at > now);
+            return self.demand.pause_at(exchange.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
+        };
+        let retry = self.refused.as_ref().map(|(_, until)| *until).filter(|until| *until > now);
+        retry.map_or(overdue, |retry| retry.min(overdue))
     }
 
-    pub fn may_be_forgotten(&self, now: Time) -> bool {
-        self.is_settled() && self.waiters.is_empty() && !self.queued && now >= self.forget_at()
+    /// Whether nobody has used the line for so long that it need not be kept.
+    pub fn is_disused(&self, now: Time) -> bool {
+        self.waiters.is_empty() && self.account.taken() == 0 && now >= self.forget_at()
     }
 
     fn forget_at(&self) -> Time {
         let useful = self.terms.is_some() && !self.barred;
-        self.demand.latest() + if useful { KEEP_TERMS } else { KEEP_REFUSAL }
+        self.demand.latest() + if useful { KEEP_TERMS } else { WAIT_LIMIT }
     }
 
-    fn recheck_at(&self) -> Option<Time> {
-        let waited = self.waiters.front().map(|(since, _)| self.heard.saturating_sub(*since));
-        let pause = (2 * waited.unwrap_or_default()).clamp(PARKED_RECHECK.0, PARKED_RECHECK.1);
-        (self.parked && self.told.unanswered.is_none()).then_some(self.heard + pause)
-    }
-
-    fn overdue_at(&self, pacer: &Pacer) -> Option<Time> {
+    /// Even in a run that has long been cut off, a read waits for one more try.
+    fn overdue_at(&self, exchange: &Exchange) -> Option<Time> {
         let since = self.waiters.front()?.0.max(self.progressed);
         if self.account.taken() > 0 {
             return Some(since + BUSY_WAIT_LIMIT);
         }
-        let stuck_since = pacer.unheard_since().map_or(since, |unheard| unheard.min(since));
-        let least = (CUT_OFF_WAIT_LIMIT + 2 * pacer.round_trip()).min(WAIT_LIMIT);
-        Some((stuck_since + WAIT_LIMIT).max(since + least))
+        let stuck_since = exchange.owed_since().map_or(since, |owed| owed.min(since));
+        Some((stuck_since + WAIT_LIMIT).max(since + exchange.patience().min(WAIT_LIMIT)))
     }
 
-    fn need(&self) -> u64 {
-        self.account.used() + self.room().min(self.waiters.len() as u64)
-    }
-
-    /// How many units it may ask for beyond those of unsent replies.
-    fn room(&self) -> u64 {
-        self.appetite.map_or(u64::MAX, |appetite| appetite.room(self.account.taken()))
-    }
-
-    /// The granted total that the line has, or has asked for.
-    fn covered(&self) -> u64 {
-        self.told.want.max(self.account.granted())
-    }
-
-    /// The granted total that is on its way. Spare units count only if the ledger had room for them
-    /// when it last spoke, and only until it answers.
-    fn awaited(&self) -> u64 {
-        let likely = self.told.want.min(self.told.settled + u64::from(self.share));
-        self.told.need.max(self.told.unanswered.map_or(0, |_| likely))
-    }
-
-    /// A reader that waits for each reply is not idle while it does.
-    fn idle_at(&self, round_trip: Duration) -> Time {
-        self.demand.latest().max(self.progressed) + self.demand.patience(round_trip)
-    }
-
-    fn stock(&self, policy: Policy, round_trip: Duration) -> Stock {
-        let unwelcome = self.barred || self.recalled || self.refused.is_some();
-        let spare = self.room().saturating_sub(self.waiters.len() as u64);
-        let share = u64::from(self.share).min(spare) as u8;
-        if unwelcome { Stock::default() } else { self.demand.stock(policy, share, round_trip) }
+    /// The granted totals that the line needs and wants.
+    fn asks(&self, path: Path) -> (u64, u64) {
+        let room = self.demand.room(path, self.account.taken());
+        let waiting = self.waiters.len() as u64;
+        let stock = if self.refused.is_some() { 0 } else { self.demand.stock(path) };
+        let used = self.account.used();
+        (used + waiting.min(room), used + (waiting + stock).min(room))
     }
 }

@@ -16,6 +16,8 @@ pub struct BudgetStats {
     pub timed_out: u64,
     /// Grants of at least one unit.
     pub refills: u64,
+    /// Those of them that came as advances, without waiting for the log.
+    pub advances: u64,
     pub reports: u64,
     pub batches: u64,
     /// From need to usable budget, for each refill that a read waited for.

@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use countdown_ledger::{Ledger, Standing};
-use countdown_model::command::{Command, Done};
+use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query};
-use countdown_model::{DeviceId, Position, Refusal};
-use tokio::sync::oneshot;
+use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::sleep;
 
-use crate::entry::MOST_REQUEST_BYTES;
-use crate::members::protocol::Change;
+use crate::members::Channel;
+use crate::members::protocol::{Change, Request, Response};
 use crate::replica::Replica;
 
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
+/// Leaves room for the headers around a command that travels alone in an entry.
+const MAX_COMMAND_BYTES: usize = limits::FRAME_BYTES - (16 << 10);
 
 /// The least standing that a request needs.
 #[derive(Clone, Copy)]
@@ -31,14 +31,14 @@ pub enum Need {
 }
 
 impl Replica {
-    /// Answers `call`, which came in `frame`, along with a position that the answer holds at.
+    /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
     pub async fn answer(
         &self,
         by: DeviceId,
         call: Call,
-        frame: Bytes,
+        bytes: usize,
     ) -> (Position, Result<Reply, Refusal>) {
-        let result = self.patiently(self.work_on(by, call, frame)).await;
+        let result = self.patiently(self.work_on(by, call, bytes)).await;
         if result == Err(Refusal::NoMajority) {
             self.core.counters.no_majority.add(1);
         }
@@ -78,30 +78,63 @@ impl Replica {
         judge(&self.core.state.read().ledger, by, need)
     }
 
-    async fn work_on(&self, by: DeviceId, call: Call, frame: Bytes) -> Result<Reply, Refusal> {
+    async fn work_on(&self, by: DeviceId, call: Call, bytes: usize) -> Result<Reply, Refusal> {
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
             Call::Query(query) => self.query(by, &query).await.map(Reply::Answer),
-            Call::Command(_, command) => {
+            Call::Command(..) if bytes > MAX_COMMAND_BYTES => {
+                Err(Refusal::over_limit("bytes in a command", MAX_COMMAND_BYTES))
+            }
+            Call::Command(id, command) => {
                 match command {
                     Command::Join { secret } => self.admit(by, Need::Invited(secret)).await?,
                     Command::EndRun { .. } => self.admit(by, Need::Known).await?,
                     _ => self.admit(by, Need::Member).await?,
                 }
-                self.command(by, frame).await.map(Reply::Done)
+                self.command(by, id, command).await.map(Reply::Done)
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
         }
     }
 
-    async fn command(&self, by: DeviceId, frame: Bytes) -> Result<Done, Refusal> {
-        if frame.len() > MOST_REQUEST_BYTES {
-            return Err(Refusal::over_limit("bytes in a command", MOST_REQUEST_BYTES));
-        }
-        let (reply, replied) = oneshot::channel();
-        self.core.commands.submit(by, frame, Some(reply)).await;
-        replied.await.unwrap_or(Err(Refusal::NoMajority))
+    /// Sees a command through changes of leader. Its id makes a repeat harmless.
+    async fn command(
+        &self,
+        by: DeviceId,
+        id: RequestId,
+        command: Command,
+    ) -> Result<Done, Refusal> {
+        let mut leaders = self.leader.subscribe();
+        let (position, result) = loop {
+            let leader = leaders.borrow_and_update().map(|leader| leader.device);
+            let attempt = async {
+                let (leader, command) = (leader?, command.clone());
+                if leader == self.members.me() {
+                    return self.execute_as_leader(by, id, command).await;
+                }
+                let request = Request::Command(by, id, command);
+                match self.members.call(leader, Channel::Control, request).await? {
+                    Response::Executed(position, result) => Some((position, result)),
+                    _ => None,
+                }
+            };
+            let attempt = async {
+                let executed = attempt.await;
+                if executed.is_none() {
+                    sleep(self.retry_pause()).await;
+                }
+                executed
+            };
+            tokio::select! {
+                biased;
+                executed = attempt => if let Some(executed) = executed { break executed },
+                _ = leaders.changed() => {}
+            }
+        };
+        // The device's next request here must see this one.
+        let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+        result
     }
 
     async fn query(&self, by: DeviceId, query: &Query) -> Result<Answer, Refusal> {

@@ -7,19 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
-use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId};
+use countdown_model::refill::Batch;
+use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::attached::Outbox;
 use crate::calls::Need;
-use crate::entry;
 use crate::node::Node;
-use crate::pushes::Pushes;
+use crate::office::Outbox;
 use crate::replica::Replica;
 
 /// With more calls or bytes of calls than this unanswered, the connection is not read.
@@ -27,11 +25,8 @@ const OPEN_CALLS: usize = 512;
 const OPEN_BYTES: usize = 1 << 20;
 /// With more than this unsent, nothing more is taken on.
 const UNSENT_BYTES: usize = 256 << 10;
-/// More than the largest batch within [`countdown_model::limits::BATCH_LINES`].
-const REFILL_BYTES: usize = 512 << 10;
-/// Batches may wait for room up to this, so that pings and calls behind them are still read.
-const HELD_BYTES: usize = 256 << 10;
-const HELD_BATCHES: usize = 64;
+/// More than the largest batch within [`limits::BATCH_LINES`], with its claims.
+const REFILL_BYTES: usize = 1 << 20;
 const RUNS_PER_CONNECTION: usize = 8;
 /// A device hangs up when it has no work, so one that is silent for this long has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
@@ -55,8 +50,8 @@ pub async fn serve(
         (_, None) => turn_away(node, &mut reader, &mut writer).await?,
         (_, Some(replica)) => {
             let (outbox, notices) = Outbox::new(serial);
-            let (runs, held) = Default::default();
-            let mut session = Session { node, replica: &replica, device, outbox, runs, held };
+            let runs = VecDeque::new();
+            let mut session = Session { node, replica: &replica, device, outbox, runs };
             let mut phases = node.phase.subscribe();
             let this = |other: &Arc<Replica>| Arc::ptr_eq(other, &replica);
             let stopped = phases.wait_for(|phase| !phase.replica.as_ref().is_some_and(this));
@@ -94,8 +89,6 @@ struct Session<'a> {
     outbox: Arc<Outbox>,
     /// The runs attached through this connection, oldest first.
     runs: VecDeque<RunId>,
-    /// Batches behind the one that waits for room.
-    held: VecDeque<(RunId, Bytes)>,
 }
 
 /// What seldom happens to a connection.
@@ -105,10 +98,7 @@ enum Rare {
     SilenceCheck,
 }
 
-/// Ends with the refusal that closes the connection, if there is one.
-type Submission<'a> = BoxFuture<'a, Result<(), Refusal>>;
-
-impl<'a> Session<'a> {
+impl Session<'_> {
     /// Serves until there is a reason to close the connection.
     async fn run(
         &mut self,
@@ -125,17 +115,10 @@ impl<'a> Session<'a> {
         }
         let (mut rare, mut received) = (self.rare_events(), reader.received());
         let (mut calls, mut call_bytes) = (FuturesUnordered::new(), 0);
-        let mut refill = FuturesUnordered::<Submission>::new();
-        let mut pushes = Pushes::default();
         loop {
-            while refill.is_empty()
-                && let Some((run, frame)) = self.held.pop_front()
-            {
-                refill.extend(self.submit(run, frame));
-            }
             let unsent = writer.pending();
             let can_send = unsent < UNSENT_BYTES;
-            let can_take = self.can_hold() && calls.len() < OPEN_CALLS && call_bytes < OPEN_BYTES;
+            let can_take = calls.len() < OPEN_CALLS && call_bytes < OPEN_BYTES;
             tokio::select! {
                 biased;
                 Some(event) = rare.next() => match event {
@@ -153,32 +136,19 @@ impl<'a> Session<'a> {
                         }
                     }
                 },
-                Some(notice) = notices.recv(), if can_send => {
-                    pushes.on_notice(notice).try_for_each(|notice| writer.push(&notice))?;
-                }
+                Some(notice) = notices.recv(), if can_send => writer.push(&notice)?,
                 Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
                     call_bytes -= bytes;
                     reply(writer, id, position, result)?;
                 }
                 flushed = writer.flush(), if unsent > 0 => flushed?,
-                Some(submitted) = refill.next(), if !refill.is_empty() => if let Err(refusal) = submitted {
-                    return Ok(refusal);
-                },
                 frame = reader.frame(), if can_send && can_take => {
                     if frame.is_err() {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
                     }
                     let frame = frame?;
-                    let message = entry::decode_frame(&frame);
-                    if let Ok(ToGrantor::Refill(batch)) = &message {
-                        self.held.push_back((batch.run, frame));
-                        pushes.on_batch();
-                        continue;
-                    }
-                    // A peer whose answer is late pings, so no push is held for long.
-                    pushes.release().try_for_each(|notice| writer.push(&notice))?;
-                    match message {
+                    match decode_frame(&frame) {
                         Ok(ToGrantor::Ping) => writer.push(&FromGrantor::Pong {
                             in_majority: replica.in_majority(),
                             is_leader: replica.is_leader(),
@@ -186,10 +156,14 @@ impl<'a> Session<'a> {
                         Ok(ToGrantor::Call { id, call }) => {
                             let bytes = frame.len();
                             call_bytes += bytes;
-                            let answer = replica.answer(device, call, frame);
+                            let answer = replica.answer(device, call, bytes);
                             calls.push(answer.map(move |answer| (id, bytes, answer)));
                         }
-                        Ok(ToGrantor::Refill(_)) => {}
+                        Ok(ToGrantor::Refill(batch)) => {
+                            if let Err(refusal) = self.refill(&batch, frame).await {
+                                return Ok(refusal);
+                            }
+                        }
                         Err(refusal) => return Ok(refusal),
                     }
                 }
@@ -210,47 +184,51 @@ impl<'a> Session<'a> {
         stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters.boxed(), checks.boxed()])
     }
 
-    fn can_hold(&self) -> bool {
-        let bytes = self.held.iter().map(|(_, frame)| frame.len()).sum::<usize>();
-        self.held.len() < HELD_BATCHES && bytes < HELD_BYTES
-    }
-
-    /// Passes a batch on at once if it can, or else returns the wait for that.
-    fn submit(&mut self, run: RunId, frame: Bytes) -> Option<Submission<'a>> {
-        let (replica, device) = (self.replica, self.device);
+    /// Answers a batch as the leader, or relays it to the leader. With no leader it is dropped, and
+    /// the peer is told to report again when there is one.
+    async fn refill(&mut self, batch: &Batch, frame: Bytes) -> Result<(), Refusal> {
+        let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
         // Once a batch has been let through, the device is known for good.
-        let first = self.runs.is_empty();
-        if !self.runs.contains(&run) {
-            replica.core.attached.attach(device, run, &self.outbox);
-            self.runs.push_back(run);
+        if self.runs.is_empty() {
+            replica.patiently(replica.admit(device, Need::Known)).await?;
+        }
+        if !self.runs.contains(&batch.run) {
+            office.attached.attach(device, batch.run, &self.outbox);
+            self.runs.push_back(batch.run);
             if self.runs.len() > RUNS_PER_CONNECTION
                 && let Some(oldest) = self.runs.pop_front()
             {
-                replica.core.attached.detach(device, oldest, &self.outbox);
+                office.attached.detach(device, oldest, &self.outbox);
             }
         }
-        if !first && frame.len() <= REFILL_BYTES && replica.core.refills.try_submit(device, &frame)
+        if !office.refill(device, batch, None)
+            && let Some(leader) = replica.leader.borrow().map(|leader| leader.device)
+            && leader != replica.members.me()
         {
-            return None;
+            office.batches.push(leader, device, batch.run, frame);
         }
-        Some(Box::pin(replica.patiently(async move {
-            if frame.len() > REFILL_BYTES {
-                return Err(Refusal::over_limit("bytes in a refill batch", REFILL_BYTES));
-            }
-            if first {
-                replica.admit(device, Need::Known).await?;
-            }
-            replica.core.refills.submit(device, frame, None).await;
-            Ok(())
-        })))
+        Ok(())
     }
 }
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         for run in &self.runs {
-            self.replica.core.attached.detach(self.device, *run, &self.outbox);
+            self.replica.core.office.attached.detach(self.device, *run, &self.outbox);
         }
+    }
+}
+
+fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {
+    match postcard::take_from_bytes(frame) {
+        Ok((ToGrantor::Refill(batch), _)) if batch.reports.len() > limits::BATCH_LINES => {
+            Err(Refusal::over_limit("lines in a refill batch", limits::BATCH_LINES))
+        }
+        Ok((ToGrantor::Refill(_), _)) if frame.len() > REFILL_BYTES => {
+            Err(Refusal::over_limit("bytes in a refill batch", REFILL_BYTES))
+        }
+        Ok((message, [])) => Ok(message),
+        _ => Err(Refusal::BadInput("a request is malformed".into())),
     }
 }
 

@@ -1,33 +1,31 @@
 //! A grantor: one replica of the ledger, kept in step with the others by Raft.
 //!
 //! ```text
-//! devices ─ intake (merges, forwards) ─ the leader's proposer ─ Raft ─ every replica's ledger
-//!    └────────────────────── replies and notices, from the replica that they are connected to ┘
+//! peers ──batches──▶ the leader's office ──amounts──▶ Raft ──▶ every replica's ledger
+//!       ◀──notices──  (a follower only relays)
 //! ```
 //!
 //! A [`Grantor`] with no group waits for [`found`], [`restore`] or [`add`]. One whose disk may be old
 //! follows [`recovery_rule`] before it takes any part.
 
-mod attached;
 mod calls;
 mod detector;
 mod devices;
 mod digest;
 mod election;
 mod entry;
+mod format2;
 mod founding;
-mod intake;
+mod leading;
 mod members;
 mod node;
-mod pace;
-mod proposer;
-mod pushes;
+mod office;
 mod queries;
 mod raft;
 mod reads;
 mod recovery;
+mod removals;
 mod replica;
-mod shortcut;
 mod state;
 mod stats;
 

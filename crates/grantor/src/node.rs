@@ -21,7 +21,7 @@ use crate::members::{self, Members};
 use crate::raft::{self, log::Log};
 use crate::recovery::{self, rule, rule::Trust};
 use crate::replica::Replica;
-use crate::stats::Counters;
+use crate::stats::{Counters, GrantorStats};
 use crate::{GrantorConfig, devices};
 
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
@@ -162,7 +162,7 @@ impl Node {
         self.phase.send_modify(|phase| phase.replica = None);
         if let Some(replica) = replica {
             let _ = replica.raft.shutdown().await;
-            replica.proposer.clear();
+            replica.core.office.resign();
         }
         if let Some(log) = log {
             let _ = log.store.close().await;
@@ -221,6 +221,33 @@ impl Node {
             trouble: Some(trouble),
         };
         replica.map_or_else(held_back, |replica| replica.status())
+    }
+
+    pub fn stats(&self) -> GrantorStats {
+        let (counters, replica) = (&self.counters, self.replica());
+        let replica = replica.as_deref();
+        GrantorStats {
+            status: self.status(),
+            in_majority: replica.is_some_and(|replica| replica.in_majority()),
+            connections: counters.connections(),
+            attached_runs: replica.map_or(0, |replica| replica.core.office.attached.count() as u64),
+            leaders_total: counters.leaders.get(),
+            entries_total: counters.entries.get(),
+            log_bytes_total: counters.log_bytes.get(),
+            commands_total: counters.commands.get(),
+            refill_batches_total: counters.batches.get(),
+            refill_reports_total: counters.reports.get(),
+            advances_total: counters.advances.get(),
+            parked: replica.map_or(0, |replica| replica.core.office.parked() as u64),
+            queries_total: counters.queries.get(),
+            no_majority_total: counters.no_majority.get(),
+            snapshots_taken_total: counters.snapshots_taken.get(),
+            snapshots_received_total: counters.snapshots_received.get(),
+            recoveries_total: counters.recoveries.get(),
+            disk_failures_total: counters.disk_failures.get(),
+            digest_agreed_at: replica.map_or(0, |replica| replica.core.digests.agreed_at()),
+            ledger: replica.map(|replica| replica.core.state.read().ledger.totals()),
+        }
     }
 
     pub fn set_trouble(&self, trouble: String) {

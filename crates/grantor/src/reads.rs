@@ -66,17 +66,9 @@ impl Replica {
         }
     }
 
-    /// On the leader: a committed position that no replica had passed at the call. A follower may
-    /// have applied any entry that the leader has stored, so that is the end of the leader's log.
+    /// On the leader: a committed position that no replica had passed at the call.
     pub async fn read_index(&self) -> Option<Position> {
         let option = LinearizerOption::from(ReadPolicy::ReadIndex);
-        let (mut leaders, mut applied) = (self.leader.subscribe(), self.core.position.subscribe());
-        let end = self.log.last()?.index;
-        let confirmed = self.raft.get_read_log_id(option).await.ok()?.0.index();
-        tokio::select! {
-            biased;
-            _ = applied.wait_for(|applied| *applied >= end) => Some(confirmed.max(end)),
-            _ = leaders.changed() => None,
-        }
+        Some(self.raft.get_read_log_id(option).await.ok()?.0.index())
     }
 }

@@ -15,11 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::detector::Detector;
-use crate::entry::Traffic;
-use crate::intake::Lane;
 use crate::members::Members;
 use crate::node::Node;
-use crate::proposer::Proposer;
+use crate::office::Office;
 use crate::queries::Queries;
 use crate::raft::log::{Log, load_state};
 use crate::raft::machine::{Core, Machine};
@@ -27,7 +25,6 @@ use crate::raft::network::Dialer;
 use crate::raft::{self, Raft};
 use crate::reads::Rounds;
 use crate::recovery::rule::Trust;
-use crate::shortcut::{Shortcut, Tickets};
 
 const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
 
@@ -36,10 +33,8 @@ pub struct Replica {
     pub log: Log,
     pub core: Arc<Core>,
     pub members: Arc<Members>,
-    pub proposer: Proposer,
     pub queries: Queries,
     pub rounds: Rounds,
-    pub shortcut: Shortcut,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Mutex<Detector>,
     /// The detector may now want a campaign sooner.
@@ -65,30 +60,24 @@ impl Replica {
     ) -> io::Result<Arc<Self>> {
         let snapshot = log.store.snapshot().ok_or_else(|| io::Error::other("the disk is empty"))?;
         let state = load_state(&snapshot).await?;
-        let lane = |traffic| Lane::new(traffic, members.network.clone(), node.config.clock);
         let core = Arc::new(Core {
             position: watch::Sender::new(state.position()),
             roster: watch::Sender::new(state.head.roster()),
             state: RwLock::new(state),
             backlog: 0.into(),
-            attached: Default::default(),
-            commands: lane(Traffic::Commands),
-            refills: lane(Traffic::Refills),
+            office: Office::new(node.config.clock, node.counters.clone()),
             counters: node.counters.clone(),
             digests: Default::default(),
             unreadable: Mutex::new(None),
         });
         let machine = Machine { core: core.clone(), log: log.clone() };
-        let tickets = Tickets::default();
-        let dialer = Dialer(members.clone(), tickets.clone());
+        let dialer = Dialer(members.clone());
         let raft = Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
         Ok(Arc::new(Self {
             raft: raft.map_err(|fatal| core.cause(io::Error::other(fatal)))?,
             log,
             core,
-            shortcut: Shortcut::new(members.network.random(), tickets),
             members,
-            proposer: Proposer::default(),
             queries: Queries::default(),
             rounds: Rounds::default(),
             leader: watch::Sender::new(None),
@@ -109,12 +98,9 @@ impl Replica {
         }
         spawn!(|this| this.send_beacons());
         spawn!(|this| this.campaign_when_leaderless());
-        spawn!(|this| this.core.commands.run(&this));
-        spawn!(|this| this.core.refills.run(&this));
-        spawn!(|this| this.proposer.run(&this.raft, this.leader.subscribe()));
+        spawn!(|this| this.hold_office_while_leading());
+        spawn!(|this| this.send_relayed());
         spawn!(|this| this.run_read_rounds());
-        spawn!(|this| this.announce_stored());
-        spawn!(|this| this.commit_early());
         let this = self.clone();
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &node.queries);
         tokio::select! {

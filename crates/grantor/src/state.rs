@@ -3,18 +3,17 @@
 use std::io;
 
 use countdown_ledger::Ledger;
-use countdown_ledger::format2::{self, Upgradable};
-use countdown_model::command::Done;
-use countdown_model::group::{Call, Roster, ToGrantor};
-use countdown_model::refill::Notice;
-use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
+use countdown_ledger::format2::Upgradable;
+use countdown_model::group::Roster;
+use countdown_model::{GroupId, Hash, Position};
 use countdown_wire::decode;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{self, Bundle, Order};
-use crate::members::removals::{Removal, Removals};
+use crate::entry::Proposal;
+use crate::format2::Order;
 use crate::raft::{self, Entry, LogId, Membership, SnapshotMeta, StoredMembership};
+use crate::removals::Removals;
 
 const FORMAT: u8 = 2;
 /// A head in this format ends before [`Head::removals`].
@@ -37,23 +36,6 @@ pub struct Head {
     pub membership: StoredMembership,
     order: Order,
     pub removals: Removals,
-}
-
-/// What applying an entry has for the devices.
-#[derive(Default)]
-pub struct Effects {
-    pub notices: Vec<(DeviceId, Notice)>,
-    pub bundles: Vec<Applied>,
-    pub batches: u64,
-    pub reports: u64,
-}
-
-/// A bundle that has had its turn.
-pub struct Applied {
-    pub lane: u64,
-    pub serial: u64,
-    /// One for each command in it, in order.
-    pub results: Vec<Result<Done, Refusal>>,
 }
 
 impl State {
@@ -81,71 +63,34 @@ impl State {
 
     /// Applies the next entry. Fails if this release cannot read all of it, and then the state must
     /// not be carried on from.
-    pub fn apply(&mut self, entry: &Entry) -> io::Result<Effects> {
-        let mut effects = Effects::default();
+    pub fn apply(&mut self, entry: &Entry) -> io::Result<()> {
+        let position = entry.log_id.index;
         match &entry.payload {
-            _ if let Some(removal) = Removal::in_entry(entry)? => {
-                self.head.removals.record(removal)
-            }
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
                 self.head.membership =
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
             EntryPayload::Normal(proposal) => {
-                let position = entry.log_id.index;
-                for bundle in &proposal.bundles {
-                    match proposal.format {
-                        entry::FORMAT => self.apply_bundle(bundle, position, &mut effects)?,
-                        format2::FORMAT => self.replay_bundle(bundle, position)?,
-                        format => return Err(unknown_format("a log entry", format)),
-                    }
-                }
+                self.apply_proposal(proposal, position).map_err(|_| unreadable(position))?;
             }
         }
         self.head.applied = entry.log_id;
-        Ok(effects)
-    }
-
-    /// Whoever waited for a bundle of the last release has gone, so it has no effects.
-    fn replay_bundle(&mut self, bundle: &Bundle, position: Position) -> io::Result<()> {
-        if self.head.order.admit(bundle, position) {
-            for item in entry::items(&bundle.items) {
-                let (by, frame) = item.ok_or_else(|| unreadable(position))?;
-                self.ledger.replay(position, bundle.at_unix_ms, by, frame)?;
-            }
-        }
         Ok(())
     }
 
-    fn apply_bundle(
-        &mut self,
-        bundle: &Bundle,
-        position: Position,
-        effects: &mut Effects,
-    ) -> io::Result<()> {
-        let ledger = self.ledger.upgrade();
-        if !self.head.order.admit(bundle, position) {
-            return Ok(());
-        }
-        let mut results = Vec::new();
-        let out = &mut effects.notices;
-        for item in entry::items(&bundle.items) {
-            let (by, frame) = item.ok_or_else(|| unreadable(position))?;
-            match entry::decode_frame(frame) {
-                Ok(ToGrantor::Refill(batch)) => {
-                    ledger.refill(by, &batch, out);
-                    effects.batches += 1;
-                    effects.reports += batch.reports.len() as u64;
+    fn apply_proposal(&mut self, proposal: &Proposal, position: Position) -> io::Result<()> {
+        match proposal {
+            Proposal::Unused0(never) | Proposal::Unused1(never) => match *never {},
+            Proposal::Format2(bundles) => {
+                for bundle in bundles {
+                    self.head.order.replay(bundle, position, &mut self.ledger)?;
                 }
-                Ok(ToGrantor::Call { call: Call::Command(request, command), .. }) => {
-                    let at = bundle.at_unix_ms;
-                    results.push(ledger.command(position, at, by, request, &command, out));
-                }
-                _ => return Err(unreadable(position)),
             }
+            Proposal::Epoch { key, .. } => self.ledger.upgrade().begin_epoch(position, *key),
+            Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,
+            Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
         }
-        effects.bundles.push(Applied { lane: bundle.lane, serial: bundle.serial, results });
         Ok(())
     }
 }
@@ -174,9 +119,9 @@ impl Head {
     }
 }
 
-fn unreadable(position: Position) -> io::Error {
+pub fn unreadable(position: Position) -> io::Error {
     let why = format!(
-        "this release cannot read a request in the log's entry {position}; run the same release on \
+        "this release cannot read the log's entry {position}; run the same release on \
          every grantor"
     );
     io::Error::new(io::ErrorKind::Unsupported, why)

@@ -6,9 +6,6 @@ use countdown_ledger::Totals;
 use countdown_model::group::ReplicaStatus;
 use serde::Serialize;
 
-use crate::node::Node;
-use crate::state::Effects;
-
 /// One grantor's figures. Those that end in `_total` count from the start of its process, and
 /// include the entries that it applied again from its own log.
 #[derive(Clone, Debug, Serialize)]
@@ -24,10 +21,15 @@ pub struct GrantorStats {
     pub leaders_total: u64,
     pub entries_total: u64,
     pub log_bytes_total: u64,
+    /// Commands and batches that it took in as leader.
     pub commands_total: u64,
     pub refill_batches_total: u64,
     /// Lines reported on in those batches.
     pub refill_reports_total: u64,
+    /// Refills that it answered from credit, without waiting for the log.
+    pub advances_total: u64,
+    /// Lines that wait for units to come back. Only the leader has any.
+    pub parked: u64,
     /// Queries that it answered itself.
     pub queries_total: u64,
     /// Calls that it answered with "no majority".
@@ -54,11 +56,12 @@ pub struct Counters {
     pub snapshots_received: Counter,
     pub recoveries: Counter,
     pub disk_failures: Counter,
-    entries: Counter,
-    log_bytes: Counter,
-    commands: Counter,
-    batches: Counter,
-    reports: Counter,
+    pub entries: Counter,
+    pub log_bytes: Counter,
+    pub commands: Counter,
+    pub batches: Counter,
+    pub reports: Counter,
+    pub advances: Counter,
 }
 
 #[derive(Default)]
@@ -70,49 +73,14 @@ impl Counter {
         self.0.fetch_add(count, Relaxed)
     }
 
-    fn get(&self) -> u64 {
+    pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
 }
 
 impl Counters {
-    pub fn count_entry(&self, bytes: usize, effects: &Effects) {
-        self.entries.add(1);
-        self.log_bytes.add(bytes as u64);
-        self.commands.add(effects.bundles.iter().map(|bundle| bundle.results.len() as u64).sum());
-        self.batches.add(effects.batches);
-        self.reports.add(effects.reports);
-    }
-
     pub fn connections(&self) -> u64 {
         let closed = self.connections_closed.get();
         self.connections_opened.get().saturating_sub(closed)
-    }
-}
-
-impl Node {
-    pub fn stats(&self) -> GrantorStats {
-        let (counters, replica) = (&self.counters, self.replica());
-        let replica = replica.as_deref();
-        GrantorStats {
-            status: self.status(),
-            in_majority: replica.is_some_and(|replica| replica.in_majority()),
-            connections: counters.connections(),
-            attached_runs: replica.map_or(0, |replica| replica.core.attached.count() as u64),
-            leaders_total: counters.leaders.get(),
-            entries_total: counters.entries.get(),
-            log_bytes_total: counters.log_bytes.get(),
-            commands_total: counters.commands.get(),
-            refill_batches_total: counters.batches.get(),
-            refill_reports_total: counters.reports.get(),
-            queries_total: counters.queries.get(),
-            no_majority_total: counters.no_majority.get(),
-            snapshots_taken_total: counters.snapshots_taken.get(),
-            snapshots_received_total: counters.snapshots_received.get(),
-            recoveries_total: counters.recoveries.get(),
-            disk_failures_total: counters.disk_failures.get(),
-            digest_agreed_at: replica.map_or(0, |replica| replica.core.digests.agreed_at()),
-            ledger: replica.map(|replica| replica.core.state.read().ledger.totals()),
-        }
     }
 }

@@ -62,7 +62,7 @@ pub struct Trail {
 impl Cap {
     /// Whether reads were served under it or a descendant, or may have been and are not reported.
     pub fn may_have_served(&self) -> bool {
-        self.subtree.served + self.subtree.outstanding + self.units.forfeited > 0
+        self.subtree().served + self.subtree().outstanding + self.units().forfeited > 0
     }
 }
 
@@ -126,7 +126,7 @@ impl Ledger {
         let (issue, used) = (cap.audit_row, cap.may_have_served());
         if used && let Some(&slot) = self.audit.by_number.get(&issue) {
             let row = &mut self.audit.rows[slot];
-            (row.served, row.used) = (cap.own_served, true);
+            (row.served, row.used) = (cap.own_served(), true);
         }
         while let Some(&(_, number)) = self.audit.pending.range((issue, 0)..(issue + 1, 0)).next() {
             self.audit.pending.remove(&(issue, number));
@@ -217,7 +217,7 @@ impl Ledger {
 
     fn audit_record(&self, row: &Row) -> AuditRecord {
         let served = row.cap.map_or(0, |(id, issue_row)| match self.caps.find(id) {
-            Found::At(slot) => self.caps[slot].own_served,
+            Found::At(slot) => self.caps[slot].own_served(),
             _ => self.audit.row(issue_row).map_or(0, |issue| issue.served),
         });
         let name = |device: DeviceRef| self.devices[device].name.clone();

@@ -1,20 +1,18 @@
-//! The forest of capabilities, and the only code that moves units between it and the peers.
+//! The forest of capabilities, and the ways to find one in it.
 
 use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
-use countdown_model::limits::WINDOW;
-use countdown_model::query::Units;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
 use serde::{Deserialize, Serialize};
 
+use crate::counts::Counts;
 use crate::devices::DeviceRef;
 use crate::ids::Scramble;
-use crate::lines::Line;
 use crate::scopes::ScopeRef;
 use crate::table::{Found, Slot, Table};
 
-/// One capability. A revoked one has only revoked descendants, and no free unit.
+/// One capability.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Cap {
     pub parent: Option<Slot>,
@@ -26,61 +24,12 @@ pub struct Cap {
     pub scope: ScopeRef,
     pub for_mirror: bool,
     pub pooled: bool,
-    pub revoked: bool,
     /// The limit on leaves.
     pub leaves: u32,
-    pub units: Units,
-    /// The part of `units.delegated` that collected children spent.
-    pub delegated_to_collected: u64,
-    pub own_served: u64,
-    /// The sum of what `lines` hold.
-    pub window: u64,
-    /// Its directory as a leaf.
-    pub lines: Vec<Line>,
-    /// How many of `lines` are parked.
-    pub parked: u32,
-    /// Lines, here or under pooled descendants, that wait because this count is dry.
-    pub queued: u32,
     pub children: u32,
-    pub subtree: Subtree,
     /// The audit row of its issue.
     pub audit_row: u64,
-}
-
-/// Sums over a capability and everything derived from it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subtree {
-    pub live: u64,
-    pub served: u64,
-    pub outstanding: u64,
-    /// The part of `outstanding` that is under revoked capabilities.
-    pub revoked_outstanding: u64,
-}
-
-/// Units that leave a leaf's window, by where they go.
-#[derive(Clone, Copy, Default)]
-pub struct Settlement {
-    pub served: u64,
-    pub returned: u64,
-    pub forfeited: u64,
-}
-
-/// What the counts that a leaf draws on allow: its own, and its ancestors' up to the first that is
-/// not pooled.
-#[derive(Clone, Copy)]
-pub struct Supply {
-    /// The least that any of them has free.
-    pub free: u64,
-    /// The least by which any of them has more free than outstanding.
-    pub surplus: u64,
-    /// The nearest with nothing free.
-    pub dry: Option<Slot>,
-    /// One of them has nothing free and nothing outstanding.
-    pub exhausted: bool,
-    /// A line is parked on the leaf's window or on one of the counts.
-    pub contended: bool,
-    /// A line is parked on one of the counts.
-    pub queued: bool,
+    pub counts: Counts,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,19 +42,6 @@ pub struct Caps {
     pub by_id: imbl::OrdSet<u64>,
     /// Revoked records, next to be collected first.
     pub revoked: imbl::Vector<Slot>,
-}
-
-impl Subtree {
-    /// The most operations that could be served after revoking all of it.
-    pub fn worst_leak(&self) -> u64 {
-        WINDOW * self.live + self.revoked_outstanding
-    }
-}
-
-impl Settlement {
-    pub fn total(&self) -> u64 {
-        self.served + self.returned + self.forfeited
-    }
 }
 
 impl Caps {
@@ -136,7 +72,7 @@ impl Caps {
         self.table.has_room(more)
     }
 
-    /// Adds a record. The caller moves its units and counts it in its ancestors' sums.
+    /// Adds a record. It is live, and has no units yet.
     pub fn insert(&mut self, cap: Cap) -> Slot {
         let (parent, holder) = (cap.parent, cap.holder);
         let slot = self.table.insert(cap);
@@ -144,22 +80,21 @@ impl Caps {
             self.by_parent.insert((parent, slot));
             self[parent].children += 1;
         }
+        self.count_as_live(slot);
         self.by_holder.insert((holder, slot));
         self.by_id.insert(u64::from_be_bytes(self.id(slot).0));
         slot
     }
 
-    /// Forgets a revoked record that has no line and no child.
+    /// Forgets a revoked record that has an empty window and no child.
     pub fn remove(&mut self, slot: Slot) -> Cap {
         self.by_id.remove(&u64::from_be_bytes(self.id(slot).0));
+        self.count_as_collected(slot);
         let cap = self.table.remove(slot);
         self.by_holder.remove(&(cap.holder, slot));
         if let Some(parent) = cap.parent {
             self.by_parent.remove(&(parent, slot));
             self[parent].children -= 1;
-            if !cap.pooled {
-                self[parent].delegated_to_collected += cap.units.granted - cap.units.returned;
-            }
         }
         cap
     }
@@ -209,16 +144,6 @@ impl Caps {
         successors(Some(slot), |slot| self[*slot].parent)
     }
 
-    /// Changes `first` and each of its ancestors.
-    pub fn change_lineage(&mut self, first: Option<Slot>, mut change: impl FnMut(&mut Cap)) {
-        let mut next = first;
-        while let Some(slot) = next {
-            let cap = &mut self[slot];
-            change(cap);
-            next = cap.parent;
-        }
-    }
-
     /// `top` and the descendants reached through those that `enter` accepts, parents first.
     pub fn subtree(&self, top: Slot, enter: impl Fn(&Cap) -> bool) -> Vec<Slot> {
         let mut found = vec![top];
@@ -232,73 +157,19 @@ impl Caps {
         found
     }
 
-    pub fn supply(&self, leaf: Slot) -> Supply {
-        let (mut slot, mut cap) = (leaf, &self[leaf]);
-        let mut supply = Supply {
-            free: u64::MAX,
-            surplus: u64::MAX,
-            dry: None,
-            exhausted: false,
-            contended: cap.parked > 0,
-            queued: false,
-        };
-        loop {
-            let Units { free, outstanding, .. } = cap.units;
-            supply.free = supply.free.min(free);
-            supply.surplus = supply.surplus.min(free.saturating_sub(outstanding));
-            supply.queued |= cap.queued > 0;
-            supply.contended |= supply.queued;
-            if free == 0 {
-                supply.dry.get_or_insert(slot);
-                supply.exhausted |= outstanding == 0;
-            }
-            match cap.parent {
-                Some(parent) if cap.pooled => (slot, cap) = (parent, &self[parent]),
-                _ => return supply,
-            }
-        }
+    /// The counts that a leaf draws on: its own, and its ancestors' up to the first that is not pooled.
+    pub fn drawn_on(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
+        successors(Some(leaf), |slot| self[*slot].parent.filter(|_| self[*slot].pooled))
     }
 
-    /// Moves `units` from free to outstanding in every count that `leaf` draws on.
-    pub fn draw(&mut self, leaf: Slot, units: u64) {
-        let mut drawing = true;
-        self.change_lineage(Some(leaf), |cap| {
-            cap.subtree.outstanding += units;
-            if drawing {
-                cap.units.free = cap.units.free.checked_sub(units).expect("no count is overdrawn");
-                cap.units.outstanding += units;
-                drawing = cap.pooled;
-            }
-        });
+    /// `count`, and the descendants that have units out which they drew on it.
+    pub fn pool(&self, count: Slot) -> Vec<Slot> {
+        self.subtree(count, |cap| cap.pooled && cap.units().outstanding > 0)
     }
 
-    /// Books units that have left the window of `leaf`. Returned ones pass through revoked
-    /// capabilities to the nearest live one. Says whether any line may be waiting for this.
-    pub fn settle(&mut self, leaf: Slot, settlement: Settlement) -> bool {
-        let total = settlement.total();
-        let under_revoked = if self[leaf].revoked { total } else { 0 };
-        let (mut drawing, mut climbing, mut awaited) = (true, 0, self[leaf].parked > 0);
-        self.change_lineage(Some(leaf), |cap| {
-            cap.subtree.outstanding -= total;
-            cap.subtree.revoked_outstanding -= under_revoked;
-            cap.subtree.served += settlement.served;
-            awaited |= cap.queued > 0;
-            if drawing {
-                cap.units.outstanding -= total;
-                cap.units.served += settlement.served;
-                cap.units.forfeited += settlement.forfeited;
-                climbing = settlement.returned;
-                drawing = cap.pooled;
-            } else {
-                cap.units.delegated -= climbing;
-            }
-            if cap.revoked {
-                cap.units.returned += climbing;
-            } else {
-                cap.units.free += std::mem::take(&mut climbing);
-            }
-        });
-        awaited
+    /// Whether a count that the leaf draws on has nothing free and nothing outstanding.
+    pub fn is_exhausted(&self, leaf: Slot) -> bool {
+        self.drawn_on(leaf).map(|slot| self[slot].units()).any(|it| it.free + it.outstanding == 0)
     }
 }
 

@@ -6,8 +6,9 @@ use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 
 use crate::Ledger;
-use crate::caps::{Cap, Subtree};
-use crate::policy::LEAST_LEFTOVER;
+use crate::caps::Cap;
+use crate::counts::Subtree;
+use crate::credit;
 use crate::table::Slot;
 
 macro_rules! ensure {
@@ -19,29 +20,29 @@ macro_rules! ensure {
 }
 
 impl Ledger {
-    /// Checks that every unit is accounted for, that no window or limit on leaves is passed, that
-    /// no line is parked beside units that it could have, and that the sums and indexes agree.
+    /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and
+    /// that the sums and indexes agree.
     pub fn check(&self) -> Result<(), String> {
         self.check_ranges()?;
-        let (mut lines, mut parked, mut queued, mut outstanding, mut revoked) = (0, 0, 0, 0, 0);
+        let (mut lines, mut credited, mut outstanding, mut revoked) = (0, 0, 0, 0);
         let mut by_run = BTreeMap::<Slot, (u64, usize)>::new();
         for (slot, cap) in self.caps.records() {
             let checked = self.check_units(slot, cap).and_then(|()| self.check_lines(slot, cap));
             checked.map_err(|fault| format!("capability {}: {fault}", self.caps.id(slot)))?;
-            lines += cap.lines.len() as u64;
-            parked += u64::from(cap.parked);
-            queued += cap.lines.iter().filter_map(|line| line.parked?.on).count();
-            outstanding += cap.window;
-            revoked += u64::from(cap.revoked);
-            for line in &cap.lines {
+            lines += cap.lines().len() as u64;
+            credited += usize::from(cap.credit().is_some());
+            outstanding += cap.window();
+            revoked += u64::from(cap.is_revoked());
+            for line in cap.lines() {
                 let (held, count) = by_run.entry(line.run).or_default();
-                (*held, *count) = (*held + line.held(), *count + 1);
+                (*held, *count) = (*held + line.totals.held(), *count + 1);
             }
         }
         let totals = self.totals();
-        let kept = (totals.lines, totals.parked, totals.outstanding, totals.revoked_records);
-        ensure!(kept == (lines, parked, outstanding, revoked), "the totals are off");
-        ensure!(queued == self.queues.waiting.len(), "a queue names a line that is not parked");
+        let kept = (totals.lines, totals.outstanding, totals.revoked_records);
+        ensure!(kept == (lines, outstanding, revoked), "the totals are off");
+        ensure!(credited == self.credits.leaves.len(), "a leaf is listed for credit that it lacks");
+        ensure!(self.enrolments_add_up(), "the enrolments are not indexed");
         for (slot, run) in self.runs.iter() {
             let kept = (run.holding, run.leaves.iter().flatten().count());
             ensure!(kept == by_run.remove(&slot).unwrap_or_default(), "a run's sums are off");
@@ -67,20 +68,17 @@ impl Ledger {
         for (_, cap) in self.caps.records() {
             ensure!(cap.holder < devices && cap.share < self.shares.count(), "a name is missing");
             let Units { granted, free, delegated, outstanding, served, forfeited, returned } =
-                cap.units;
+                cap.units();
             let parts = [free, delegated, outstanding, served, forfeited, returned];
-            let others = [cap.delegated_to_collected, cap.own_served, cap.subtree.served];
+            let others = [cap.delegated_to_collected(), cap.own_served(), cap.subtree().served];
             let in_range = parts.iter().chain(&others).all(|part| *part <= granted);
             ensure!(in_range && granted <= COUNT, "a count is out of range");
-            let Subtree { live, outstanding, revoked_outstanding, .. } = cap.subtree;
-            let small = [cap.window, live, outstanding, revoked_outstanding];
+            let Subtree { live, outstanding, revoked_outstanding, .. } = cap.subtree();
+            let small = [cap.window(), live, outstanding, revoked_outstanding];
             sum += small.into_iter().map(u128::from).sum::<u128>();
-            for line in &cap.lines {
-                let held = line.granted.checked_sub(line.served);
-                let held = held.and_then(|rest| rest.checked_sub(line.returned));
-                let held = held.filter(|held| *held <= WINDOW);
-                ensure!(held.is_some(), "a line's totals are impossible");
-                sum += u128::from(line.held());
+            for line in cap.lines() {
+                let possible = line.totals.settled() <= line.totals.granted.min(u64::MAX - WINDOW);
+                ensure!(possible && line.totals.held() <= WINDOW, "a line's totals are impossible");
             }
         }
         ensure!(sum <= COUNT.into(), "a subtree's sums are out of range");
@@ -89,35 +87,35 @@ impl Ledger {
 
     fn check_units(&self, slot: Slot, cap: &Cap) -> Result<(), &'static str> {
         let Units { granted, free, delegated, outstanding, served, forfeited, returned } =
-            cap.units;
+            cap.units();
         let sum = free + delegated + outstanding + served + forfeited + returned;
         ensure!(granted == sum, "its units do not add up to its count");
-        ensure!(if cap.revoked { free == 0 } else { returned == 0 }, "units are misplaced");
-        ensure!(cap.revoked || !self.devices[cap.holder].removed, "its holder was removed");
+        ensure!(if cap.is_revoked() { free == 0 } else { returned == 0 }, "units are misplaced");
+        ensure!(cap.is_revoked() || !self.devices[cap.holder].removed, "its holder was removed");
 
         let mut subtree = Subtree {
-            live: u64::from(!cap.revoked),
-            served: cap.own_served,
-            outstanding: cap.window,
-            revoked_outstanding: if cap.revoked { cap.window } else { 0 },
+            live: u64::from(!cap.is_revoked()),
+            served: cap.own_served(),
+            outstanding: cap.window(),
+            revoked_outstanding: if cap.is_revoked() { cap.window() } else { 0 },
         };
-        let (mut reserved, mut drawn) = (cap.delegated_to_collected, cap.window);
-        let (mut drawn_and_served, mut children) = (cap.own_served, 0);
+        let (mut reserved, mut drawn) = (cap.delegated_to_collected(), cap.window());
+        let (mut drawn_and_served, mut children) = (cap.own_served(), 0);
         for child in (cap.children > 0).then(|| self.caps.children(slot, 0)).into_iter().flatten() {
             let child = self.caps.get(child).ok_or("a child is missing")?;
             ensure!(child.parent == Some(slot), "a child has another parent");
-            ensure!(child.revoked || !cap.revoked, "a child outlived its revocation");
+            ensure!(child.is_revoked() || !cap.is_revoked(), "a child outlived its revocation");
             ensure!(child.pooled || !cap.pooled, "a child has units that a pool cannot give");
             if child.pooled {
-                drawn += child.units.outstanding;
-                drawn_and_served += child.units.served;
+                drawn += child.units().outstanding;
+                drawn_and_served += child.units().served;
             } else {
-                reserved += child.units.granted - child.units.returned;
+                reserved += child.units().granted - child.units().returned;
             }
-            subtree.live += child.subtree.live;
-            subtree.served += child.subtree.served;
-            subtree.outstanding += child.subtree.outstanding;
-            subtree.revoked_outstanding += child.subtree.revoked_outstanding;
+            subtree.live += child.subtree().live;
+            subtree.served += child.subtree().served;
+            subtree.outstanding += child.subtree().outstanding;
+            subtree.revoked_outstanding += child.subtree().revoked_outstanding;
             children += 1;
         }
         ensure!(children == cap.children, "its children are miscounted");
@@ -125,52 +123,45 @@ impl Ledger {
         ensure!(drawn == outstanding, "peers do not hold what it has outstanding");
         // Collected descendants are no longer there to be added up.
         ensure!(drawn_and_served <= served, "more was served than it knows");
-        subtree.served = subtree.served.max(cap.subtree.served);
-        ensure!(subtree == cap.subtree, "its subtree's sums are off");
+        subtree.served = subtree.served.max(cap.subtree().served);
+        ensure!(subtree == cap.subtree(), "its subtree's sums are off");
         ensure!(subtree.served + subtree.outstanding <= granted, "its count is overdrawn");
         ensure!(subtree.worst_leak() <= WINDOW * u64::from(cap.leaves), "it has too many leaves");
         Ok(())
     }
 
     fn check_lines(&self, slot: Slot, cap: &Cap) -> Result<(), &'static str> {
-        for line in &cap.lines {
-            ensure!(line.is_active(), "a settled line is still open");
+        let mut window = 0;
+        for line in cap.lines() {
+            ensure!(line.totals.held() > 0, "a settled line is still open");
             let run = self.runs.get(line.run).ok_or("a line outlived its run")?;
             ensure!(run.leaves.get(line.entry as usize) == Some(&Some(slot)), "a line is unlisted");
-            let Some(parked) = line.parked else { continue };
-            let appointed = self.shares.appointment(cap.share, run.device).is_some();
-            ensure!(appointed && !cap.revoked && !run.superseded, "a line waits in vain");
-            ensure!(parked.need > line.granted, "a line waits for nothing");
-            match parked.on {
-                Some(count) => {
-                    let listed = self.queues.waiting.get(&(count, parked.ticket));
-                    ensure!(listed == Some(&slot), "a line is missing from its queue");
-                }
-                None => {
-                    let own =
-                        cap.lines.iter().any(|other| other.run == line.run && other.held() > 0);
-                    let room = WINDOW.saturating_sub(cap.window) * 3 / 4;
-                    ensure!(own || room < LEAST_LEFTOVER, "a line waits beside a free window");
-                }
-            }
+            window += line.totals.held();
         }
-        let held: u64 = cap.lines.iter().map(|line| line.held()).sum();
-        ensure!(held == cap.window, "its window is miscounted");
-        ensure!(cap.window <= WINDOW, "its window is overfull");
-        let parked = cap.lines.iter().filter(|line| line.parked.is_some()).count();
-        ensure!(parked == cap.parked as usize, "its parked lines are miscounted");
-        if cap.queued > 0 {
-            let queued = self.queues.waiting.range((slot, 0)..=(slot, u64::MAX)).count();
-            ensure!(queued == cap.queued as usize, "its queue is miscounted");
-            ensure!(cap.units.free == 0, "lines wait beside its free units");
-            ensure!(cap.units.outstanding > 0, "lines wait although it is exhausted");
+        if let Some(credit) = cap.credit() {
+            let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
+            ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
+            let mut enrolled = credit::within(&self.credits.enrolled, cap.share, credit.epoch);
+            let is_own = credit.epoch == self.epoch() && !cap.is_revoked();
+            let may_be_claimed = credit.epoch < self.epoch() && enrolled.next().is_some();
+            ensure!(is_own || may_be_claimed, "its credit is stranded");
+            window += credit.units;
         }
+        ensure!(window == cap.window(), "its window is miscounted");
+        ensure!(window <= WINDOW, "its window is overfull");
         Ok(())
+    }
+
+    fn enrolments_add_up(&self) -> bool {
+        let enrolled = self.runs.iter().flat_map(|(slot, run)| {
+            run.enrolment.shares.iter().map(move |share| (*share, run.enrolment.epoch, slot))
+        });
+        credit::Index::from_iter(enrolled) == self.credits.enrolled
     }
 
     fn check_scopes(&self) -> Result<(), String> {
         let mut holds = BTreeMap::<_, (u64, u64)>::new();
-        let of_caps = self.caps.records().map(|(_, cap)| (cap.scope, !cap.revoked));
+        let of_caps = self.caps.records().map(|(_, cap)| (cap.scope, !cap.is_revoked()));
         let of_rows = self.audit.rows_from(0).filter_map(|(_, row)| Some((row.scope?, false)));
         for (scope, live) in of_caps.chain(of_rows) {
             let (holds, users) = holds.entry(scope).or_default();

@@ -1,43 +1,43 @@
 //! Applying a command once, for a device that may ask for it.
 
-use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
-use countdown_model::refill::Notice;
 use countdown_model::{DeviceId, Position, Refusal};
 
 use crate::Ledger;
 use crate::audit::Row;
 use crate::devices::DeviceRef;
-use crate::outbox::Outbox;
+use crate::steps::{Effects, Request};
 
-/// The command being applied: who asked, when, and the pushes that it has caused.
-pub struct Call {
+/// The command being applied: who asked, when, and what it has caused.
+pub struct Call<'a> {
     pub position: Position,
     pub at_unix_ms: u64,
     pub by: DeviceRef,
-    pub outbox: Outbox,
+    pub effects: &'a mut Effects,
 }
 
 impl Ledger {
-    /// Applies a command committed at `position`, and appends the pushes that it causes, each with
-    /// the device that it is for. A refused command changes no permission and moves no unit. A
-    /// repeat of `request` gets the first result again. `at_unix_ms` only dates audit rows and versions.
-    pub fn command(
+    /// Applies a command to a ledger that no log or peer follows, as in a migration or a test.
+    pub fn command(&mut self, request: &Request) -> Result<Done, Refusal> {
+        self.execute(request, &mut Effects::default())
+    }
+
+    /// A refused command changes no permission and takes no unit. A repeat of a request gets the
+    /// first result again.
+    pub(crate) fn execute(
         &mut self,
-        position: Position,
-        at_unix_ms: u64,
-        by: DeviceId,
-        request: RequestId,
-        command: &Command,
-        out: &mut Vec<(DeviceId, Notice)>,
+        request: &Request,
+        effects: &mut Effects,
     ) -> Result<Done, Refusal> {
-        let call = |by| Call { position, at_unix_ms, by, outbox: Outbox::default() };
+        let Request { position, at_unix_ms, by, id: request, ref command } = *request;
+        let call = |by, effects| Call { position, at_unix_ms, by, effects };
         let Some(device) = self.devices.by_key(by) else {
             let Command::Join { secret } = command else { return Err(stranger()) };
             let device = self.join(by, secret)?;
             self.record(Row {
                 device: Some(device),
-                ..Row::new(&call(device), AuditAction::Joined)
+                ..Row::new(&call(device, effects), AuditAction::Joined)
             });
             return Ok(Done::Joined(self.devices[device].name.clone()));
         };
@@ -48,10 +48,9 @@ impl Ledger {
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
             return Err(Refusal::removed());
         }
-        let mut call = call(device);
-        let result = self.apply(&mut call, command);
+        let mut call = call(device, effects);
+        let result = self.dispatch(&mut call, command);
         self.scopes.trim();
-        self.deliver(call.outbox, out);
         self.requests.remember(device, request, position, result.clone());
         result
     }
@@ -62,7 +61,7 @@ impl Ledger {
         if self.devices[device].removed { Err(Refusal::removed()) } else { Ok(device) }
     }
 
-    fn apply(&mut self, call: &mut Call, command: &Command) -> Result<Done, Refusal> {
+    fn dispatch(&mut self, call: &mut Call, command: &Command) -> Result<Done, Refusal> {
         match command {
             Command::Invite { name, secret_hash, admin } => {
                 self.invite(call, name, *secret_hash, *admin)

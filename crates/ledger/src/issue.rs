@@ -2,11 +2,11 @@
 
 use countdown_model::command::{Done, Issue};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
-use countdown_model::query::{AuditAction, Units};
+use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
 
 use crate::Ledger;
-use crate::caps::{Cap, Subtree};
+use crate::caps::Cap;
 use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::table::Slot;
@@ -118,15 +118,13 @@ impl Ledger {
             return Err(Refusal::Denied(fault.into()));
         }
         check_count(reads)?;
-        check_count(self.caps[slot].units.granted + reads)?;
+        check_count(self.caps[slot].units().granted + reads)?;
         if let Cap { parent: Some(parent), pooled: false, .. } = self.caps[slot] {
             self.require_free(parent, reads)?;
-            self.reserve(parent, reads);
         }
-        self.caps[slot].units.granted += reads;
-        self.caps[slot].units.free += reads;
+        self.caps.add_units(slot, reads);
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));
-        self.wake(slot, &mut call.outbox);
+        call.effects.freed.push(slot);
         Ok(Done::Ok)
     }
 
@@ -138,16 +136,17 @@ impl Ledger {
             return Err(Refusal::Denied(fault.into()));
         }
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
+        self.return_credit_under(slot, call.effects);
         let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
             self.caps[slot];
-        let Cap { subtree, units: before, published_unix_ms, .. } = self.caps[slot];
+        let (subtree, before) = (self.caps[slot].subtree(), self.caps[slot].units());
+        let published_unix_ms = self.caps[slot].published_unix_ms;
         if let Some(parent) = parent {
             self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())?;
         }
         let mut receipt = self.receipt(&[slot]);
-        // No parked line is woken in between, so the freed units are still there to reserve.
         receipt.revoked = self.revoke_subtree(call, slot);
-        let reads = self.caps[slot].units.returned - before.returned;
+        let reads = self.caps[slot].units().returned - before.returned;
         let model = Cap {
             parent,
             share,
@@ -173,17 +172,12 @@ impl Ledger {
         holders: &[DeviceRef],
     ) -> Vec<CapId> {
         let count = holders.len() as u64;
-        if let Cap { parent: Some(parent), pooled: false, .. } = *model {
-            self.reserve(parent, reads * count);
-        }
         self.owned_mut(model.share).capabilities += count;
-        self.caps.change_lineage(model.parent, |ancestor| ancestor.subtree.live += count);
-        let units = Units { granted: reads, free: reads, ..Units::default() };
-        let subtree = Subtree { live: 1, ..Subtree::default() };
         let mut ids = Vec::with_capacity(holders.len());
         for &holder in holders {
             let audit_row = self.audit.next_row();
-            let slot = self.caps.insert(Cap { holder, units, subtree, audit_row, ..model.clone() });
+            let slot = self.caps.insert(Cap { holder, audit_row, ..model.clone() });
+            self.caps.add_units(slot, reads);
             if model.parent.is_none() {
                 self.shares.grants.insert((model.share, slot));
             }
@@ -196,17 +190,11 @@ impl Ledger {
         ids
     }
 
-    fn reserve(&mut self, parent: Slot, reads: u64) {
-        let units = &mut self.caps[parent].units;
-        units.free = units.free.checked_sub(reads).expect("no count is overdrawn");
-        units.delegated += reads;
-    }
-
     /// The record of `id`, if `allowed` accepts it and it is not revoked.
     fn live(&self, id: CapId, allowed: impl Fn(Slot) -> bool) -> Result<Slot, Refusal> {
         match self.caps.slot(id)? {
             slot if !allowed(slot) => Err(Refusal::NotYours),
-            slot if self.caps[slot].revoked => Err(Refusal::Revoked),
+            slot if self.caps[slot].is_revoked() => Err(Refusal::Revoked),
             slot => Ok(slot),
         }
     }
@@ -241,14 +229,14 @@ impl Ledger {
     }
 
     fn require_free(&self, parent: Slot, asked: u64) -> Result<(), Refusal> {
-        let free = self.caps[parent].units.free;
+        let free = self.caps[parent].units().free;
         if asked <= free { Ok(()) } else { Err(Refusal::TooFewLeft { asked, free }) }
     }
 
     /// Checks the limit on leaves at `parent` and above, for a change in their worst leak.
     fn require_leaves(&self, parent: Slot, added: u64, removed: u64) -> Result<(), Refusal> {
         for slot in self.caps.lineage(parent) {
-            let Cap { leaves, subtree, .. } = &self.caps[slot];
+            let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
             let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);
             if needed > u64::from(*leaves) {
                 return Err(Refusal::Denied(format!(

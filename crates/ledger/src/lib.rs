@@ -1,18 +1,21 @@
 //! The ledger: who may read what, how often, and which peer holds how much of it.
 //!
 //! A deterministic state machine with no I/O and no clock. Every replica that applies the same
-//! commands and refill batches in the same order reaches the same state and the same notices.
+//! [`Steps`] in the same order reaches the same state.
 //!
-//! A small core conserves units (`caps`, `lines`), and a separate rule decides how many to hand
-//! out (`policy`). The core bounds whatever the rule asks for, so no rule can break a promise.
+//! The module `counts` conserves units, and clamps whatever it is asked for. The leader's
+//! [`Allocator`] decides the amounts, so its policy can break no promise and is not stored.
 
 pub mod format2;
 
+mod allocator;
 mod audit;
 mod caps;
 mod check;
 mod command;
 mod copies;
+mod counts;
+mod credit;
 mod devices;
 mod fair;
 mod ids;
@@ -20,13 +23,9 @@ mod issue;
 mod joint;
 mod lines;
 mod lookalikes;
-mod outbox;
 mod owners;
-mod parking;
-mod policy;
 mod query;
 mod quotas;
-mod refill;
 mod removal;
 mod requests;
 mod revoke;
@@ -35,12 +34,15 @@ mod runs;
 mod scopes;
 mod shares;
 mod snapshot;
+mod steps;
 mod table;
 
 use countdown_model::{DeviceId, GroupId, Name};
 use serde::{Deserialize, Serialize};
 
+pub use allocator::Allocator;
 pub use routes::Atlas;
+pub use steps::{Request, Steps};
 
 /// The whole replicated state. A clone shares its pages with the original until either changes
 /// them, so a snapshot can be written from a clone while the original carries on.
@@ -54,7 +56,9 @@ pub struct Ledger {
     caps: caps::Caps,
     runs: table::Table<runs::Run>,
     stand_ins: joint::StandIns,
-    queues: parking::Queues,
+    credits: credit::Credits,
+    /// The serial of the epoch's last entry.
+    last_entry: u64,
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
@@ -95,8 +99,7 @@ pub struct Totals {
     /// Revoked capabilities that are not yet collected.
     pub revoked_records: u64,
     pub lines: u64,
-    pub parked: u64,
-    /// Units out on peers.
+    /// Units in windows: on peers, or in a leader's credit.
     pub outstanding: u64,
     /// Reports ever answered with at least one unit, at once or after parking.
     pub refills: u64,
@@ -125,7 +128,7 @@ impl Ledger {
         ledger.audit = self.audit.clone();
         for (_, cap) in self.caps.records() {
             ledger.close_rows(cap);
-            if !cap.revoked {
+            if !cap.is_revoked() {
                 ledger.scopes.remove_user(cap.scope, cap.may_have_served());
             }
             ledger.scopes.release(cap.scope);
@@ -191,7 +194,8 @@ impl Ledger {
             caps: caps::Caps::new(group),
             runs: Default::default(),
             stand_ins: Default::default(),
-            queues: Default::default(),
+            credits: Default::default(),
+            last_entry: 0,
             requests: Default::default(),
             audit: Default::default(),
             totals: Default::default(),

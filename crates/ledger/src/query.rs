@@ -31,7 +31,8 @@ impl Ledger {
                 Answer::Capability(Box::new(CapView { held_by, ..self.cap_view(slot) }))
             }
             Query::Holdings { cursor } => {
-                let live = self.caps.held_by(by, from(cursor)).filter(|s| !self.caps[*s].revoked);
+                let live =
+                    self.caps.held_by(by, from(cursor)).filter(|s| !self.caps[*s].is_revoked());
                 Answer::Capabilities(page(live.map(|slot| (slot.into(), self.cap_view(slot)))))
             }
             Query::Tree { cap, cursor } => {
@@ -140,9 +141,9 @@ impl Ledger {
 
     fn cap_view(&self, slot: Slot) -> CapView {
         let cap = &self.caps[slot];
-        let state = if cap.revoked {
+        let state = if cap.is_revoked() {
             CapState::Revoked
-        } else if self.caps.supply(slot).exhausted {
+        } else if self.caps.is_exhausted(slot) {
             CapState::Exhausted
         } else {
             CapState::Live
@@ -156,10 +157,10 @@ impl Ledger {
             terms: self.terms(slot),
             pooled: cap.pooled,
             leaves: cap.leaves,
-            units: cap.units,
-            subtree_served: cap.subtree.served,
-            subtree_outstanding: cap.subtree.outstanding,
-            worst_leak: cap.subtree.worst_leak(),
+            units: cap.units(),
+            subtree_served: cap.subtree().served,
+            subtree_outstanding: cap.subtree().outstanding,
+            worst_leak: cap.subtree().worst_leak(),
             held_by: Vec::new(),
         }
     }

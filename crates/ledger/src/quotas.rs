@@ -26,7 +26,7 @@ pub struct Owned {
 impl Cap {
     /// Whether it is live, or units are still out under it.
     pub fn in_force(&self) -> bool {
-        !self.revoked || self.subtree.outstanding > 0
+        !self.is_revoked() || self.subtree().outstanding > 0
     }
 }
 

@@ -3,14 +3,12 @@
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
-use countdown_model::refill::Notice;
 use countdown_model::{Name, Refusal, ShareId};
 
 use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::outbox::Outbox;
 use crate::table::Slot;
 
 impl Ledger {
@@ -42,9 +40,8 @@ impl Ledger {
             for name in self.devices.invited_by(device) {
                 self.withdraw_invitation(call, &name);
             }
-            self.tell_peers_of_removal(device, &mut call.outbox);
         }
-        let units = self.stop_runs(device, |_| destroyed, &mut call.outbox);
+        let units = self.stop_runs(device, |_| destroyed, call.effects);
         if destroyed {
             let row = Row::new(call, AuditAction::Destroyed);
             self.record(Row { device: Some(device), units, ..row });
@@ -64,7 +61,7 @@ impl Ledger {
     ) -> Receipt {
         let mut caps: Vec<Slot> =
             shares.iter().flat_map(|share| self.close_share(call, *share)).collect();
-        let unsettled = caps.iter().filter(|grant| self.caps[**grant].subtree.outstanding > 0);
+        let unsettled = caps.iter().filter(|grant| self.caps[**grant].subtree().outstanding > 0);
         let unsettled: Vec<_> = unsettled.map(|grant| self.caps.id(*grant)).collect();
         self.devices[device].closed_grants.extend(unsettled);
         caps.extend(self.caps.held_by(device, 0));
@@ -81,7 +78,7 @@ impl Ledger {
         let closed = self.devices[device].closed_grants.iter();
         let all =
             self.caps.held_by(device, 0).chain(closed.filter_map(|id| self.caps.slot(*id).ok()));
-        let revoked = all.filter(|slot| self.caps[*slot].revoked && is_visible(*slot));
+        let revoked = all.filter(|slot| self.caps[*slot].is_revoked() && is_visible(*slot));
         self.receipt(&self.topmost(revoked.collect()))
     }
 
@@ -95,15 +92,5 @@ impl Ledger {
             *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
         };
         std::iter::once(preferred).chain(0..self.devices.count()).find(stays)
-    }
-
-    /// The ledger does not know which peers the device is connected to, so it tells them all.
-    fn tell_peers_of_removal(&self, device: DeviceRef, outbox: &mut Outbox) {
-        for (slot, run) in self.runs.iter() {
-            if !run.superseded && run.device != device {
-                let notice = Notice::of_removal(self.runs.serial(slot));
-                outbox.stops.push((self.devices[run.device].key, notice));
-            }
-        }
     }
 }

@@ -6,14 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use countdown_model::command::{Done, Holding, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
-use countdown_model::refill::Verdict;
 use countdown_model::{CapId, Name, Refusal};
 
 use crate::Ledger;
 use crate::command::Call;
+use crate::credit;
 use crate::devices::DeviceRef;
-use crate::lines::LineRef;
-use crate::refill::WARMED_TOGETHER;
+use crate::steps::Effects;
 use crate::table::{Found, Slot};
 
 /// Revoked records that are kept, so that their figures can still be shown.
@@ -60,51 +59,35 @@ impl Ledger {
     pub(crate) fn revoke_all(&mut self, call: &mut Call, caps: Vec<Slot>) -> Receipt {
         let tops = self.topmost(caps);
         let revoked = tops.iter().map(|top| self.revoke_subtree(call, *top)).sum();
-        // Only now, or units freed by one subtree could go to the next.
-        for &top in &tops {
-            self.wake(top, &mut call.outbox);
-        }
         Receipt { revoked, ..self.receipt(&tops) }
     }
 
-    /// Returns how many capabilities it revoked. Wakes nobody.
+    /// Returns how many capabilities it revoked.
     pub(crate) fn revoke_subtree(&mut self, call: &mut Call, top: Slot) -> u64 {
-        if self.caps[top].revoked {
+        if self.caps[top].is_revoked() {
             return 0;
         }
-        let before = self.caps[top].subtree;
-        self.record(self.row_about(call, AuditAction::Revoked, top, before.outstanding));
-        // Children first, so that free units climb the whole way in one pass.
-        let mut live = self.caps.subtree(top, |cap| !cap.revoked);
-        live.reverse();
-        for (at, &slot) in live.iter().enumerate() {
-            if at % WARMED_TOGETHER == 0 {
-                self.warm(live[at..].iter().take(WARMED_TOGETHER).copied());
-            }
-            for index in (0..self.caps[slot].lines.len()).rev() {
-                self.turn_away(LineRef { leaf: slot, index }, Verdict::Revoked, &mut call.outbox);
-            }
-            let cap = &mut self.caps[slot];
-            cap.revoked = true;
+        self.return_credit_under(top, call.effects);
+        let outstanding = self.caps[top].subtree().outstanding;
+        self.record(self.row_about(call, AuditAction::Revoked, top, outstanding));
+        let revoked = self.caps.revoke_tree(top);
+        for &slot in &revoked {
+            let cap = &self.caps[slot];
+            let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());
-            cap.subtree.live = 0;
-            cap.subtree.revoked_outstanding = cap.subtree.outstanding;
-            let free = std::mem::take(&mut cap.units.free);
-            cap.units.returned += free;
-            if let Some(parent) = cap.parent.filter(|_| !cap.pooled) {
-                let units = &mut self.caps[parent].units;
-                units.delegated -= free;
-                units.free += free;
-            }
             self.caps.revoked.push_back(slot);
-            let (share, in_force) = (self.caps[slot].share, self.caps[slot].in_force());
             self.owned_mut(share).capabilities -= u64::from(!in_force);
         }
-        self.caps.change_lineage(self.caps[top].parent, |ancestor| {
-            ancestor.subtree.live -= before.live;
-            ancestor.subtree.revoked_outstanding += before.outstanding - before.revoked_outstanding;
-        });
-        before.live
+        call.effects.freed.push(top);
+        call.effects.revoked.extend(&revoked);
+        revoked.len() as u64
+    }
+
+    /// The leader that logs a revocation advances no more under it, so its credit leaks nothing.
+    pub(crate) fn return_credit_under(&mut self, top: Slot, effects: &mut Effects) {
+        for leaf in self.caps.subtree(top, |cap| cap.subtree().outstanding > 0) {
+            self.return_credit(leaf, effects);
+        }
     }
 
     /// Those of `caps` that are not derived from another of them, once each.
@@ -116,15 +99,27 @@ impl Ledger {
 
     /// What is out on peers under `tops`, none of which may be derived from another.
     pub(crate) fn receipt(&self, tops: &[Slot]) -> Receipt {
-        let mut held = BTreeMap::<DeviceRef, u64>::new();
-        for &top in tops.iter().filter(|top| self.caps[**top].subtree.outstanding > 0) {
-            for leaf in self.caps.subtree(top, |cap| cap.subtree.outstanding > 0) {
-                for line in self.caps[leaf].lines.iter().filter(|line| line.held() > 0) {
-                    *held.entry(self.runs[line.run].device).or_default() += line.held();
+        let (mut held, mut orphaned) = (BTreeMap::<DeviceRef, u64>::new(), BTreeMap::new());
+        for &top in tops.iter().filter(|top| self.caps[**top].subtree().outstanding > 0) {
+            for leaf in self.caps.subtree(top, |cap| cap.subtree().outstanding > 0) {
+                let cap = &self.caps[leaf];
+                for line in cap.lines() {
+                    *held.entry(self.runs[line.run].device).or_default() += line.totals.held();
+                }
+                if let Some(credit) = cap.credit().filter(|credit| credit.epoch < self.epoch()) {
+                    *orphaned.entry((cap.share, credit.epoch)).or_default() += credit.units;
                 }
             }
         }
-        let outstanding = held.values().sum();
+        // Any run that has yet to make its claims may have any of an earlier leader's credit.
+        for ((share, epoch), units) in
+            orphaned.into_iter().filter(|(_, units): &(_, u64)| *units > 0)
+        {
+            for run in credit::within(&self.credits.enrolled, share, epoch) {
+                *held.entry(self.runs[run].device).or_default() += units;
+            }
+        }
+        let outstanding = tops.iter().map(|top| self.caps[*top].subtree().outstanding).sum();
         let mut held: Vec<_> = held.into_iter().collect();
         held.sort_by_key(|(_, units)| Reverse(*units));
         let held_by = held.into_iter().take(PAGE_ROWS).map(|(peer, units)| {
@@ -142,7 +137,8 @@ impl Ledger {
                 return;
             }
             let Some(slot) = self.caps.revoked.pop_front() else { return };
-            if self.caps[slot].children > 0 || !self.caps[slot].lines.is_empty() {
+            let cap = &self.caps[slot];
+            if cap.children > 0 || cap.window() > 0 || cap.credit().is_some() {
                 self.caps.revoked.push_back(slot);
                 continue;
             }

@@ -2,17 +2,15 @@
 
 use countdown_model::command::{Done, Whereabouts};
 use countdown_model::limits::RUNS_HOLDING;
-use countdown_model::refill::{Notice, Verdict};
 use countdown_model::{DeviceId, Refusal, RunId, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::caps::Settlement;
 use crate::command::Call;
+use crate::credit::Enrolment;
 use crate::devices::DeviceRef;
-use crate::lines::LineRef;
-use crate::outbox::Outbox;
 use crate::quotas::within;
+use crate::steps::Effects;
 use crate::table::{Found, Slot};
 
 /// A DNS name of 253 bytes, a colon and a port.
@@ -31,6 +29,7 @@ pub struct Run {
     /// The leaf of each of its lines, by the line's `entry`.
     pub leaves: Vec<Option<Slot>>,
     pub vacant: Vec<u32>,
+    pub enrolment: Enrolment,
 }
 
 impl Run {
@@ -46,6 +45,10 @@ impl Run {
     pub fn remove_line(&mut self, entry: u32) {
         self.leaves[entry as usize] = None;
         self.vacant.push(entry);
+    }
+
+    fn may_hold_units(&self) -> bool {
+        self.open_lines() > 0 || !self.enrolment.shares.is_empty()
     }
 
     pub fn open_lines(&self) -> usize {
@@ -90,7 +93,7 @@ impl Ledger {
         }
         let earlier = self.devices[call.by].runs.iter().map(|run| &self.runs[*run]);
         let staying =
-            earlier.filter(|old| old.open_lines() > 0 && !old.is_proven_dead_by(&whereabouts));
+            earlier.filter(|old| old.may_hold_units() && !old.is_proven_dead_by(&whereabouts));
         within(staying.count() as u64 + 1, RUNS_HOLDING, || {
             format!(
                 "{RUNS_HOLDING} earlier runs of this device may still hold units, which is the \
@@ -106,8 +109,9 @@ impl Ledger {
             holding: 0,
             leaves: Vec::new(),
             vacant: Vec::new(),
+            enrolment: Enrolment::default(),
         });
-        self.stop_runs(call.by, |old| old.is_proven_dead_by(&whereabouts), &mut call.outbox);
+        self.stop_runs(call.by, |old| old.is_proven_dead_by(&whereabouts), call.effects);
         let id = self.runs.serial(run);
         let device = &mut self.devices[call.by];
         device.runs.push(run);
@@ -121,8 +125,8 @@ impl Ledger {
             if !self.runs[run].superseded {
                 self.set_address(call.by, None);
             }
-            self.supersede(run, &mut call.outbox);
-            self.forfeit(run, &mut call.outbox);
+            self.supersede(run, call.effects);
+            self.forfeit(run, call.effects);
         }
         Done::Ok
     }
@@ -132,26 +136,19 @@ impl Ledger {
         &mut self,
         device: DeviceRef,
         is_dead: impl Fn(&Run) -> bool,
-        outbox: &mut Outbox,
+        effects: &mut Effects,
     ) -> u64 {
-        let (key, runs) = (self.devices[device].key, self.devices[device].runs.clone());
-        for &run in &runs {
-            if !self.runs[run].superseded {
-                self.supersede(run, outbox);
-                let run = self.runs.serial(run);
-                let stop = Notice { run, answers: None, superseded: true, updates: Vec::new() };
-                outbox.stops.push((key, stop));
-            }
-        }
+        let runs = self.devices[device].runs.clone();
+        runs.iter().for_each(|run| self.supersede(*run, effects));
         let mut forfeited = 0;
         for stand_in in self.strike_off(device, &is_dead) {
             forfeited += self.runs[stand_in].holding;
-            self.forfeit(stand_in, outbox);
+            self.forfeit(stand_in, effects);
         }
         for run in runs {
             if is_dead(&self.runs[run]) {
                 forfeited += self.runs[run].holding;
-                self.forfeit(run, outbox);
+                self.forfeit(run, effects);
             } else {
                 self.forget_run_if_done(run);
             }
@@ -159,54 +156,39 @@ impl Ledger {
         forfeited
     }
 
-    /// Asks `device` to give back what it holds of a share that it no longer serves.
-    pub(crate) fn withdraw(&mut self, device: DeviceRef, share: ShareId, outbox: &mut Outbox) {
-        for run in self.devices[device].runs.clone() {
-            self.for_each_line(run, |ledger, at| {
-                if ledger.caps[at.leaf].share == share && !ledger.caps[at.leaf].revoked {
-                    ledger.turn_away(at, Verdict::NotAppointed, outbox);
-                }
-            });
-        }
+    /// Has `device` give back what it holds of a share that it no longer serves.
+    pub(crate) fn withdraw(&self, device: DeviceRef, share: ShareId, effects: &mut Effects) {
+        let serving = self.devices[device].runs.iter().filter(|run| !self.runs[**run].superseded);
+        effects.dismissed.extend(serving.map(|run| (self.runs.serial(*run), share)));
     }
 
     /// A superseded run with no line left is as good as ended: both are only ever told to stop.
     pub(crate) fn forget_run_if_done(&mut self, slot: Slot) {
         let run = &self.runs[slot];
-        if run.superseded && run.open_lines() == 0 {
+        if run.superseded && !run.may_hold_units() {
             let device = self.runs.remove(slot).device;
             self.devices[device].runs.retain(|other| *other != slot);
         }
     }
 
-    fn supersede(&mut self, run: Slot, outbox: &mut Outbox) {
-        self.runs[run].superseded = true;
-        self.for_each_line(run, |ledger, at| {
-            if ledger.line(at).parked.is_some() {
-                ledger.turn_away(at, Verdict::NotAppointed, outbox);
-            }
-        });
+    fn supersede(&mut self, run: Slot, effects: &mut Effects) {
+        if !std::mem::replace(&mut self.runs[run].superseded, true) {
+            effects.superseded.push(self.runs.serial(run));
+        }
+        if !self.owes_claims(run) {
+            self.unenrol(run, false, effects);
+        }
     }
 
     /// Ends a superseded run that can serve no more.
-    fn forfeit(&mut self, run: Slot, outbox: &mut Outbox) {
-        self.for_each_line(run, |ledger, at| {
-            let forfeited = ledger.line(at).held();
-            let awaited = ledger.settle(at, Settlement { forfeited, ..Default::default() });
-            ledger.close_if_settled(at);
-            if awaited {
-                ledger.wake(at.leaf, outbox);
-            }
-        });
-        self.forget_run_if_done(run);
-    }
-
-    fn for_each_line(&mut self, run: Slot, mut visit: impl FnMut(&mut Self, LineRef)) {
-        for entry in 0..self.runs[run].leaves.len() as u32 {
-            if let Some(leaf) = self.runs[run].leaves[entry as usize] {
-                let at = self.find_line(leaf, |line| line.run == run && line.entry == entry);
-                visit(self, at.expect("a run lists only open lines"));
-            }
+    fn forfeit(&mut self, run: Slot, effects: &mut Effects) {
+        for line in self.lines_of(run) {
+            let at = self.find_line(line).expect("a run lists only open lines");
+            let settlement = self.caps.forfeit(at);
+            self.on_settled(at, settlement);
+            effects.freed.push(line.leaf);
         }
+        self.unenrol(run, true, effects);
+        self.forget_run_if_done(run);
     }
 }

@@ -127,10 +127,6 @@ impl Scopes {
         }
     }
 
-    pub fn is_kept(&self, scope: ScopeRef) -> bool {
-        self.table[scope].scope.is_some()
-    }
-
     /// How many records and rows name each scope, and how many of them are live capabilities.
     pub fn holds(&self) -> impl Iterator<Item = (ScopeRef, (u64, u64))> {
         self.table.iter().map(|(scope, stored)| (scope, (stored.holds, stored.users)))

@@ -241,7 +241,7 @@ impl Ledger {
         share: ShareId,
         peer: DeviceRef,
     ) {
-        let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].revoked);
+        let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
         let beyond = live.filter(|cap| {
             !self.shares.is_appointed_to(share, peer, &self.scopes[self.caps[*cap].scope])
         });
@@ -262,7 +262,7 @@ impl Ledger {
         self.set_appointment(share, peer, None);
         let row = Row::new(call, AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });
-        self.withdraw(peer, share, &mut call.outbox);
+        self.withdraw(peer, share, call.effects);
     }
 
     /// For a peer that has no run.

@@ -1,13 +1,13 @@
-//! The refill protocol between a serving peer's budget cache and the ledger.
+//! The refill protocol between a serving peer's budget and the group's leader.
 //!
 //! Every figure is a running total since the line was opened, so a repeated message changes nothing
 //! and any later message makes up for a lost one.
 //!
-//! - The ledger ignores a batch whose `sequence` is not above the run's highest, and answers every
-//!   report of any other batch with exactly one update, in order.
-//! - The ledger forgets a line once `granted == served + returned`, unless it is parked. A
-//!   later report reopens it at `granted = served + returned`, which is the total that it closed with.
-//! - The peer forgets a line only when the answer to its last report shows it settled.
+//! - The leader answers each batch at once. What it may only say after a commit follows later.
+//! - A peer spends only committed totals, and [`Advance`]s that continue its own total.
+//! - The ledger forgets a line once `granted == served + returned`. A later report reopens it at
+//!   those totals.
+//! - The peer forgets a line only when its last report is logged, and it has missed no notice.
 
 use std::sync::Arc;
 
@@ -15,13 +15,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CapId, DeviceId, Hash, LineId, RunId, Scope, ShareId};
 
-/// What one run of a peer has to say about all its lines.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Names one leader's time in office: the position of the log entry that began it.
+pub type Epoch = u64;
+
+/// What one run of a peer has to say about its lines.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Batch {
     pub run: RunId,
+    /// The run takes no more advances from earlier epochs. A leader of a later one only says so.
+    pub epoch: Epoch,
     /// Rises with every batch of the run, from 1. A retry is a new batch with current totals.
     pub sequence: u64,
+    /// The run is close enough to the leader to gain from advances.
+    pub near: bool,
+    /// The run wants to hear when this batch is logged, even if there is nothing else to tell.
+    pub confirm: bool,
+    /// Every advance of an earlier epoch that the run took and has not seen logged, oldest first.
+    pub claims: Vec<Advance>,
     pub reports: Vec<Report>,
+}
+
+/// A line's running totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LineTotals {
+    pub granted: u64,
+    /// Units whose replies have left the peer.
+    pub served: u64,
+    /// Units given up unspent.
+    pub returned: u64,
 }
 
 /// The state of one line. It replaces the line's earlier requests, parked ones included.
@@ -29,51 +50,78 @@ pub struct Batch {
 pub struct Report {
     pub cap: CapId,
     pub line: LineId,
-    /// Units whose replies have left the peer.
-    pub served: u64,
-    /// Units given up unspent.
-    pub returned: u64,
+    pub totals: LineTotals,
     /// The granted total that would serve every read that waits.
     pub need: u64,
     /// The granted total that the peer would like, spare units included. At least `need`.
     pub want: u64,
     /// The reader's key, while the peer lacks the capability's terms. If it is not the holder's, the
     /// answer is [`Verdict::NotYours`] and nothing changes; otherwise the answer carries the terms.
-    pub claim: Option<Box<DeviceId>>,
+    pub reader: Option<Box<DeviceId>>,
 }
 
-/// What one committed log entry means for one run.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What the leader has to say to one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Notice {
     pub run: RunId,
-    /// The batch that this answers. `None` for a push: a recall, a revocation or a parked grant.
+    pub epoch: Epoch,
+    /// Counts the run's notices in this epoch from 1. With 0, only `epoch` and `status` are meant.
+    pub serial: u64,
+    /// The batch that this answers, if any.
     pub answers: Option<u64>,
-    /// The run may still settle its lines, but gets no more units and must stop.
-    pub superseded: bool,
+    /// Another notice follows once that batch is logged.
+    pub follows: bool,
+    /// The run's batches up to this one are committed, and all that they caused has been sent.
+    pub logged: u64,
+    /// How many devices the group has removed, so that the run can ask which.
+    pub removals: u64,
+    pub status: RunStatus,
+    pub advance: Option<Advance>,
     pub updates: Vec<Update>,
 }
 
-impl Notice {
-    /// Tells `run` that some device was removed, so that it asks which, and closes its connections.
-    pub fn of_removal(run: RunId) -> Self {
-        Self { run, answers: None, superseded: false, updates: Vec::new() }
-    }
-
-    /// Whether [`Self::of_removal`] made it.
-    pub fn is_of_removal(&self) -> bool {
-        *self == Self::of_removal(self.run)
-    }
+/// Whether a run may go on.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum RunStatus {
+    #[default]
+    Serving,
+    /// It may still settle its lines, but gets no more units and must stop.
+    Superseded,
+    /// The ledger has no record of it, so there is nothing to settle either.
+    Ended,
 }
 
-/// The ledger's view of one line.
+/// Units that a leader hands out before it has logged that, from credit that is already committed.
+///
+/// The run keeps this until it is logged. If the leader falls first, the run shows it to the next
+/// one, which can check the seal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Advance {
+    /// The batch that it answers.
+    pub sequence: u64,
+    pub lines: Vec<LineAdvance>,
+    /// A hash of the epoch, the run and the rest, under a key that only grantors have.
+    pub seal: [u8; 16],
+}
+
+/// One line's part of an [`Advance`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LineAdvance {
+    pub cap: CapId,
+    pub line: LineId,
+    pub before: LineTotals,
+    pub units: u8,
+}
+
+/// The leader's word on one line.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Update {
     pub cap: CapId,
     pub line: LineId,
-    /// Units granted to the line so far. The peer keeps the highest figure seen.
+    /// A committed total of the units granted to the line, or 0. The peer keeps the highest.
     pub granted: u64,
-    /// How many units the line may hold before it should stop asking for spare ones.
-    pub share: u8,
     pub verdict: Verdict,
     pub terms: Option<Arc<Terms>>,
 }
@@ -83,8 +131,7 @@ pub struct Update {
 pub enum Verdict {
     /// Carry on. The line's need, if it had one, is met.
     Open,
-    /// Some need is unmet because units are out. A push follows when they come back. A line whose
-    /// own spent units are unreported should report them.
+    /// Some need is unmet because units are out. More follow when they come back.
     Parked,
     /// Someone waits: report what was served, and give back what no read waits for.
     Recall,
@@ -94,10 +141,27 @@ pub enum Verdict {
     Revoked,
     /// The group never issued this id.
     Unknown,
-    /// The claim was not the holder's key.
+    /// The reader's key is not the holder's.
     NotYours,
     /// This peer does not serve the capability's share. Give everything back.
     NotAppointed,
+}
+
+impl LineTotals {
+    /// The totals of a line that has settled all that these have, and holds nothing.
+    pub fn emptied(self) -> Self {
+        Self { granted: self.settled(), ..self }
+    }
+
+    /// Units that have left the window.
+    pub fn settled(self) -> u64 {
+        self.served.saturating_add(self.returned)
+    }
+
+    /// Units that are still in the window.
+    pub fn held(self) -> u64 {
+        self.granted.saturating_sub(self.settled())
+    }
 }
 
 /// The part of a capability that never changes: all that a peer needs to judge a read.

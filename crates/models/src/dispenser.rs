@@ -133,7 +133,12 @@ pub struct State {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// The peer's batch reaches the leader of its epoch, whose policy asks for these amounts.
-    Batch { peer: usize, grant: u8, credit: u8, truthful: bool },
+    Batch {
+        peer: usize,
+        grant: u8,
+        credit: u8,
+        truthful: bool,
+    },
     Hear(Notice),
     Serve(usize),
     GiveBack(usize),

@@ -3,7 +3,8 @@
 use countdown_models::dispenser::{Bounds, Bug, Dispenser, EXACT, PROMISE_3, WINDOW_COVERS};
 use countdown_models::{counterexample, verify};
 
-const FAILOVER: Bounds = Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, liar: false };
+const FAILOVER: Bounds =
+    Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, liar: false };
 
 fn holds(bounds: Bounds) {
     println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));

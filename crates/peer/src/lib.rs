@@ -3,7 +3,7 @@
 mod lock;
 mod removals;
 mod session;
-mod till;
+mod shared_budget;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use countdown_budget::{Budget, Policy};
+use countdown_budget::Budget;
 pub use countdown_budget::{BudgetStats, Histogram};
 use countdown_content::Source;
 use countdown_model::command::{Command, Done, Whereabouts};
@@ -23,7 +23,7 @@ pub use lock::MachineLock;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
 use session::Session;
-use till::Till;
+use shared_budget::SharedBudget;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
@@ -66,7 +66,7 @@ pub struct PeerStats {
 
 struct Shared {
     group: Group,
-    till: Till,
+    budget: SharedBudget,
     source: Arc<dyn Source>,
     nudge: Notify,
     removals: Removals,
@@ -100,11 +100,10 @@ impl Peer {
             group.refills()
         };
         let (run, took) = register(&group, whereabouts, advertised).await?;
-        let mut budget = Budget::new(run, Policy::Adaptive);
-        budget.on_registered(took);
+        let budget = Budget::new(run, took);
         let shared = Arc::new(Shared {
             group: group.clone(),
-            till: Till::new(budget),
+            budget: SharedBudget::new(budget),
             source,
             nudge: Notify::new(),
             removals: Removals::default(),
@@ -114,7 +113,8 @@ impl Peer {
         });
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
         let pumped = shared.clone();
-        refilling.spawn_on(async move { pumped.till.pump(link, &pumped.removals).await }, &refills);
+        refilling
+            .spawn_on(async move { pumped.budget.pump(link, &pumped.removals).await }, &refills);
         let (told, asked) = (shared.clone(), group.clone());
         serving.spawn(async move { told.removals.follow(&asked).await });
         serving.spawn(accept(listener, shared.clone()));
@@ -133,7 +133,7 @@ impl Peer {
 
     /// Figures for operators.
     pub fn stats(&self) -> PeerStats {
-        let (budget, holding) = self.shared.till.with(|b, _| (b.stats().clone(), b.holding()));
+        let (budget, holding) = self.shared.budget.with(|b, _| (b.stats().clone(), b.holding()));
         PeerStats {
             budget,
             holding,
@@ -151,7 +151,7 @@ impl Peer {
     /// Returns when the run can serve no more, because another has taken over or the device was
     /// removed. Call [`Self::stop`].
     pub async fn ended(&self) -> Refusal {
-        let refusal = self.shared.till.closed().await;
+        let refusal = self.shared.budget.closed().await;
         // The ledger stops a run in the same words for both causes.
         loop {
             match self.group.query(Query::Myself).await {
@@ -164,11 +164,11 @@ impl Peer {
 
     /// Stops serving, gives back every unit, and tells the group that the run is over.
     pub async fn stop(mut self) {
-        let till = &self.shared.till;
-        till.with(|budget, now| budget.close(now, Refusal::NoPeer));
+        let budget = &self.shared.budget;
+        budget.with(|budget, now| budget.close(now, Refusal::NoPeer));
         self.serving.shutdown().await;
         let farewell = async {
-            while !till.with(|budget, _| budget.is_settled()) {
+            while !budget.with(|budget, _| budget.is_settled()) {
                 sleep(Duration::from_millis(2)).await;
             }
         };

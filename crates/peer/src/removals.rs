@@ -15,12 +15,18 @@ pub struct Removals {
 }
 
 impl Removals {
-    /// Call it when the ledger tells of a removal, or when such a notice may have been lost.
-    pub fn refresh(&self) {
+    /// Every notice says how many devices have been removed.
+    pub fn on_count(&self, removed: u64) {
+        if removed > self.keys.borrow().len() as u64 {
+            self.refresh();
+        }
+    }
+
+    fn refresh(&self) {
         self.outdated.notify_one();
     }
 
-    /// Fetches the rest of the list after each [`Self::refresh`].
+    /// Fetches the rest of the list whenever it is outdated.
     pub async fn follow(&self, group: &Group) {
         loop {
             self.outdated.notified().await;

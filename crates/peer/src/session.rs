@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::Shared;
-use crate::till::{Mail, Waiter};
+use crate::shared_budget::{Mail, Waiter};
 
 /// Replies are flushed once they pass this size. Each flush ends in a short TCP segment, so fewer
 /// are cheaper, for as long as the replies stay in the processor's cache.
@@ -127,7 +127,7 @@ impl Session {
         }
         let Self { connection, shared, mailbox, waiting, ready, loading, .. } = self;
         let reader = connection.remote;
-        shared.till.with(|budget, now| {
+        shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
                 let in_flight = waiting.len() + ready.len() + *loading;
                 match message {
@@ -157,7 +157,7 @@ impl Session {
                     ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
                         cut_off: budget.is_cut_off(now) || shared.group.is_cut_off(),
                     })?,
-                    ToPeer::Release { .. } => {}
+                    ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
                     ToPeer::Nudge => shared.nudge.notify_one(),
                 }
             }
@@ -228,7 +228,7 @@ impl Session {
             let body = answered.map(|()| body).map_err(refusal_of);
             let undelivered = mailbox.send(Mail::Loaded { id, unit, body }).err();
             if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
-                shared.till.with(|budget, now| budget.put_back(now, unit));
+                shared.budget.with(|budget, now| budget.put_back(now, unit));
             }
         });
     }
@@ -257,7 +257,7 @@ impl Session {
         if self.leaving.is_empty() && self.unspent.is_empty() {
             return;
         }
-        self.shared.till.with(|budget, now| {
+        self.shared.budget.with(|budget, now| {
             self.leaving.drain(..).for_each(|unit| budget.spend(now, unit));
             self.unspent.drain(..).for_each(|unit| budget.put_back(now, unit));
         });

@@ -12,10 +12,11 @@ use openraft::{ChangeMembers, Precondition, RaftMetrics};
 use tokio::time::timeout;
 
 use super::protocol::{Change, Request, Response};
-use super::removals::{Removal, Stage};
 use super::{Channel, Link};
+use crate::entry::Proposal;
 use crate::raft::{LogId, Membership, Types};
 use crate::recovery::{end_of, rule::Trust};
+use crate::removals::{Removal, Stage};
 use crate::replica::Replica;
 
 /// A group of five with two replacements under way.
@@ -165,7 +166,7 @@ impl Replica {
     }
 
     async fn record(&self, removal: Removal) -> Result<(), Refusal> {
-        self.raft.client_write(removal.proposal()).await.map(drop).map_err(|_| ASK_AGAIN)
+        self.raft.client_write(Proposal::Removal(removal)).await.map(drop).map_err(|_| ASK_AGAIN)
     }
 
     /// Fails if another grantor has led since `basis`, since that one may have barred the key.

@@ -3,7 +3,6 @@
 pub mod change;
 mod link;
 pub mod protocol;
-pub mod removals;
 pub mod server;
 mod tend;
 

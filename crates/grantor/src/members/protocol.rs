@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Endpoint, Hello, Roster};
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_storage::{Incoming, SnapshotInfo};
@@ -17,10 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::digest::rule::History;
-use crate::entry::{Bundle, Traffic};
+use crate::office::Relayed;
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
 use crate::recovery::rule::Report;
-use crate::shortcut::rule::Ticket;
 
 /// Sent ahead of the [`Opening`].
 pub const VERSION: u8 = 2;
@@ -75,8 +75,12 @@ pub enum Request {
     Vote(VoteRequest<Types>),
     /// `TookOver`.
     TakeOver(TransferLeaderRequest<Types>),
-    /// `Done`, once committed.
-    Forward(Traffic, Bundle),
+    /// `Executed`, once committed.
+    Command(DeviceId, RequestId, Command),
+    /// None. For the leader, from peers that are connected to the sender.
+    Batches(Vec<Relayed>),
+    /// None. From the leader, for peers that are connected to the receiver.
+    Notices(Vec<Relayed>),
     /// `Position`: one at or after everything that was acknowledged before this request.
     ReadIndex,
     /// `Changed`.
@@ -87,8 +91,6 @@ pub enum Request {
     Barrier,
     /// `Entries`, or `Compacted`.
     Entries { from: Position },
-    /// None. The sender made the entry `id` as leader, and has stored its log up to there.
-    Stored { ticket: Ticket, id: LogId },
     /// `Digests`.
     Digests,
 }
@@ -109,8 +111,8 @@ pub enum Response {
     /// The sender has a tombstone.
     Removed,
     Done,
-    /// With a ticket, the follower asks for [`Request::Stored`].
-    Appended(StreamAppendResult<Types>, Option<Ticket>),
+    Appended(StreamAppendResult<Types>),
+    Executed(Position, Result<Done, Refusal>),
     Voted(VoteResponse<Types>),
     TookOver(TransferLeaderResponse<Types>),
     Position(Position),

@@ -110,25 +110,18 @@ async fn serve_calls(
     let mut open = FuturesUnordered::new();
     let (mut checks, mut received) = (interval(SILENCE_LIMIT), None);
     checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    // A sender sees its bundles applied, so word of their commit can leave with the next pong.
-    let mut hurry = false;
     loop {
         let unsent = writer.pending();
-        hurry = unsent >= UNSENT_BYTES || (hurry && unsent > 0);
         let room = open.len() < OPEN_REQUESTS && unsent < UNSENT_BYTES;
         tokio::select! {
             biased;
-            Some(answer) = open.next(), if unsent < UNSENT_BYTES => {
-                hurry |= !matches!(answer, (_, Response::Done));
-                writer.push(&answer)?;
-            }
-            flushed = writer.flush(), if hurry => flushed?,
+            Some(answer) = open.next(), if unsent < UNSENT_BYTES => writer.push(&answer)?,
+            flushed = writer.flush(), if unsent > 0 => flushed?,
             message = reader.message::<(u64, Request)>(), if room => {
                 let (id, request) = message?;
                 let admitted = admit_member(node, group, from);
                 let surveys = matches!(request, Request::Report);
                 if (surveys || admitted.is_err()) && has_tombstone(node, from) {
-                    hurry = true;
                     writer.push(&(id, Response::Removed))?;
                     continue;
                 }
@@ -138,19 +131,16 @@ async fn serve_calls(
                     hear(replica, from, &request);
                 }
                 *beacons |= matches!(request, Request::Beacon { .. });
-                if matches!(request, Request::Beacon { .. } | Request::Stored { .. }) {
+                if matches!(request, Request::Beacon { .. } | Request::Batches(_) | Request::Notices(_)) {
                     continue;
                 }
                 let mut answer = Box::pin(async move {
                     let response = answer(node, replica.as_deref(), request).await;
                     (id, response.unwrap_or(Response::Declined))
                 });
-                // Taking each first step here hands appends and bundles on in their order.
+                // Taking each first step here hands appends and commands on in their order.
                 match unconstrained(&mut answer).now_or_never() {
-                    Some(answer) => {
-                        hurry = true;
-                        writer.push(&answer)?;
-                    }
+                    Some(answer) => writer.push(&answer)?,
                     None => open.push(answer),
                 }
             }
@@ -163,9 +153,9 @@ async fn serve_calls(
 }
 
 fn hear(replica: &Replica, from: DeviceId, request: &Request) {
-    match *request {
-        Request::Stored { ticket, id } => replica.shortcut.on_leader_stored(from, ticket, id),
-        Request::Report => replica.shortcut.on_report(),
+    match request {
+        Request::Batches(batches) => replica.core.office.on_relayed_batches(from, batches),
+        Request::Notices(notices) => replica.core.office.on_relayed_notices(notices),
         _ => {}
     }
     let (mut detector, now) = (replica.detector.lock(), Instant::now());
@@ -182,17 +172,23 @@ fn hear(replica: &Replica, from: DeviceId, request: &Request) {
 /// With no `replica`, the grantor is held back: it shows its disk, and takes part in nothing.
 async fn answer(node: &Node, replica: Option<&Replica>, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping | Request::Beacon { .. } | Request::Stored { .. } => Response::Done,
+        Request::Ping | Request::Beacon { .. } | Request::Batches(_) | Request::Notices(_) => {
+            Response::Done
+        }
         Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,
-        Request::Append(append) => replica?.append(append).await?,
+        Request::Append(append) => {
+            let result = replica?.raft.append_entries(append).await.ok()?;
+            Response::Appended(result.map_err(Into::into))
+        }
         Request::PreVote(vote) => Response::Voted(replica?.pre_vote(vote).await?),
         Request::Vote(vote) => Response::Voted(replica?.vote(vote).await?),
         Request::TakeOver(transfer) => {
             Response::TookOver(replica?.raft.handle_transfer_leader(transfer).await.ok()?)
         }
-        Request::Forward(traffic, bundle) => {
-            replica?.proposer.submit(traffic, bundle).await.then_some(Response::Done)?
+        Request::Command(by, id, command) => {
+            let (position, result) = replica?.execute_as_leader(by, id, command).await?;
+            Response::Executed(position, result)
         }
         Request::Digests => Response::Digests(replica?.core.digests.history()),
         Request::ReadIndex => Response::Position(replica?.read_index().await?),

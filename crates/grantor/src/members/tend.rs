@@ -9,10 +9,10 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::protocol::{self, Change, Opening};
-use super::removals::Stage;
 use crate::node::Node;
 use crate::raft;
 use crate::recovery::end_of;
+use crate::removals::Stage;
 use crate::replica::Replica;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);

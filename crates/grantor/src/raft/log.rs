@@ -15,11 +15,11 @@ use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
-use crate::members::removals::{Removal, Removals};
+use crate::entry::Proposal;
+use crate::removals::{Removal, Removals};
 use crate::state::{Head, State};
 
 /// How much of the log is read at once. More fits a frame only if it is one entry.
@@ -32,7 +32,6 @@ const SLOW_WRITE: Duration = Duration::from_millis(250);
 pub struct Log {
     pub store: Store,
     index: Arc<Mutex<Index>>,
-    stored: watch::Sender<Option<LogId>>,
 }
 
 /// What the snapshot and the entries say about the group's members, at one instant.
@@ -64,7 +63,7 @@ struct Index {
 impl Log {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
         let (store, condition) = Store::open(disk).await?;
-        let log = Self { store, index: Arc::default(), stored: watch::Sender::default() };
+        let log = Self { store, index: Arc::default() };
         match log.build_index(condition == Condition::Current).await {
             Ok(()) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
@@ -136,18 +135,6 @@ impl Log {
         })
     }
 
-    /// Whether it is known that no entry after `position` changes the members.
-    pub fn keeps_members_after(&self, position: Position) -> bool {
-        let index = self.index.lock();
-        index.purged.is_none_or(|purged| purged.index <= position)
-            && index.memberships.range(position + 1..).next().is_none()
-    }
-
-    /// The last entry of each append, once that is durable.
-    pub fn stored(&self) -> watch::Receiver<Option<LogId>> {
-        self.stored.subscribe()
-    }
-
     /// The highest term stored.
     pub fn term(&self) -> io::Result<u64> {
         let vote: Option<Vote> = self.register(Register::Vote)?;
@@ -199,7 +186,7 @@ impl Log {
         while let page = self.page(index.end..Position::MAX).await?
             && !page.is_empty()
         {
-            page.iter().try_for_each(|entry| index.push(entry))?;
+            page.iter().for_each(|entry| index.push(entry));
         }
         *self.index.lock() = index;
         self.clone().align_with_snapshot().await
@@ -217,7 +204,7 @@ pub async fn load_state(snapshot: &SnapshotFile) -> io::Result<State> {
 }
 
 impl Index {
-    fn push(&mut self, entry: &Entry) -> io::Result<()> {
+    fn push(&mut self, entry: &Entry) {
         let LogId { leader_id, index: position } = entry.log_id;
         if self.terms.last_key_value().is_none_or(|(_, term)| *term != leader_id.term) {
             self.terms.insert(position, leader_id.term);
@@ -225,9 +212,10 @@ impl Index {
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.insert(position, membership.clone());
         }
-        self.removals.extend(Removal::in_entry(entry)?.map(|removal| (position, removal)));
+        if let EntryPayload::Normal(Proposal::Removal(removal)) = &entry.payload {
+            self.removals.insert(position, removal.clone());
+        }
         self.end = position + 1;
-        Ok(())
     }
 
     fn id_at(&self, position: Position) -> Option<LogId> {
@@ -308,13 +296,9 @@ impl RaftLogStorage<Types> for Log {
         let encoded = entries.iter().map(|entry| Ok((entry.log_id.index, encode(entry)?.into())));
         let encoded = encoded.collect::<io::Result<Vec<_>>>()?;
         let mut index = self.index.lock();
-        entries.iter().try_for_each(|entry| index.push(entry))?;
-        let (started, stored) = (Instant::now(), self.stored.clone());
-        let last = entries.last().map(|entry| entry.log_id);
+        entries.iter().for_each(|entry| index.push(entry));
+        let started = Instant::now();
         self.store.append(encoded, move |result| {
-            if result.is_ok() {
-                stored.send_replace(last);
-            }
             flushed.io_completed(result);
             if started.elapsed() > SLOW_WRITE {
                 tracing::warn!("the disk took {:.0?} to store an entry", started.elapsed());

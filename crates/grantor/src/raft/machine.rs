@@ -14,13 +14,13 @@ use tokio::sync::watch;
 
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
-use crate::attached::Attached;
 use crate::digest::Digests;
-use crate::intake::Lane;
+use crate::entry::Proposal;
+use crate::office::Office;
 use crate::state::{Head, State};
 use crate::stats::Counters;
 
-/// What an entry takes in the log beyond its bundles' items, roughly.
+/// What an entry takes in the log beyond its contents, roughly.
 const ENTRY_BYTES: usize = 64;
 
 /// This replica's copy of the state, and all that applying an entry touches.
@@ -31,9 +31,7 @@ pub struct Core {
     pub roster: watch::Sender<Roster>,
     /// Bytes of log applied since the last snapshot.
     pub backlog: AtomicU64,
-    pub attached: Attached,
-    pub commands: Lane,
-    pub refills: Lane,
+    pub office: Office,
     pub counters: Arc<Counters>,
     pub digests: Digests,
     /// Why an entry could not be applied. openraft keeps only the text of such an error.
@@ -58,28 +56,30 @@ impl Core {
 
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let position = entry.log_id.index;
+        let proposal = if let EntryPayload::Normal(it) = &entry.payload { Some(it) } else { None };
         let mut state = self.state.write();
+        // The leader's answers need only the commit, so they do not wait for the work below.
+        if let Some(Proposal::Steps(steps)) = proposal
+            && state.ledger.is_next(steps)
+        {
+            self.office.on_commit(position, steps);
+        }
         self.digests.on_entry(entry, &state);
-        let mut effects = state.apply(entry).inspect_err(|error| {
+        state.apply(entry).inspect_err(|error| {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
         })?;
+        if let Some(Proposal::Epoch { token, .. }) = proposal {
+            self.office.on_epoch(*token, &state.ledger);
+        }
         self.position.send_replace(position);
         drop(state);
-        let mut bytes = ENTRY_BYTES;
-        match &entry.payload {
-            EntryPayload::Normal(proposal) => {
-                bytes += proposal.bundles.iter().map(|bundle| bundle.items.len()).sum::<usize>();
-            }
-            EntryPayload::Membership(_) => self.publish_roster(),
-            EntryPayload::Blank => {}
+        if matches!(entry.payload, EntryPayload::Membership(_)) {
+            self.publish_roster();
         }
-        self.counters.count_entry(bytes, &effects);
-        self.attached.deliver(position, effects.notices);
-        for bundle in &mut effects.bundles {
-            self.commands.on_applied(bundle);
-            self.refills.on_applied(bundle);
-        }
+        let bytes = ENTRY_BYTES + proposal.map_or(0, Proposal::bytes);
+        self.counters.entries.add(1);
+        self.counters.log_bytes.add(bytes as u64);
         self.backlog.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
@@ -90,9 +90,8 @@ impl Core {
         *current = state;
         self.position.send_replace(current.position());
         drop(current);
-        self.commands.reset();
-        self.refills.reset();
-        self.attached.break_all();
+        self.office.resign();
+        self.office.attached.break_all();
         self.publish_roster();
         self.backlog.store(0, Relaxed);
         self.counters.snapshots_received.add(1);
@@ -117,8 +116,7 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            // Word of the commit leaves first, so that the followers apply it meanwhile. Nor may a
-            // long run of entries keep beacons and pings from this thread.
+            // A long run of entries must not keep beacons and pings from this thread.
             tokio::task::yield_now().await;
             self.core.apply(&entry)?;
             if let Some(responder) = responder {

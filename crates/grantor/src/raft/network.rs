@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::future::BoxFuture;
-use futures::stream::{BoxStream, Stream, StreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -14,21 +15,22 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Snapshot, SnapshotFile, Types, Vote};
 use crate::members::protocol::{self, Opening, Request, Response};
 use crate::members::{Channel, Link, Members};
-use crate::shortcut::Tickets;
 
 const APPENDS_IN_FLIGHT: usize = 32;
+/// The longest that word of a commit waits for the next append to carry it.
+const HOLD: Duration = Duration::from_millis(10);
 
 type Reply<T> = Result<T, RPCError<Types>>;
 
-pub struct Dialer(pub Arc<Members>, pub Tickets);
+pub struct Dialer(pub Arc<Members>);
 
 pub struct Client {
     members: Arc<Members>,
-    tickets: Tickets,
     to: Endpoint,
     /// Where appends go. Heartbeats stay clear of entries, since queries wait for them.
     appends: Channel,
@@ -38,7 +40,6 @@ impl Dialer {
     fn client(&self, device: DeviceId, address: &str, appends: Channel) -> Client {
         Client {
             members: self.0.clone(),
-            tickets: self.1.clone(),
             to: Endpoint { device, address: address.into() },
             appends,
         }
@@ -63,14 +64,9 @@ impl Client {
         link: &Link,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Reply<AppendResult<Types>>> + use<> {
-        let (to, tickets) = (self.to.device, self.tickets.clone());
         let response = link.call(Request::Append(request));
         async move {
-            let Some(Response::Appended(result, ticket)) = response.await else {
-                tickets.set(to, None);
-                return Err(no_answer());
-            };
-            tickets.set(to, ticket);
+            let Some(Response::Appended(result)) = response.await else { return Err(no_answer()) };
             Ok(result.map_err(Into::into))
         }
     }
@@ -116,7 +112,7 @@ impl RaftNetworkV2<Types> for Client {
     {
         let link = self.members.link(self.to.device, self.appends);
         let results = link.ok_or_else(no_answer).map(|link| {
-            (self.tickets.thin(self.to.device, requests))
+            thin(requests)
                 .map(move |request| self.append(&link, request))
                 .buffered(APPENDS_IN_FLIGHT)
                 .boxed()
@@ -165,6 +161,24 @@ impl RaftNetworkV2<Types> for Client {
             _ => Err(no_answer()),
         }
     }
+}
+
+/// Leaves out each append that only names a commit, if a later commit is on its way to replace it.
+/// Under load those are half of all appends.
+fn thin<S>(appends: S) -> impl Stream<Item = S::Item>
+where
+    S: Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+{
+    stream::unfold(appends.fuse(), |mut appends| async {
+        let (mut append, until) = (appends.next().await?, Instant::now() + HOLD);
+        while append.entries.is_empty()
+            && append.prev_log_id > append.leader_commit
+            && let Ok(Some(next)) = timeout_at(until, appends.next()).await
+        {
+            append = next;
+        }
+        Some((append, appends))
+    })
 }
 
 fn no_answer() -> RPCError<Types> {

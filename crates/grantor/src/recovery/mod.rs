@@ -11,11 +11,11 @@ use countdown_storage::Condition;
 use tokio::time::{sleep, timeout};
 
 use crate::members::protocol::{Request, Response};
-use crate::members::removals::Stage;
 use crate::members::{Channel, Members};
 use crate::node::Node;
 use crate::raft::log::{Log, Outline};
 use crate::raft::{self, LogId};
+use crate::removals::Stage;
 use rule::{LogEnd, Obstacle, Report, Round, Step, Trust};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);

@@ -10,16 +10,21 @@ use std::collections::BTreeSet;
 use countdown_model::command::{Version, Whereabouts};
 use countdown_model::query::{AuditAction, Units};
 
+use countdown_model::refill::LineTotals;
+
 use crate::audit::{Row, Trail};
-use crate::caps::{Cap, Caps, Subtree};
+use crate::caps::{Cap, Caps};
 use crate::command::Call;
+use crate::counts::{Counts, Subtree};
 use crate::devices::{Device, DeviceRef, Devices, Invitation};
 use crate::format2 as old;
+use crate::lines::LineKey;
 use crate::quotas::Owned;
 use crate::routes::Mirrors;
 use crate::runs::Run;
 use crate::scopes::{Scopes, Stored};
 use crate::shares::{Share, Shares};
+use crate::steps::Effects;
 use crate::table::Slot;
 use crate::{Ledger, Totals};
 
@@ -55,7 +60,8 @@ fn finish_removals(new: &mut Ledger) {
     for device in new.devices.removed.clone() {
         // Only a restore that trusted nobody leaves no administrator.
         let admin = new.remaining_admin(0, device);
-        let mut call = upgrade_call(new, admin.unwrap_or(device));
+        let effects = &mut Effects::default();
+        let mut call = upgrade_call(new, admin.unwrap_or(device), effects);
         let shares = new.pass_on_shares(&call, device, admin);
         new.end_access(&mut call, device, &shares);
     }
@@ -63,18 +69,19 @@ fn finish_removals(new: &mut Ledger) {
 
 /// Format 2 left a mirror its capabilities for paths that it was no longer appointed to.
 fn finish_narrowings(new: &mut Ledger) {
-    let records = new.caps.records().filter(|(_, cap)| cap.for_mirror && !cap.revoked);
+    let records = new.caps.records().filter(|(_, cap)| cap.for_mirror && !cap.is_revoked());
     for (share, peer) in records.map(|(_, cap)| (cap.share, cap.holder)).collect::<BTreeSet<_>>() {
-        let mut call = upgrade_call(new, new.shares[share].publisher);
+        let effects = &mut Effects::default();
+        let mut call = upgrade_call(new, new.shares[share].publisher, effects);
         new.revoke_beyond_appointment(&mut call, share, peer);
     }
 }
 
-/// Its audit rows get the place and time of the last one. No peer is connected to hear its pushes.
-fn upgrade_call(new: &Ledger, by: DeviceRef) -> Call {
+/// Its audit rows get the place and time of the last one. No peer is connected to hear of it.
+fn upgrade_call<'a>(new: &Ledger, by: DeviceRef, effects: &'a mut Effects) -> Call<'a> {
     let last = new.audit.rows_from(new.audit.next_row.saturating_sub(1)).next();
     let (position, at_unix_ms) = last.map_or((0, 0), |(_, row)| (row.position, row.at_unix_ms));
-    Call { position, at_unix_ms, by, outbox: Default::default() }
+    Call { position, at_unix_ms, by, effects }
 }
 
 /// Puts each unit of a leaf's window on a line. A line that had no seat keeps its own. The rest
@@ -101,9 +108,11 @@ fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Ledger) {
 
 /// Opens a line that holds units which the counts already show as outstanding.
 fn place(new: &mut Ledger, leaf: Slot, run: Slot, id: u64, settled: (u64, u64), held: u64) {
-    let at = new.open_line(leaf, run, id, settled);
-    new.line_mut(at).granted += held;
-    new.runs[run].holding += held;
+    let totals = LineTotals { granted: 0, served: settled.0, returned: settled.1 };
+    new.add_to_line(LineKey { leaf, run, id }, totals, |new, at| {
+        new.caps.restore_line(at, held);
+        held
+    });
     new.totals.outstanding += held;
 }
 
@@ -118,6 +127,7 @@ fn run(old: &old::runs::Run) -> Run {
         holding: 0,
         leaves: Vec::new(),
         vacant: Vec::new(),
+        enrolment: Default::default(),
     }
 }
 
@@ -144,21 +154,21 @@ fn cap(old: &old::caps::Cap) -> Cap {
         scope: old.scope,
         for_mirror: old.for_mirror,
         pooled: old.pooled,
-        revoked: old.revoked,
         leaves: old.leaves,
-        units: Units { granted, free, delegated, outstanding, served, forfeited, returned },
-        delegated_to_collected: old.delegated_to_collected,
-        own_served: old.own_served,
-        window: old.window,
         children: old.children,
         audit_row: old.audit_row,
-        subtree: Subtree {
-            live: old.subtree.live,
-            served: old.subtree.served,
-            outstanding: old.subtree.outstanding,
-            revoked_outstanding: old.subtree.revoked_outstanding,
-        },
-        ..Cap::default()
+        published_unix_ms: 0,
+        counts: Counts::restored(
+            old.revoked,
+            Units { granted, free, delegated, outstanding, served, forfeited, returned },
+            Subtree {
+                live: old.subtree.live,
+                served: old.subtree.served,
+                outstanding: old.subtree.outstanding,
+                revoked_outstanding: old.subtree.revoked_outstanding,
+            },
+            [old.delegated_to_collected, old.own_served],
+        ),
     }
 }
 

@@ -5,19 +5,10 @@
 //! that holds it, even if that entry never commits.
 
 use std::collections::BTreeMap;
-use std::io;
 
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use countdown_wire::decode;
-use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-
-use crate::entry::{Bundle, Proposal};
-use crate::raft::Entry;
-
-/// Marks a [`Proposal`] whose only bundle holds a [`Removal`].
-const FORMAT: u8 = 0x80;
 
 /// How far the removal of one key has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,25 +30,6 @@ pub enum Stage {
 /// The latest [`Removal`] of each key. Part of the replicated state, and so of every snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Removals(BTreeMap<DeviceId, Removal>);
-
-impl Removal {
-    /// The removal that `entry` records, if it records one.
-    pub fn in_entry(entry: &Entry) -> io::Result<Option<Self>> {
-        match &entry.payload {
-            EntryPayload::Normal(Proposal { format: FORMAT, bundles }) => {
-                let bundle = bundles.first().ok_or(io::ErrorKind::InvalidData)?;
-                Ok(Some(decode(&bundle.items)?.0))
-            }
-            _ => Ok(None),
-        }
-    }
-
-    pub fn proposal(&self) -> Proposal {
-        let items = postcard::to_stdvec(self).expect("a removal is plain data").into();
-        let bundle = Bundle { lane: 0, serial: 0, floor: 0, at_unix_ms: 0, items };
-        Proposal { format: FORMAT, bundles: vec![bundle] }
-    }
-}
 
 impl Removals {
     /// A tombstone is final.

@@ -40,23 +40,23 @@ impl Mail {
     }
 }
 
-pub struct Till {
-    drawer: Mutex<Drawer>,
+pub struct SharedBudget {
+    locked: Mutex<Locked>,
     epoch: Instant,
     pump: Notify,
     closed: watch::Sender<Option<Refusal>>,
 }
 
-struct Drawer {
+struct Locked {
     budget: Budget<Waiter>,
     /// When the pump will next look by itself.
     pump_at: Time,
 }
 
-impl Till {
+impl SharedBudget {
     pub fn new(budget: Budget<Waiter>) -> Self {
         Self {
-            drawer: Mutex::new(Drawer { budget, pump_at: Time::ZERO }),
+            locked: Mutex::new(Locked { budget, pump_at: Time::ZERO }),
             epoch: Instant::now(),
             pump: Notify::new(),
             closed: watch::Sender::new(None),
@@ -65,12 +65,12 @@ impl Till {
 
     /// Runs `action` on the budget, then wakes whoever it concerns.
     pub fn with<T>(&self, action: impl FnOnce(&mut Budget<Waiter>, Time) -> T) -> T {
-        let mut drawer = self.drawer.lock();
+        let mut locked = self.locked.lock();
         let now = self.epoch.elapsed();
-        let result = action(&mut drawer.budget, now);
-        deliver(&mut drawer.budget, now);
-        if drawer.budget.poll_timeout().is_some_and(|at| at < drawer.pump_at) {
-            drawer.pump_at = Time::ZERO;
+        let result = action(&mut locked.budget, now);
+        deliver(&mut locked.budget, now);
+        if locked.budget.poll_timeout().is_some_and(|at| at < locked.pump_at) {
+            locked.pump_at = Time::ZERO;
             self.pump.notify_one();
         }
         result
@@ -86,8 +86,7 @@ impl Till {
     /// Feeds the budget its notices and its time, and sends its batches.
     pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
         let mut timer = pin!(sleep_until(self.epoch));
-        // A new run has heard nothing yet, like one whose link has moved.
-        let mut event = Some(RefillEvent::Moved);
+        let mut event = None;
         loop {
             let wake = self.turn(event, &mut link, removals).map(|at| self.epoch + at);
             if let Some(wake) = wake.filter(|wake| *wake != timer.deadline()) {
@@ -108,16 +107,15 @@ impl Till {
         link: &mut RefillLink,
         removals: &Removals,
     ) -> Option<Time> {
-        let Drawer { budget, pump_at } = &mut *self.drawer.lock();
+        let Locked { budget, pump_at } = &mut *self.locked.lock();
         let now = self.epoch.elapsed();
         for event in first.into_iter().chain(std::iter::from_fn(|| link.try_next())) {
             match event {
-                RefillEvent::Notice(notice) if notice.is_of_removal() => removals.refresh(),
-                RefillEvent::Notice(notice) => budget.handle_notice(now, notice),
-                RefillEvent::Moved => {
-                    budget.resynchronise(now);
-                    removals.refresh();
+                RefillEvent::Notice(notice) => {
+                    removals.on_count(notice.removals);
+                    budget.handle_notice(now, notice);
                 }
+                RefillEvent::Moved => budget.resynchronise(now),
             }
         }
         deliver(budget, now);

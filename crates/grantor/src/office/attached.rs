@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countdown_model::group::FromGrantor;
-use countdown_model::refill::Notice;
+use countdown_model::refill::{Epoch, Notice};
 use countdown_model::{DeviceId, Position, RunId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -52,20 +52,25 @@ impl Attached {
         }
     }
 
-    /// Passes on the notices whose runs are attached here.
-    pub fn deliver(&self, position: Position, notices: Vec<(DeviceId, Notice)>) {
-        let mut runs = self.0.lock();
-        for (device, notice) in notices {
-            let key = (notice.run, device);
-            let Some(outbox) = runs.get(&key) else { continue };
-            if outbox.notices.try_send(FromGrantor::Notice { position, notice }).is_err() {
-                outbox.broken.notify_one();
-                runs.remove(&key);
-            }
+    /// Passes a notice on, if its run is attached here.
+    pub fn deliver(&self, device: DeviceId, position: Position, notice: Notice) {
+        let (mut runs, key) = (self.0.lock(), (notice.run, device));
+        let Some(outbox) = runs.get(&key) else { return };
+        if outbox.notices.try_send(FromGrantor::Notice { position, notice }).is_err() {
+            outbox.broken.notify_one();
+            runs.remove(&key);
         }
     }
 
-    /// For when this replica has skipped entries, and so their notices.
+    /// Tells every run that a leader has taken office, so that it reports to that one.
+    pub fn announce(&self, epoch: Epoch) {
+        let runs: Vec<_> = self.0.lock().keys().copied().collect();
+        for (run, device) in runs {
+            self.deliver(device, epoch, Notice { run, epoch, ..Notice::default() });
+        }
+    }
+
+    /// For when this replica has skipped entries, and so perhaps an epoch.
     pub fn break_all(&self) {
         std::mem::take(&mut *self.0.lock()).values().for_each(|outbox| outbox.broken.notify_one());
     }
@@ -83,8 +88,8 @@ mod tests {
 
     const PEER: DeviceId = DeviceId([1; 32]);
 
-    fn notices(count: usize) -> Vec<(DeviceId, Notice)> {
-        vec![(PEER, Notice { run: 5, answers: None, superseded: false, updates: vec![] }); count]
+    fn deliver(attached: &Attached, count: usize) {
+        (0..count).for_each(|_| attached.deliver(PEER, 1, Notice { run: 5, ..Notice::default() }));
     }
 
     #[test]
@@ -93,7 +98,7 @@ mod tests {
         let ((own, own_notices), (thief, stolen)) = (Outbox::new(1), Outbox::new(2));
         attached.attach(PEER, 5, &own);
         attached.attach(DeviceId([2; 32]), 5, &thief);
-        attached.deliver(1, notices(1));
+        deliver(&attached, 1);
         assert_eq!((own_notices.len(), stolen.len()), (1, 0));
     }
 
@@ -104,7 +109,7 @@ mod tests {
         attached.attach(PEER, 5, &new);
         attached.attach(PEER, 5, &old);
         attached.detach(PEER, 5, &old);
-        attached.deliver(1, notices(1));
+        deliver(&attached, 1);
         assert_eq!(new_notices.len(), 1);
     }
 
@@ -113,9 +118,9 @@ mod tests {
         let attached = Attached::default();
         let (outbox, _unread) = Outbox::new(1);
         attached.attach(PEER, 5, &outbox);
-        attached.deliver(1, notices(UNSENT_NOTICES));
+        deliver(&attached, UNSENT_NOTICES);
         assert!(outbox.broken.notified().now_or_never().is_none());
-        attached.deliver(2, notices(1));
+        deliver(&attached, 1);
         assert!(outbox.broken.notified().now_or_never().is_some());
     }
 }

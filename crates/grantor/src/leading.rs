@@ -1,0 +1,84 @@
+//! Connects the [`Office`](crate::office::Office) to Raft and to the other grantors.
+
+use std::time::Duration;
+
+use countdown_model::DeviceId;
+use countdown_model::command::{Command, RequestId};
+use futures::stream::{FuturesUnordered, StreamExt};
+use openraft::impls::ProgressResponder;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::entry::Proposal;
+use crate::members::Channel;
+use crate::members::protocol::Request;
+use crate::office::{Executed, Relayed};
+use crate::replica::Replica;
+
+/// Credit and enrolments end after one to two times this long without use.
+const IDLE: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub async fn hold_office_while_leading(&self) {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = leaders.borrow_and_update().map(|leader| leader.device);
+            let term = async {
+                self.hold_office().await;
+                self.core.office.resign();
+                sleep(self.retry_pause()).await;
+            };
+            tokio::select! {
+                biased;
+                _ = leaders.changed() => self.core.office.resign(),
+                () = term, if leader == Some(self.members.me()) => {}
+            }
+        }
+    }
+
+    /// `None` if this replica is not the leader, or the command may not have committed.
+    pub async fn execute_as_leader(
+        &self,
+        by: DeviceId,
+        id: RequestId,
+        command: Command,
+    ) -> Option<Executed> {
+        let past_log = || self.log.last().map_or(0, |last| last.index) + 1;
+        self.core.office.execute((by, id, command), past_log).await
+    }
+
+    pub async fn send_relayed(&self) {
+        let office = &self.core.office;
+        loop {
+            let (waiting, request): (_, fn(Vec<Relayed>) -> Request) = tokio::select! {
+                biased;
+                notices = office.notices.take() => (notices, Request::Notices),
+                batches = office.batches.take() => (batches, Request::Batches),
+            };
+            for (to, frames) in waiting {
+                self.members.link(to, Channel::Refills).inspect(|link| link.tell(request(frames)));
+            }
+        }
+    }
+
+    /// Begins an epoch, and logs its entries until one fails. The ledger would leave out the rest.
+    async fn hold_office(&self) -> Option<()> {
+        let (office, network) = (&self.core.office, &self.members.network);
+        let (token, key) = (network.random(), std::array::from_fn(|_| network.random() as u8));
+        office.stand(token);
+        self.raft.client_write(Proposal::Epoch { token, key }).await.ok()?;
+        let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
+        idle.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some(applied) = in_flight.next() => matches!(applied, Ok(Ok(_))).then_some(())?,
+                _ = idle.tick() => office.release_idle(),
+                steps = office.next_entry() => {
+                    let (responder, applied) = ProgressResponder::complete_only();
+                    self.raft.client_write_ff(Proposal::Steps(steps?), Some(responder)).await.ok()?;
+                    in_flight.push(applied);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Where the leader decides on batches and commands, and where their answers wait for the commit.
+//!
+//! A connection's task calls the [`Allocator`] itself, under one lock, so an advance costs no change
+//! of thread. The only queue is the allocator's open entry, which [`Office::next_entry`] empties.
+
+mod attached;
+mod pace;
+mod relay;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::group::{FromGrantor, ToGrantor};
+use countdown_model::refill::{Batch, Notice};
+use countdown_model::{DeviceId, Position, Refusal, RunId};
+use countdown_wire::decode;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use crate::stats::Counters;
+use attached::Attached;
+pub use attached::Outbox;
+use pace::Pace;
+use relay::Relay;
+pub use relay::Relayed;
+
+/// With this much uncommitted, commands wait. With eight times as much, batches are dropped.
+const UNCOMMITTED_BYTES: usize = 2 << 20;
+
+/// A command's result, and the position of its entry.
+pub type Executed = (Position, Result<Done, Refusal>);
+
+pub struct Office {
+    pub attached: Attached,
+    /// On their way to the leader, and to followers.
+    pub batches: Relay,
+    pub notices: Relay,
+    holder: Mutex<Holder>,
+    /// An entry may be due.
+    due: Notify,
+    /// An entry has committed, or the holder has changed.
+    progress: Notify,
+    clock: fn() -> u64,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+enum Holder {
+    #[default]
+    Another,
+    /// This replica has proposed an epoch with this token.
+    Candidate(u64),
+    This(Box<Term>),
+}
+
+/// One epoch of this replica.
+struct Term {
+    allocator: Allocator,
+    /// That of its latest committed entry.
+    position: Position,
+    pace: Pace,
+    /// Commands' results, by the serial of the entry that they wait for.
+    results: VecDeque<(u64, Result<Done, Refusal>, oneshot::Sender<Executed>)>,
+    /// The follower that each run is connected to, unless it is connected here.
+    via: BTreeMap<(RunId, DeviceId), DeviceId>,
+    out: Vec<(DeviceId, Notice)>,
+}
+
+impl Office {
+    pub fn new(clock: fn() -> u64, counters: Arc<Counters>) -> Self {
+        let (attached, batches, notices, holder, due, progress) = Default::default();
+        Self { attached, batches, notices, holder, due, progress, clock, counters }
+    }
+
+    /// Takes office once the epoch that is about to be proposed with `token` is applied.
+    pub fn stand(&self, token: u64) {
+        self.hand_to(Holder::Candidate(token));
+    }
+
+    /// Forgets all that is uncommitted. Those who waited for it ask again.
+    pub fn resign(&self) {
+        self.hand_to(Holder::Another);
+    }
+
+    /// `ledger` has just begun the epoch that was proposed with `token`.
+    pub fn on_epoch(&self, token: u64, ledger: &Ledger) {
+        if matches!(*self.holder.lock(), Holder::Candidate(own) if own == token) {
+            let (allocator, position) = (Allocator::new(ledger.clone()), ledger.epoch());
+            let (pace, results, via, out) = Default::default();
+            let term = Term { allocator, position, pace, results, via, out };
+            self.hand_to(Holder::This(Box::new(term)));
+        } else if matches!(*self.holder.lock(), Holder::This(_)) {
+            self.resign();
+        }
+        self.attached.announce(ledger.epoch());
+    }
+
+    /// `steps` have committed at `position`, and are the ledger's next.
+    pub fn on_commit(&self, position: Position, steps: &Steps) {
+        self.with_term(|term| {
+            assert_eq!(steps.epoch, term.allocator.epoch(), "a later epoch ends a term");
+            term.position = position;
+            term.pace.on_commit(Instant::now());
+            term.allocator.on_commit(&mut term.out);
+            while let Some((_, result, reply)) =
+                term.results.pop_front_if(|(serial, ..)| *serial <= steps.serial)
+            {
+                let _ = reply.send((position, result));
+            }
+        });
+        self.progress.notify_waiters();
+    }
+
+    /// Answers a batch that came from the follower `via`, or directly. Returns whether this replica
+    /// holds office.
+    pub fn refill(&self, by: DeviceId, batch: &Batch, via: Option<DeviceId>) -> bool {
+        let refill = |term: &mut Term| {
+            let has_room = term.allocator.uncommitted_bytes() < 8 * UNCOMMITTED_BYTES;
+            if has_room && term.allocator.refill(by, batch, &mut term.out) {
+                match via {
+                    Some(follower) => term.via.insert((batch.run, by), follower),
+                    None => term.via.remove(&(batch.run, by)),
+                };
+            }
+            let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
+            self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
+            self.counters.batches.add(1);
+            self.counters.reports.add(batch.reports.len() as u64);
+        };
+        self.with_term(refill).is_some()
+    }
+
+    /// Applies a command, and waits for its commit. `None` if that may never come. `position` must
+    /// give one beyond the end of the log.
+    pub async fn execute(
+        &self,
+        (by, id, command): (DeviceId, RequestId, Command),
+        position: impl Fn() -> Position,
+    ) -> Option<Executed> {
+        loop {
+            let progress = self.progress.notified();
+            match &*self.holder.lock() {
+                Holder::Another => return None,
+                Holder::This(term) if term.allocator.uncommitted_bytes() < UNCOMMITTED_BYTES => {
+                    break;
+                }
+                _ => {}
+            }
+            progress.await;
+        }
+        let (reply, replied) = oneshot::channel();
+        self.with_term(|term| {
+            let request =
+                Request { position: position(), at_unix_ms: (self.clock)(), by, id, command };
+            let (serial, result) = term.allocator.command(request, &mut term.out);
+            term.results.push_back((serial, result, reply));
+            term.pace.hurry();
+            self.counters.commands.add(1);
+        });
+        replied.await.ok()
+    }
+
+    pub fn on_relayed_batches(&self, from: DeviceId, batches: &[Relayed]) {
+        for Relayed { device, frame, .. } in batches {
+            if let Ok((ToGrantor::Refill(batch), _)) = decode(frame) {
+                self.refill(*device, &batch, Some(from));
+            }
+        }
+    }
+
+    pub fn on_relayed_notices(&self, notices: &[Relayed]) {
+        for Relayed { device, frame, .. } in notices {
+            if let Ok((FromGrantor::Notice { position, notice }, _)) = decode(frame) {
+                self.attached.deliver(*device, position, notice);
+            }
+        }
+    }
+
+    /// See [`Allocator::release_idle`].
+    pub fn release_idle(&self) {
+        self.with_term(|Term { allocator, via, out, .. }| {
+            allocator.release_idle(out);
+            via.retain(|(run, device), _| allocator.knows(*device, *run));
+        });
+    }
+
+    /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
+    pub async fn next_entry(&self) -> Option<Steps> {
+        loop {
+            let now = Instant::now();
+            let due_at = match &mut *self.holder.lock() {
+                Holder::This(term) => match term.due_at(now) {
+                    Some(at) if at <= now => {
+                        term.pace.on_send(now);
+                        return term.allocator.take_entry();
+                    }
+                    due_at => due_at,
+                },
+                _ => return None,
+            };
+            tokio::select! {
+                biased;
+                () = self.due.notified() => {}
+                () = tokio::time::sleep_until(due_at.unwrap_or(now)), if due_at.is_some() => {}
+            }
+        }
+    }
+
+    pub fn parked(&self) -> usize {
+        self.with_term(|term| term.allocator.parked()).unwrap_or(0)
+    }
+
+    /// Runs `action`, and then sends what it has caused. The lock keeps each run's notices in order.
+    fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> Option<T> {
+        let Holder::This(term) = &mut *self.holder.lock() else { return None };
+        let now = Instant::now();
+        let was_due_at = term.due_at(now);
+        let result = action(term);
+        let position = term.position;
+        for (device, notice) in term.out.drain(..) {
+            match (term.via.get(&(notice.run, device)), notice.run) {
+                (None, _) => self.attached.deliver(device, position, notice),
+                (Some(follower), run) => {
+                    let frame = postcard::to_stdvec(&FromGrantor::Notice { position, notice });
+                    self.notices.push(*follower, device, run, frame.unwrap_or_default().into());
+                }
+            }
+        }
+        // Timers are coarse, so an arrival also sends what has fallen due.
+        let due_at = term.due_at(now);
+        if due_at.is_some_and(|at| at <= now || due_at != was_due_at) {
+            self.due.notify_one();
+        }
+        Some(result)
+    }
+
+    fn hand_to(&self, holder: Holder) {
+        let last = std::mem::replace(&mut *self.holder.lock(), holder);
+        self.due.notify_one();
+        self.progress.notify_waiters();
+        drop(last);
+    }
+}
+
+impl Term {
+    fn due_at(&self, now: Instant) -> Option<Instant> {
+        self.allocator.has_entry().then(|| self.pace.next_at(now))?
+    }
+}

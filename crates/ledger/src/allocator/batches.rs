@@ -1,0 +1,239 @@
+//! Answering one run's batch.
+
+use std::hint::black_box;
+use std::sync::Arc;
+
+use countdown_model::limits::LINES_HELD;
+use countdown_model::refill::{Batch, LineAdvance, Notice, Report, RunStatus, Update, Verdict};
+use countdown_model::{DeviceId, RunId, ShareId};
+
+use super::Allocator;
+use super::outbox::Out;
+use super::parking::Wish;
+use crate::lines::{LineKey, MAX_TOTAL};
+use crate::steps::Step;
+use crate::table::{Found, Slot};
+
+/// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
+const LINES_PER_RUN: usize = 8;
+/// Leaves whose records fit the first-level cache together.
+const WARMED_TOGETHER: usize = 32;
+
+/// The run whose batch is being answered, and the answer so far.
+struct Reporter {
+    run: Slot,
+    id: RunId,
+    near: bool,
+    /// Its device had room for more lines when the batch began.
+    may_open: bool,
+    /// The share last asked about, and whether the run may serve it.
+    appointed: Option<(ShareId, bool)>,
+    advanced: Vec<LineAdvance>,
+    at_once: Vec<Update>,
+    follows: bool,
+}
+
+impl Allocator {
+    /// Takes in a batch that `by` sent, and appends the notices that can leave at once. Returns
+    /// `false` for a batch that is repeated or overtaken, which changes nothing and gets no answer.
+    pub fn refill(&mut self, by: DeviceId, batch: &Batch, out: &mut Out) -> bool {
+        let (id, epoch) = (batch.run, self.epoch());
+        if batch.epoch != epoch {
+            out.push((by, Notice { run: id, epoch, ..Notice::default() }));
+            return true;
+        }
+        let Some(run) = self.ledger.run_of(by, id) else {
+            self.outbox.tell_ended(by, id);
+            return true;
+        };
+        let record = &self.ledger.runs[run];
+        if batch.sequence <= record.sequence {
+            return false;
+        }
+        let superseded = record.superseded;
+        let runs = self.ledger.devices[record.device].runs.iter();
+        let open: usize = runs.map(|run| self.ledger.runs[*run].open_lines()).sum();
+        let mut reporter = Reporter {
+            run,
+            id,
+            near: batch.near,
+            may_open: open + self.parking.count_of(id) < LINES_HELD,
+            appointed: None,
+            advanced: Vec::new(),
+            at_once: Vec::new(),
+            follows: batch.confirm || superseded,
+        };
+        self.outbox.meet(id, by, record.sequence);
+        self.book_claims(run, batch);
+        self.log(&Step::Batch { run, sequence: batch.sequence });
+        let first_entry = self.outbox.serial();
+        self.wake_freed();
+        for reports in batch.reports.chunks(WARMED_TOGETHER) {
+            self.warm(reports);
+            reports.iter().for_each(|report| self.report(&mut reporter, report));
+        }
+        // A successor takes a logged sequence to mean that all of that batch's advance is logged.
+        if self.outbox.serial() != first_entry {
+            self.withhold_advance(&mut reporter);
+        }
+
+        let Reporter { advanced, at_once: updates, follows, .. } = reporter;
+        let word = self.outbox.after_commit(id);
+        (word.logged, word.confirm) = (batch.sequence, word.confirm || follows);
+        word.status = if superseded { RunStatus::Superseded } else { word.status };
+        let advance = Some(advanced).filter(|lines| !lines.is_empty());
+        let advance = advance.map(|lines| self.dispenser.seal(epoch, id, batch.sequence, lines));
+        let answers = Some(batch.sequence);
+        let answer = Notice { run: id, answers, follows, advance, updates, ..Notice::default() };
+        self.outbox.send(answer, out);
+        self.follow_up(out);
+        true
+    }
+
+    /// Logs the advances that an earlier leader gave the run, and did not live to commit.
+    fn book_claims(&mut self, run: Slot, batch: &Batch) {
+        if !self.ledger.owes_claims(run) {
+            return;
+        }
+        let epoch = self.ledger.runs[run].enrolment.epoch;
+        let mut booked = self.ledger.runs[run].sequence;
+        for advance in &batch.claims {
+            if advance.sequence <= booked || !self.dispenser.is_genuine(epoch, batch.run, advance) {
+                continue;
+            }
+            booked = advance.sequence;
+            for &LineAdvance { cap, line: id, before, units } in &advance.lines {
+                if let Found::At(leaf) = self.ledger.caps.find(cap) {
+                    self.log(&Step::Claim { line: LineKey { leaf, run, id }, before, units });
+                }
+            }
+        }
+    }
+
+    /// Reads the records of the reports' leaves. Changing one is a chain of cache misses between
+    /// atomic operations. Here nothing comes in between, so the misses overlap.
+    fn warm(&self, reports: &[Report]) {
+        for report in reports {
+            if let Found::At(leaf) = self.ledger.caps.find(report.cap) {
+                let cap = &self.ledger.caps[leaf];
+                black_box((cap.units(), cap.holder, cap.lines().first().map(|line| line.totals)));
+            }
+        }
+    }
+
+    fn report(&mut self, reporter: &mut Reporter, report: &Report) {
+        let Report { cap, totals: reported, need, want, .. } = *report;
+        let bare = |verdict| Update { cap, line: report.line, granted: 0, verdict, terms: None };
+        let leaf = match self.ledger.caps.find(cap) {
+            Found::At(leaf) => leaf,
+            Found::Removed => return self.hold(reporter, bare(Verdict::Revoked)),
+            Found::NeverIssued => return self.hold(reporter, bare(Verdict::Unknown)),
+        };
+        let line = LineKey { leaf, run: reporter.run, id: report.line };
+        let appointed = self.is_appointed(reporter, self.ledger.caps[leaf].share);
+        let (record, mut terms) = (&self.ledger.caps[leaf], None);
+        let revoked = record.is_revoked();
+        if appointed && let Some(reader) = &report.reader {
+            if **reader != self.ledger.devices[record.holder].key {
+                return self.hold(reporter, bare(Verdict::NotYours));
+            }
+            terms = (!revoked).then(|| Arc::new(self.ledger.terms(leaf)));
+        }
+        let mut wish = Wish { line, run: reporter.id, reported, need, want, leftover: false };
+        if !self.book(reporter, &wish) {
+            return reporter.at_once.push(bare(Verdict::Parked));
+        }
+        let mut before = self.ledger.line_totals(line, reported);
+        if revoked || !appointed {
+            let verdict = if revoked { Verdict::Revoked } else { Verdict::NotAppointed };
+            if before.held() > 0 || want > before.granted {
+                self.hold(reporter, self.update(line, verdict));
+            }
+            return self.effects.freed.push(leaf);
+        }
+        if self.parking.count() > 0 {
+            wish.leftover = self.wake(leaf);
+            before = self.ledger.line_totals(line, reported);
+        }
+
+        let (busy, may_advance) = self.standing(reporter, leaf, want > before.granted);
+        let outcome = self.attend(wish, busy, may_advance);
+        if outcome.early > 0 {
+            let units = outcome.early as u8;
+            reporter.advanced.push(LineAdvance { cap, line: line.id, before, units });
+        }
+        let (verdict, unheard) = (outcome.verdict, before.granted > reported.granted);
+        let needs_commit = outcome.units > outcome.early || verdict == Verdict::Exhausted;
+        // An advance shows that the capability and the appointment are committed.
+        let early_terms = terms.take_if(|_| outcome.early > 0);
+        if needs_commit || unheard || terms.is_some() {
+            self.hold(reporter, Update { terms, ..self.update(line, verdict) });
+        }
+        let verdict = if verdict == Verdict::Exhausted { Verdict::Open } else { verdict };
+        if verdict != Verdict::Open || early_terms.is_some() {
+            reporter.at_once.push(Update { terms: early_terms, ..bare(verdict) });
+        }
+    }
+
+    /// Logs what the line has settled. Fails if its totals are impossible, or there is no room for it.
+    fn book(&mut self, reporter: &Reporter, wish: &Wish) -> bool {
+        let Wish { line, reported, .. } = *wish;
+        let Some(at) = self.ledger.find_line(line) else {
+            let open = self.ledger.caps[line.leaf].lines().iter().map(|open| open.run);
+            let parked = self.parking.lines_of(line.leaf).map(|parked| parked.run);
+            let lines = open.chain(parked).filter(|run| *run == line.run).count();
+            let has_room = reporter.may_open && lines < LINES_PER_RUN;
+            return reported.settled() <= MAX_TOTAL && (self.parking.renew(wish) || has_room);
+        };
+        let known = self.ledger.line(at).totals;
+        let (served, returned) = (reported.served, reported.returned);
+        if served < known.served || returned < known.returned || reported.settled() > known.granted
+        {
+            return false;
+        }
+        if reported.settled() > known.settled() {
+            self.log(&Step::Settle { line, served, returned });
+        }
+        self.parking.renew(wish);
+        true
+    }
+
+    /// Whether the leaf is busy enough for credit, and whether the run may have advances from it.
+    /// Enrols the run if that is all that stands in the way.
+    fn standing(&mut self, reporter: &Reporter, leaf: Slot, asks: bool) -> (bool, bool) {
+        let has_credit = self.ledger.own_credit(leaf).is_some();
+        if !asks || !reporter.near {
+            return (has_credit, false);
+        }
+        let (busy, share) = (self.dispenser.on_ask(leaf), self.ledger.caps[leaf].share);
+        let enrolled = self.dispenser.enrolment(reporter.id, share);
+        if has_credit && enrolled.is_none() {
+            self.log(&Step::Enrol { run: reporter.run, share });
+            self.dispenser.on_enrolled(reporter.id, share, self.outbox.serial());
+        }
+        (busy || has_credit, enrolled == Some(true))
+    }
+
+    /// Tells the run of its advance only after the commit, like any other grant.
+    fn withhold_advance(&mut self, reporter: &mut Reporter) {
+        for LineAdvance { cap, line, before, units } in std::mem::take(&mut reporter.advanced) {
+            let (granted, verdict) = (before.granted + u64::from(units), Verdict::Open);
+            self.hold(reporter, Update { cap, line, granted, verdict, terms: None });
+        }
+    }
+
+    fn hold(&mut self, reporter: &mut Reporter, update: Update) {
+        reporter.follows = true;
+        self.outbox.after_commit(reporter.id).updates.push(update);
+    }
+
+    /// A superseded run is forgotten as soon as it has settled, which may be in mid-batch.
+    fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {
+        if reporter.appointed.is_none_or(|(asked, _)| asked != share) {
+            let exists = self.ledger.runs.get(reporter.run).is_some();
+            reporter.appointed =
+                Some((share, exists && self.ledger.may_serve(reporter.run, share)));
+        }
+        reporter.appointed == Some((share, true))
+    }
+}

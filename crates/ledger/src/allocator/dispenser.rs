@@ -1,0 +1,110 @@
+//! Which units the leader may tell a run of before it has logged that. The promises rest on this.
+//!
+//! An advance must come from credit that is committed, and go to a run whose enrolment is committed.
+//! Then the credit covers it in whatever part of the leader's log survives.
+
+use std::collections::HashMap;
+
+use countdown_model::refill::{Advance, Epoch, LineAdvance};
+use countdown_model::{RunId, ShareId};
+use foldhash::fast::FixedState;
+
+use crate::table::Slot;
+
+pub struct Dispenser {
+    key: [u8; 32],
+    /// The serial of the last entry that has committed.
+    committed: u64,
+    leaves: HashMap<Slot, Leaf, FixedState>,
+    runs: HashMap<RunId, Run, FixedState>,
+}
+
+/// A leaf that has lately asked for units.
+#[derive(Default)]
+struct Leaf {
+    /// Additions to its credit, with the entries that hold them. Older ones have committed.
+    top_ups: Vec<(u64, u64)>,
+    idle: bool,
+}
+
+/// A run that is enrolled for these shares, by these entries.
+#[derive(Default)]
+struct Run {
+    shares: Vec<(ShareId, u64)>,
+    idle: bool,
+}
+
+impl Dispenser {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self { key, committed: 0, leaves: HashMap::default(), runs: HashMap::default() }
+    }
+
+    pub fn on_commit(&mut self, serial: u64) {
+        self.committed = serial;
+    }
+
+    /// Notes that `leaf` asks for units. Returns whether it had done so lately.
+    pub fn on_ask(&mut self, leaf: Slot) -> bool {
+        let known = self.leaves.get_mut(&leaf).map(|leaf| leaf.idle = false).is_some();
+        known || self.leaves.insert(leaf, Leaf::default()).is_some()
+    }
+
+    pub fn on_top_up(&mut self, leaf: Slot, serial: u64, units: u64) {
+        let top_ups = &mut self.leaves.entry(leaf).or_default().top_ups;
+        top_ups.retain(|(serial, _)| *serial > self.committed);
+        top_ups.push((serial, units));
+    }
+
+    /// The committed part of the leaf's `credit`. The oldest units are the first to leave it.
+    pub fn committed_credit(&self, leaf: Slot, credit: u64) -> u64 {
+        let top_ups = self.leaves.get(&leaf).into_iter().flat_map(|leaf| &leaf.top_ups);
+        let pending =
+            top_ups.filter(|(serial, _)| *serial > self.committed).map(|(_, units)| units);
+        credit.saturating_sub(pending.sum())
+    }
+
+    /// Whether the run's enrolment for `share` has committed, or `None` if it has none.
+    pub fn enrolment(&mut self, run: RunId, share: ShareId) -> Option<bool> {
+        let run = self.runs.get_mut(&run)?;
+        run.idle = false;
+        let (_, serial) = run.shares.iter().find(|(enrolled, _)| *enrolled == share)?;
+        Some(*serial <= self.committed)
+    }
+
+    pub fn on_enrolled(&mut self, run: RunId, share: ShareId, serial: u64) {
+        self.runs.entry(run).or_default().shares.push((share, serial));
+    }
+
+    /// Forgets the leaves and runs that have not asked since the last call, and returns them in
+    /// order. The caller must end their credit and their enrolment.
+    pub fn take_idle(&mut self) -> (Vec<Slot>, Vec<RunId>) {
+        let leaves = self.leaves.extract_if(|_, leaf| std::mem::replace(&mut leaf.idle, true));
+        let runs = self.runs.extract_if(|_, run| std::mem::replace(&mut run.idle, true));
+        let mut idle = (Vec::from_iter(leaves.map(|it| it.0)), Vec::from_iter(runs.map(|it| it.0)));
+        idle.0.sort_unstable();
+        idle.1.sort_unstable();
+        idle
+    }
+
+    pub fn seal(
+        &self,
+        epoch: Epoch,
+        run: RunId,
+        sequence: u64,
+        lines: Vec<LineAdvance>,
+    ) -> Advance {
+        Advance { sequence, seal: self.seal_of(epoch, run, sequence, &lines), lines }
+    }
+
+    /// Whether the leader of `epoch` gave `advance` to `run`.
+    pub fn is_genuine(&self, epoch: Epoch, run: RunId, advance: &Advance) -> bool {
+        let expected = self.seal_of(epoch, run, advance.sequence, &advance.lines);
+        // One comparison of whole numbers, whose time does not tell how many bytes were right.
+        u128::from_le_bytes(expected) == u128::from_le_bytes(advance.seal)
+    }
+
+    fn seal_of(&self, epoch: Epoch, run: RunId, sequence: u64, lines: &[LineAdvance]) -> [u8; 16] {
+        let bytes = postcard::to_stdvec(&(epoch, run, sequence, lines)).expect("numbers encode");
+        *blake3::keyed_hash(&self.key, &bytes).as_bytes().first_chunk().expect("32 bytes")
+    }
+}

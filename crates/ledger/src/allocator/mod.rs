@@ -1,0 +1,194 @@
+//! The leader's side of the refill protocol. See [`countdown_model::refill`].
+//!
+//! The allocator keeps a copy of the ledger that runs ahead of the log. It decides on each request as
+//! that arrives, applies the resulting steps to its copy, and hands them out for the log. Nothing
+//! that it keeps is replicated: a new leader starts empty, and the peers tell it what they need.
+
+mod batches;
+mod dispenser;
+mod grants;
+mod outbox;
+mod parking;
+mod policy;
+
+use countdown_model::command::{Command, Done};
+use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
+use countdown_model::{DeviceId, Refusal, RunId};
+
+use crate::Ledger;
+use crate::lines::LineKey;
+use crate::steps::{Effects, Request, Step, Steps};
+use crate::table::{Found, Slot};
+use dispenser::Dispenser;
+use outbox::{Out, Outbox};
+use parking::Parking;
+
+pub struct Allocator {
+    ledger: Ledger,
+    outbox: Outbox,
+    dispenser: Dispenser,
+    parking: Parking,
+    /// What has yet to be followed up.
+    effects: Effects,
+}
+
+impl Allocator {
+    /// Takes office with the ledger as [`Ledger::begin_epoch`] left it, once that is committed.
+    pub fn new(ledger: Ledger) -> Self {
+        let key = ledger.credits.key.expect("an epoch has begun");
+        Self {
+            outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
+            dispenser: Dispenser::new(key),
+            parking: Parking::default(),
+            effects: Effects::default(),
+            ledger,
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.ledger.epoch()
+    }
+
+    /// Applies a command. Returns its result, and the serial of the entry that must commit before
+    /// anyone may learn that.
+    pub fn command(&mut self, request: Request, out: &mut Out) -> (u64, Result<Done, Refusal>) {
+        self.make_room_for(&request.command);
+        let removals = self.ledger.devices.removed.len();
+        self.log(&Step::Command(Box::new(request)));
+        let result = self.effects.result.take().expect("a command has a result");
+        if self.ledger.devices.removed.len() > removals {
+            self.outbox.tell_removals(self.ledger.devices.removed.len() as u64);
+        }
+        let serial = self.outbox.serial();
+        self.follow_up(out);
+        (serial, result)
+    }
+
+    /// Gives back the credit of leaves, and ends the enrolment of runs, that have not asked since
+    /// the last call. So only a run that fell silent just before a change of leader ties up credit.
+    pub fn release_idle(&mut self, out: &mut Out) {
+        let (leaves, runs) = self.dispenser.take_idle();
+        leaves.into_iter().for_each(|leaf| self.return_credit(leaf));
+        for run in runs {
+            if let Found::At(run) = self.ledger.runs.find(run) {
+                self.log(&Step::Unenrol { run });
+            }
+        }
+        self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));
+        self.follow_up(out);
+    }
+
+    /// Whether `run` has not ended, and is the run of the device `by`.
+    pub fn knows(&self, by: DeviceId, run: RunId) -> bool {
+        self.ledger.run_of(by, run).is_some()
+    }
+
+    /// Whether [`Self::take_entry`] has one.
+    pub fn has_entry(&self) -> bool {
+        self.outbox.has_entry()
+    }
+
+    /// The next entry for the log.
+    pub fn take_entry(&mut self) -> Option<Steps> {
+        self.outbox.take_entry()
+    }
+
+    /// The oldest entry that was taken has committed, and [was next](Ledger::is_next).
+    pub fn on_commit(&mut self, out: &mut Out) {
+        self.dispenser.on_commit(self.outbox.on_commit(out));
+    }
+
+    /// Roughly how much waits for a commit. The caller bounds it, by taking no more requests.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.outbox.uncommitted_bytes()
+    }
+
+    /// Lines that wait for units to come back.
+    pub fn parked(&self) -> usize {
+        self.parking.count()
+    }
+
+    /// The ledger with every entry applied, committed or not.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The only way in which the allocator changes its ledger.
+    fn log(&mut self, step: &Step) {
+        self.outbox.push(step);
+        self.ledger.apply(step, &mut self.effects);
+    }
+
+    fn return_credit(&mut self, leaf: Slot) {
+        if self.ledger.own_credit(leaf).is_some() {
+            self.log(&Step::ReturnCredit { leaf });
+        }
+    }
+
+    /// Credit is only a cache, so it must not be the reason that a count has too little to pass on.
+    fn make_room_for(&mut self, command: &Command) {
+        let caps = &self.ledger.caps;
+        let (count, units) = match command {
+            Command::Delegate { parent, issue, pooled: false } => {
+                (caps.slot(*parent).ok(), issue.reads.saturating_mul(issue.to.len() as u64))
+            }
+            Command::TopUp { cap, reads } => {
+                (caps.slot(*cap).ok().and_then(|slot| caps[slot].parent), *reads)
+            }
+            _ => return,
+        };
+        let helps = |count: &Slot| {
+            let own = caps[*count].units();
+            (own.free + 1..=own.free + own.outstanding).contains(&units)
+        };
+        for leaf in count.filter(helps).map(|count| caps.pool(count)).unwrap_or_default() {
+            self.return_credit(leaf);
+        }
+    }
+
+    /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
+    fn follow_up(&mut self, out: &mut Out) {
+        for leaf in std::mem::take(&mut self.effects.revoked) {
+            // A renewal may have collected the record already.
+            let lines = self.ledger.caps.get(leaf).into_iter().flat_map(|cap| cap.lines());
+            let open = lines.map(|line| LineKey { leaf, run: line.run, id: line.id });
+            let lines = open.chain(self.parking.lines_of(leaf)).collect();
+            self.turn_away(lines, Verdict::Revoked);
+        }
+        for (run, share) in std::mem::take(&mut self.effects.dismissed) {
+            let Found::At(slot) = self.ledger.runs.find(run) else { continue };
+            let mut lines = self.ledger.lines_of(slot);
+            lines.extend(self.parking.lines_where(|parked| parked.run == run));
+            let cap = |line: &LineKey| &self.ledger.caps[line.leaf];
+            lines.retain(|line| cap(line).share == share && !cap(line).is_revoked());
+            self.turn_away(lines, Verdict::NotAppointed);
+        }
+        for run in std::mem::take(&mut self.effects.superseded) {
+            self.outbox.after_commit(run).status = RunStatus::Superseded;
+            for line in self.parking.lines_where(|parked| parked.run == run) {
+                self.parking.remove(line);
+            }
+        }
+        self.wake_freed();
+        self.outbox.flush(out);
+    }
+
+    /// Tells lines that they get no more units, and why.
+    fn turn_away(&mut self, lines: Vec<LineKey>, verdict: Verdict) {
+        for line in lines {
+            let parked = self.parking.remove(line).map(|parked| parked.run);
+            let update = self.update(line, verdict);
+            self.outbox.after_commit(parked.unwrap_or(self.run_id(line))).updates.push(update);
+        }
+    }
+
+    /// An update that names the line's total, and so must wait for a commit.
+    fn update(&self, line: LineKey, verdict: Verdict) -> Update {
+        let granted = self.ledger.line_totals(line, Default::default()).granted;
+        Update { cap: self.ledger.caps.id(line.leaf), line: line.id, granted, verdict, terms: None }
+    }
+
+    fn run_id(&self, line: LineKey) -> RunId {
+        self.ledger.runs.serial(line.run)
+    }
+}

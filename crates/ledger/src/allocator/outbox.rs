@@ -1,0 +1,189 @@
+//! What the leader has decided and not yet committed: entries on their way to the log, and the
+//! notices that must wait for them.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use countdown_model::limits::BATCH_LINES;
+use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
+use countdown_model::{DeviceId, RunId};
+use foldhash::fast::FixedState;
+
+use crate::steps::{Step, Steps};
+
+/// An entry is closed at this size, and a larger step travels alone.
+const ENTRY_BYTES: usize = 256 << 10;
+
+/// Notices to send, each with the device that it is for.
+pub type Out = Vec<(DeviceId, Notice)>;
+
+pub struct Outbox {
+    epoch: Epoch,
+    /// Uncommitted entries, oldest first. The first `taken` have gone to the log, and the last is
+    /// still being filled.
+    entries: VecDeque<Entry>,
+    taken: usize,
+    committed: u64,
+    uncommitted_bytes: usize,
+    /// The runs that have sent a batch in this epoch. No other can be reached.
+    runs: HashMap<RunId, Recipient, FixedState>,
+    /// Updates that need no commit, and leave at the end of the call that caused them.
+    early: Vec<(RunId, Update)>,
+    /// How many devices are known to be removed for good.
+    removals: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    steps: Vec<u8>,
+    bytes: usize,
+    words: BTreeMap<RunId, Word>,
+    /// Runs that the ledger does not have, with whoever spoke for them.
+    ended: Vec<(DeviceId, RunId)>,
+    removals: Option<u64>,
+}
+
+/// What one run is told when an entry commits.
+#[derive(Default)]
+pub struct Word {
+    /// Its last batch in the entry.
+    pub logged: u64,
+    /// It gets a notice even if there is no update.
+    pub confirm: bool,
+    pub status: RunStatus,
+    pub updates: Vec<Update>,
+}
+
+struct Recipient {
+    device: DeviceId,
+    serial: u64,
+    logged: u64,
+}
+
+impl Outbox {
+    pub fn new(epoch: Epoch, removals: u64) -> Self {
+        let (runs, early) = Default::default();
+        let entries = [Entry::default()].into();
+        Self { epoch, entries, taken: 0, committed: 0, uncommitted_bytes: 0, runs, early, removals }
+    }
+
+    /// The serial of the entry that is being filled.
+    pub fn serial(&self) -> u64 {
+        self.committed + self.entries.len() as u64
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.uncommitted_bytes
+    }
+
+    pub fn has_entry(&self) -> bool {
+        self.entries[self.taken].bytes > 0
+    }
+
+    pub fn push(&mut self, step: &Step) {
+        let steps = &mut self.open().steps;
+        let start = steps.len();
+        *steps = postcard::to_extend(step, std::mem::take(steps)).expect("a step encodes");
+        let bytes = steps.len() - start;
+        if start > 0 && steps.len() > ENTRY_BYTES {
+            let steps = steps.split_off(start);
+            self.entries.push_back(Entry { steps, ..Entry::default() });
+        }
+        self.count(bytes);
+    }
+
+    /// Makes `run` known, with the last of its batches that an earlier leader logged.
+    pub fn meet(&mut self, run: RunId, device: DeviceId, logged: u64) {
+        self.runs.entry(run).or_insert(Recipient { device, serial: 0, logged });
+    }
+
+    pub fn forget_unless(&mut self, exists: impl Fn(RunId) -> bool) {
+        self.runs.retain(|run, _| exists(*run));
+    }
+
+    /// What `run` will be told once all that was decided so far is committed.
+    pub fn after_commit(&mut self, run: RunId) -> &mut Word {
+        self.count(1);
+        self.open().words.entry(run).or_default()
+    }
+
+    pub fn at_once(&mut self, run: RunId, update: Update) {
+        self.early.push((run, update));
+    }
+
+    pub fn tell_ended(&mut self, device: DeviceId, run: RunId) {
+        self.count(size_of::<(DeviceId, RunId)>());
+        self.open().ended.push((device, run));
+    }
+
+    /// The ledger does not know which peers a removed device is connected to, so all are told.
+    pub fn tell_removals(&mut self, removals: u64) {
+        self.open().removals = Some(removals);
+    }
+
+    /// Sends `notice`, with the fields filled in that every notice has.
+    pub fn send(&mut self, notice: Notice, out: &mut Out) {
+        let Some(to) = self.runs.get_mut(&notice.run) else { return };
+        to.serial += 1;
+        let (epoch, removals) = (self.epoch, self.removals);
+        let (serial, logged) = (to.serial, to.logged);
+        out.push((to.device, Notice { epoch, serial, logged, removals, ..notice }));
+    }
+
+    /// Sends the updates that need no commit.
+    pub fn flush(&mut self, out: &mut Out) {
+        let mut early = std::mem::take(&mut self.early);
+        early.sort_by_key(|(run, _)| *run);
+        for of_run in early.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(BATCH_LINES)) {
+            let updates = of_run.iter().map(|(_, update)| update.clone()).collect();
+            self.send(Notice { run: of_run[0].0, updates, ..Notice::default() }, out);
+        }
+    }
+
+    pub fn take_entry(&mut self) -> Option<Steps> {
+        self.has_entry().then_some(())?;
+        let encoded = std::mem::take(&mut self.entries[self.taken].steps).into();
+        self.taken += 1;
+        if self.taken == self.entries.len() {
+            self.entries.push_back(Entry::default());
+        }
+        Some(Steps { epoch: self.epoch, serial: self.committed + self.taken as u64, encoded })
+    }
+
+    /// The oldest entry that was taken has committed. Returns its serial.
+    pub fn on_commit(&mut self, out: &mut Out) -> u64 {
+        self.taken = self.taken.checked_sub(1).expect("only an entry that was taken can commit");
+        let Entry { bytes, mut words, ended, removals, .. } =
+            self.entries.pop_front().unwrap_or_default();
+        self.uncommitted_bytes -= bytes;
+        if let Some(removals) = removals {
+            self.removals = removals;
+            self.runs.keys().for_each(|run| words.entry(*run).or_default().confirm = true);
+        }
+        for (run, Word { logged, confirm, status, mut updates }) in words {
+            while updates.len() > BATCH_LINES {
+                let updates = updates.drain(..BATCH_LINES).collect();
+                self.send(Notice { run, updates, ..Notice::default() }, out);
+            }
+            self.runs.entry(run).and_modify(|to| to.logged = to.logged.max(logged));
+            if confirm || status > RunStatus::Serving || !updates.is_empty() {
+                self.send(Notice { run, status, updates, ..Notice::default() }, out);
+            }
+        }
+        let status = RunStatus::Ended;
+        out.extend(
+            ended.into_iter().map(|(to, run)| (to, Notice { run, status, ..<_>::default() })),
+        );
+        self.committed += 1;
+        self.committed
+    }
+
+    fn open(&mut self) -> &mut Entry {
+        self.entries.back_mut().expect("one entry is always open")
+    }
+
+    /// Anything that waits for the open entry makes it worth committing.
+    fn count(&mut self, bytes: usize) {
+        self.open().bytes += bytes;
+        self.uncommitted_bytes += bytes;
+    }
+}

@@ -1,0 +1,87 @@
+//! How many units a line gets, and how much credit a leaf keeps.
+//!
+//! Only the leader runs this, and the log holds its answers, so it can change with any release.
+
+use countdown_model::limits::WINDOW;
+
+/// The end of the window that only waiting reads may use.
+const RESERVE: u64 = 16;
+/// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
+/// backlogged leaf's window into single units, and the grantors would never catch up.
+pub const MIN_LEFTOVER: u64 = 24;
+/// Committed credit that is kept for reads that wait. Spare units come only from the rest.
+const CREDIT_FOR_NEEDS: u64 = 24;
+/// A line that can have advances gets no fewer spare units than this through the log, since it can
+/// take no further advance until those have committed.
+const MIN_LOGGED_SPARE: u64 = 12;
+/// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
+const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
+
+/// One line's request, and all that the rule may know. The leader's own credit counts as free.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ask {
+    /// More units that waiting reads need.
+    pub need: u64,
+    /// More units that the line would like, `need` included.
+    pub want: u64,
+    /// What the line's run holds of the leaf.
+    pub held: u64,
+    /// What all runs hold of the leaf, or may hold.
+    pub window: u64,
+    /// The leaf's lines, this one included.
+    pub lines: u64,
+    /// What the counts have free.
+    pub free: u64,
+    /// By how much the counts have more free than outstanding.
+    pub surplus: u64,
+    /// Some line is parked for these units.
+    pub contended: bool,
+    /// A parked line has just had units, whose return will bring another chance.
+    pub leftover: bool,
+    /// How many units the line could be told of at once.
+    pub advanceable: u64,
+}
+
+/// The answer to an [`Ask`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    pub units: u64,
+    /// The part of `units` to advance.
+    pub early: u64,
+    /// The credit that the leaf should then have, if it is busy enough for any.
+    pub credit: u64,
+}
+
+/// The most that one run, or the credit, may hold beside `others`. If it falls silent, a quarter of
+/// what it could have had is left.
+fn max_held(others: u64) -> u64 {
+    ((WINDOW - others) * 3 / 4).max((WINDOW - others).min(1))
+}
+
+/// How much of a `need` the window allows.
+pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
+    let room = max_held(window - held).saturating_sub(held);
+    if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
+}
+
+pub fn allow(ask: Ask) -> Allowance {
+    let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
+    let early = needed.min(ask.advanceable);
+    if ask.contended || needed < ask.need {
+        return Allowance { units: needed, early, credit: 0 };
+    }
+
+    let by_window = (WINDOW - RESERVE).saturating_sub(ask.window + needed);
+    // Spare units never put more of a count out on peers than stays free, so they taper to none.
+    let by_count = (ask.surplus / 2).saturating_sub(needed);
+    let fair = ((WINDOW - RESERVE) / ask.lines).max(1).min(max_held(ask.window - ask.held));
+    let by_share = fair.saturating_sub(ask.held + needed);
+    let spare = ask.want.saturating_sub(needed).min(by_window).min(by_count).min(by_share);
+
+    let early_spare = spare.min(ask.advanceable.saturating_sub(needed + CREDIT_FOR_NEEDS));
+    let worth_logging = ask.advanceable == 0 || spare - early_spare >= MIN_LOGGED_SPARE;
+    let units = needed + if worth_logging { spare } else { early_spare };
+    let plenty = ask.surplus >= MIN_SURPLUS_FOR_CREDIT;
+    let credit = if plenty { max_held(ask.window + units) } else { 0 };
+    Allowance { units, early: early + early_spare, credit }
+}

@@ -1,0 +1,334 @@
+//! The only code that changes a count or a window. Promises 2 and 3 rest on it.
+//!
+//! A unit is free in a count, or in a leaf's window, or gone for good. In a window it is on a line,
+//! which a peer spends from, or in the credit that a leader passes on to lines. Every function here
+//! clamps the amounts that it is given, so no caller can overdraw a count or overfill a window.
+
+use countdown_model::LineId;
+use countdown_model::limits::{COUNT, WINDOW};
+use countdown_model::query::Units;
+use countdown_model::refill::{Epoch, LineTotals};
+use serde::{Deserialize, Serialize};
+
+use crate::caps::{Cap, Caps};
+use crate::table::Slot;
+
+/// Where one capability's units are. A revoked one has only revoked descendants, and no free unit.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Counts {
+    revoked: bool,
+    units: Units,
+    subtree: Subtree,
+    /// The part of `units.delegated` that collected children spent.
+    delegated_to_collected: u64,
+    own_served: u64,
+    /// What `lines` hold, plus `credit`.
+    window: u64,
+    lines: Vec<Line>,
+    credit: Option<Credit>,
+}
+
+/// Sums over a capability and everything derived from it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subtree {
+    pub live: u64,
+    pub served: u64,
+    pub outstanding: u64,
+    /// The part of `outstanding` that is under revoked capabilities.
+    pub revoked_outstanding: u64,
+}
+
+/// One leaf's units at one run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Line {
+    pub run: Slot,
+    pub id: LineId,
+    /// Its place in the run's list of lines.
+    pub entry: u32,
+    pub totals: LineTotals,
+}
+
+/// Where a line is. Valid until a line of that leaf is closed.
+#[derive(Clone, Copy)]
+pub struct LineRef {
+    pub leaf: Slot,
+    pub index: usize,
+}
+
+/// Units of a window that the leader of `epoch` may have passed to any run enrolled with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Credit {
+    pub epoch: Epoch,
+    pub units: u64,
+}
+
+/// Units that leave a window, by where they go.
+#[derive(Clone, Copy, Default)]
+pub struct Settlement {
+    pub served: u64,
+    pub returned: u64,
+    pub forfeited: u64,
+}
+
+impl Subtree {
+    /// The most operations that could be served after revoking all of it.
+    pub fn worst_leak(&self) -> u64 {
+        WINDOW * self.live + self.revoked_outstanding
+    }
+}
+
+impl Settlement {
+    pub fn total(&self) -> u64 {
+        self.served + self.returned + self.forfeited
+    }
+}
+
+impl Counts {
+    /// Counts from an older stored format, with nothing in the window. Its units are put back with
+    /// [`Caps::restore_line`], and [`crate::Ledger::check`] tells whether all adds up.
+    pub fn restored(revoked: bool, units: Units, subtree: Subtree, spent: [u64; 2]) -> Self {
+        let [delegated_to_collected, own_served] = spent;
+        Self { revoked, units, subtree, delegated_to_collected, own_served, ..Self::default() }
+    }
+}
+
+impl Cap {
+    pub fn is_revoked(&self) -> bool {
+        self.counts.revoked
+    }
+
+    pub fn units(&self) -> Units {
+        self.counts.units
+    }
+
+    pub fn subtree(&self) -> Subtree {
+        self.counts.subtree
+    }
+
+    pub fn delegated_to_collected(&self) -> u64 {
+        self.counts.delegated_to_collected
+    }
+
+    pub fn own_served(&self) -> u64 {
+        self.counts.own_served
+    }
+
+    pub fn window(&self) -> u64 {
+        self.counts.window
+    }
+
+    pub fn lines(&self) -> &[Line] {
+        &self.counts.lines
+    }
+
+    pub fn credit(&self) -> Option<Credit> {
+        self.counts.credit
+    }
+}
+
+/// Counts.
+impl Caps {
+    /// Counts a record that was just inserted as live. It has no unit until [`Self::add_units`].
+    pub fn count_as_live(&mut self, slot: Slot) {
+        self.change_lineage(Some(slot), |counts, _| counts.subtree.live += 1);
+    }
+
+    /// Raises a live count. The units come from the parent, unless there is none or the capability is
+    /// pooled, which makes its count only a ceiling.
+    pub fn add_units(&mut self, slot: Slot, units: u64) {
+        let mut units = units.min(COUNT - self[slot].counts.units.granted);
+        if self[slot].counts.revoked {
+            return;
+        }
+        if let Some(parent) = self.reserves_from(slot) {
+            units = units.min(parent.units.free);
+            parent.units.free -= units;
+            parent.units.delegated += units;
+        }
+        let own = &mut self[slot].counts.units;
+        own.granted += units;
+        own.free += units;
+    }
+
+    /// Revokes `top` and all below it, and returns those that were live, children first.
+    pub fn revoke_tree(&mut self, top: Slot) -> Vec<Slot> {
+        let Counts { revoked: false, subtree: before, .. } = self[top].counts else {
+            return Vec::new();
+        };
+        // Children come first, so that free units climb the whole way in one pass.
+        let mut live = self.subtree(top, |cap| !cap.counts.revoked);
+        live.reverse();
+        for &slot in &live {
+            let counts = &mut self[slot].counts;
+            counts.revoked = true;
+            counts.subtree.live = 0;
+            counts.subtree.revoked_outstanding = counts.subtree.outstanding;
+            let free = std::mem::take(&mut counts.units.free);
+            counts.units.returned += free;
+            if let Some(parent) = self.reserves_from(slot) {
+                parent.units.delegated -= free;
+                parent.units.free += free;
+            }
+        }
+        self.change_lineage(self[top].parent, |counts, _| {
+            counts.subtree.live -= before.live;
+            counts.subtree.revoked_outstanding += before.outstanding - before.revoked_outstanding;
+        });
+        live
+    }
+
+    /// Leaves with the parent what a record that is about to be forgotten has spent.
+    pub fn count_as_collected(&mut self, slot: Slot) {
+        let Units { granted, returned, .. } = self[slot].counts.units;
+        if let Some(parent) = self.reserves_from(slot) {
+            parent.delegated_to_collected += granted - returned;
+        }
+    }
+
+    fn reserves_from(&mut self, slot: Slot) -> Option<&mut Counts> {
+        let parent = self[slot].parent.filter(|_| !self[slot].pooled)?;
+        Some(&mut self[parent].counts)
+    }
+
+    /// Changes `first` and each of its ancestors. `change` is also told whether that one is pooled.
+    fn change_lineage(&mut self, first: Option<Slot>, mut change: impl FnMut(&mut Counts, bool)) {
+        let mut next = first;
+        while let Some(slot) = next {
+            let cap = &mut self[slot];
+            change(&mut cap.counts, cap.pooled);
+            next = cap.parent;
+        }
+    }
+}
+
+/// Windows.
+impl Caps {
+    /// Opens a line that holds nothing, whatever its totals say.
+    pub fn open_line(&mut self, leaf: Slot, line: Line) -> LineRef {
+        let lines = &mut self[leaf].counts.lines;
+        // Most leaves only ever have one line, and a vector's first growth is to four.
+        lines.reserve_exact(usize::from(lines.is_empty()));
+        lines.push(Line { totals: line.totals.emptied(), ..line });
+        LineRef { leaf, index: lines.len() - 1 }
+    }
+
+    /// Forgets the line if it holds nothing.
+    pub fn close_line(&mut self, at: LineRef) -> Option<Line> {
+        let lines = &mut self[at.leaf].counts.lines;
+        (lines[at.index].totals.held() == 0).then(|| lines.swap_remove(at.index))
+    }
+
+    /// Gives a line units that the [restored](Counts::restored) counts already show as outstanding.
+    pub fn restore_line(&mut self, at: LineRef, held: u64) {
+        self[at.leaf].counts.window += held;
+        self.totals_mut(at).granted += held;
+    }
+
+    /// Moves free units onto a line. Returns how many.
+    pub fn grant(&mut self, at: LineRef, units: u64) -> u64 {
+        let units = self.draw(at.leaf, units);
+        self.totals_mut(at).granted += units;
+        units
+    }
+
+    /// Moves units from the credit of `epoch` onto a line. Returns how many.
+    pub fn grant_from_credit(&mut self, at: LineRef, epoch: Epoch, units: u64) -> u64 {
+        let credit = self[at.leaf].counts.credit.as_mut().filter(|credit| credit.epoch == epoch);
+        let Some(credit) = credit else { return 0 };
+        let units = units.min(credit.units);
+        credit.units -= units;
+        self.totals_mut(at).granted += units;
+        units
+    }
+
+    /// Moves free units into the credit of `epoch`, unless the leaf has another's. Returns how many.
+    pub fn add_credit(&mut self, leaf: Slot, epoch: Epoch, units: u64) -> u64 {
+        let before = self[leaf].counts.credit.unwrap_or(Credit { epoch, units: 0 });
+        let units = if before.epoch == epoch { self.draw(leaf, units) } else { 0 };
+        if units > 0 {
+            self[leaf].counts.credit = Some(Credit { epoch, units: before.units + units });
+        }
+        units
+    }
+
+    /// Takes the credit out of the window. The caller must know that no run can spend any more of it.
+    pub fn end_credit(&mut self, leaf: Slot, maybe_spent: bool) -> Settlement {
+        let units = self[leaf].counts.credit.take().map_or(0, |credit| credit.units);
+        let (forfeited, returned) = if maybe_spent { (units, 0) } else { (0, units) };
+        self.release(leaf, Settlement { served: 0, returned, forfeited })
+    }
+
+    /// Books a line's new totals, unless they go back or are more than it was granted.
+    pub fn settle(&mut self, at: LineRef, served: u64, returned: u64) -> Settlement {
+        let totals = self.totals_mut(at);
+        let (before, after) = (*totals, LineTotals { served, returned, ..*totals });
+        if served < before.served || returned < before.returned || after.settled() > after.granted {
+            return Settlement::default();
+        }
+        *totals = after;
+        let (served, returned) = (served - before.served, returned - before.returned);
+        self.release(at.leaf, Settlement { served, returned, forfeited: 0 })
+    }
+
+    /// Charges all that a line holds. The caller must know that its run is dead.
+    pub fn forfeit(&mut self, at: LineRef) -> Settlement {
+        let totals = self.totals_mut(at);
+        let forfeited = std::mem::replace(totals, totals.emptied()).held();
+        self.release(at.leaf, Settlement { forfeited, ..Settlement::default() })
+    }
+
+    fn totals_mut(&mut self, at: LineRef) -> &mut LineTotals {
+        &mut self[at.leaf].counts.lines[at.index].totals
+    }
+
+    /// Puts as many of `units` into the window as it and every count that the leaf draws on allow.
+    /// A revoked leaf has none free.
+    fn draw(&mut self, leaf: Slot, units: u64) -> u64 {
+        let room = WINDOW - self[leaf].counts.window;
+        let frees = self.drawn_on(leaf).map(|slot| self[slot].counts.units.free);
+        let units = frees.fold(units.min(room), u64::min);
+        if units == 0 {
+            return 0;
+        }
+        self[leaf].counts.window += units;
+        let mut drawing = true;
+        self.change_lineage(Some(leaf), |counts, pooled| {
+            counts.subtree.outstanding += units;
+            if drawing {
+                counts.units.free -= units;
+                counts.units.outstanding += units;
+                drawing = pooled;
+            }
+        });
+        units
+    }
+
+    /// Books units that leave the window. Returned ones pass through revoked capabilities to the
+    /// nearest live one.
+    fn release(&mut self, leaf: Slot, settlement: Settlement) -> Settlement {
+        let (total, own) = (settlement.total(), &mut self[leaf].counts);
+        own.window -= total;
+        own.own_served += settlement.served;
+        let under_revoked = if own.revoked { total } else { 0 };
+        let (mut drawing, mut climbing) = (true, 0);
+        self.change_lineage(Some(leaf), |Counts { subtree, units, revoked, .. }, pooled| {
+            subtree.outstanding -= total;
+            subtree.revoked_outstanding -= under_revoked;
+            subtree.served += settlement.served;
+            if drawing {
+                units.outstanding -= total;
+                units.served += settlement.served;
+                units.forfeited += settlement.forfeited;
+                (climbing, drawing) = (settlement.returned, pooled);
+            } else {
+                units.delegated -= climbing;
+            }
+            if *revoked {
+                units.returned += climbing;
+            } else {
+                units.free += std::mem::take(&mut climbing);
+            }
+        });
+        settlement
+    }
+}
