@@ -10,7 +10,7 @@ use std::io;
 use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
-use countdown_model::refill::{Batch, Report};
+use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Report};
 use countdown_model::{CapId, LineId, Position, RunId};
 use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
@@ -24,16 +24,12 @@ const ABSURD: [u64; 6] = [65, 1 << 32, 1 << 62, (1 << 62) + 1, u64::MAX - 1, u64
 struct Run {
     id: Option<RunId>,
     sequence: u64,
-    lines: BTreeMap<(CapId, LineId), Totals>,
+    lines: BTreeMap<(CapId, LineId), LineTotals>,
+    epoch: Epoch,
+    /// Every advance that it has had, logged or not.
+    advances: Vec<Advance>,
     seen: Position,
     sent: Vec<ToGrantor>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Totals {
-    granted: u64,
-    served: u64,
-    returned: u64,
 }
 
 impl Liar {
@@ -126,12 +122,14 @@ impl Liar {
             self.count("lies: another run's lines");
             batch.sequence += 1;
             for report in &mut batch.reports {
-                report.returned += self.dice.scale(16);
+                report.totals.returned += self.dice.scale(16);
             }
             return batch;
         }
         run.sequence += 1;
         (batch.run, batch.sequence) = (run.id.unwrap_or_default(), run.sequence);
+        (batch.epoch, batch.near) = (run.epoch, true);
+        self.forge_claims(run, &mut batch.claims);
         batch.reports.iter_mut().for_each(|report| self.forge_report(run, report));
         if self.dice.one_in(8) {
             batch.reports.extend(batch.reports.clone());
@@ -139,11 +137,21 @@ impl Liar {
         batch
     }
 
+    /// To the `claims` of an honest run, adds its own: logged ones, repeats, and ones that it alters.
+    fn forge_claims(&self, run: &Run, claims: &mut Vec<Advance>) {
+        for advance in run.advances.iter().rev().take(8).rev().filter(|_| !self.dice.one_in(4)) {
+            self.count("lies: advances claimed");
+            let mut larger = Advance { sequence: run.sequence, ..advance.clone() };
+            larger.lines.iter_mut().for_each(|line| line.units = 48);
+            claims.extend([advance.clone(), advance.clone(), larger]);
+        }
+    }
+
     fn forge_report(&self, run: &mut Run, report: &mut Report) {
         let dice = &self.dice;
         if dice.one_in(6) {
             self.count("lies: another run's lines");
-            report.returned += dice.scale(16);
+            report.totals.returned += dice.scale(16);
             return;
         }
         let holding = run.lines.iter().filter(|(_, it)| it.granted > it.served + it.returned);
@@ -156,10 +164,12 @@ impl Liar {
         let served = dice.pick(&[0, 0, 0, held.min(1), held / 4]);
         totals.served += served;
         totals.returned += dice.pick(&[0, held - served, held - served]);
-        (report.served, report.returned) = (totals.served, totals.returned);
+        (report.totals.served, report.totals.returned) = (totals.served, totals.returned);
+        report.totals.granted = totals.granted;
         report.need = totals.granted + dice.pick(&[0, 0, 1, 8, 64]);
         report.want = report.need;
-        let field = if dice.one_in(2) { &mut report.served } else { &mut report.returned };
+        let field =
+            if dice.one_in(2) { &mut report.totals.served } else { &mut report.totals.returned };
         let lie = match dice.below(12) {
             0..3 => {
                 *field += dice.scale(100);
@@ -179,7 +189,7 @@ impl Liar {
             }
             6 => {
                 let host = dice.below(self.holders.net.hosts());
-                report.claim = Some(self.holders.net.endpoint(host).device.into());
+                report.reader = Some(self.holders.net.endpoint(host).device.into());
                 "lies: false claims"
             }
             7 => {
@@ -203,13 +213,21 @@ impl Run {
                 self.become_run(me.run);
             }
             FromGrantor::Notice { notice, .. } if Some(notice.run) == self.id => {
+                self.epoch = self.epoch.max(notice.epoch);
+                for part in notice.advance.iter().flat_map(|advance| &advance.lines) {
+                    let granted = part.before.granted + u64::from(part.units);
+                    if granted < u64::from(u32::MAX) {
+                        self.lines.entry((part.cap, part.line)).or_default().granted = granted;
+                    }
+                }
+                self.advances.extend(notice.advance);
                 for update in notice.updates {
                     let Some(totals) = self.lines.get_mut(&(update.cap, update.line)) else {
                         continue;
                     };
                     // An answer to absurd totals repeats them.
                     if update.granted < u64::from(u32::MAX) {
-                        totals.granted = update.granted;
+                        totals.granted = totals.granted.max(update.granted);
                     }
                 }
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use countdown_model::command::{Command, Done, Whereabouts};
 use countdown_model::limits::BATCH_LINES;
-use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
+use countdown_model::refill::{Batch, Epoch, LineTotals, Notice, Report, Update, Verdict};
 use countdown_model::{CapId, Hash, RunId};
 use countdown_wire::{Group, RefillEvent, RefillLink};
 
@@ -23,7 +23,9 @@ const HELD: u64 = 1 << 20;
 pub struct Asker {
     link: RefillLink,
     run: RunId,
+    epoch: Epoch,
     sequence: u64,
+    /// Batches that are not yet logged.
     unanswered: usize,
     most_unanswered: usize,
     lines: Vec<Line>,
@@ -76,6 +78,7 @@ impl Asker {
         Ok(Self {
             link: group.refills(),
             run,
+            epoch: 0,
             sequence: 0,
             unanswered: 0,
             most_unanswered,
@@ -91,12 +94,22 @@ impl Asker {
         for caps in caps.chunks(BATCH_LINES) {
             loop {
                 self.send_reports(caps.iter().map(|cap| held(*cap, 0)).collect());
-                if matches!(self.link.next().await, RefillEvent::Notice(_)) {
+                if self.is_logged().await {
                     break;
                 }
             }
         }
         self.unanswered = 0;
+    }
+
+    /// Waits for the last batch to be logged, or else to be lost.
+    async fn is_logged(&mut self) -> bool {
+        while let RefillEvent::Notice(notice) = self.link.next().await {
+            if notice.epoch > self.epoch || notice.logged == self.sequence {
+                return std::mem::replace(&mut self.epoch, notice.epoch) == notice.epoch;
+            }
+        }
+        false
     }
 
     /// With a `mean_gap`, refills fall due as a Poisson stream and are timed from then, however
@@ -148,7 +161,8 @@ impl Asker {
         let report = |&index: &usize| {
             let Line { cap, served, .. } = self.lines[index];
             let (line, need) = (index as u64, served + UNITS);
-            Report { cap, line, served, returned: 0, need, want: need, claim: None }
+            let totals = LineTotals { granted: served, served, returned: 0 };
+            Report { cap, line, totals, need, want: need, reader: None }
         };
         let mut reports: Vec<_> = lines.iter().map(report).collect();
         let kept = self.giving_back.len().saturating_sub(BATCH_LINES - reports.len());
@@ -159,31 +173,29 @@ impl Asker {
     fn send_reports(&mut self, reports: Vec<Report>) {
         self.sequence += 1;
         self.unanswered += 1;
-        self.link.send(Batch { run: self.run, sequence: self.sequence, reports });
+        let Self { run, epoch, sequence, .. } = *self;
+        self.link.send(Batch { run, epoch, sequence, confirm: true, reports, ..Batch::default() });
     }
 
     fn hear(&mut self, event: RefillEvent, span: Span) -> Result<()> {
         match event {
+            RefillEvent::Notice(notice) if notice.epoch > self.epoch => self.epoch = notice.epoch,
             RefillEvent::Notice(notice) => return self.credit(&notice, span),
-            RefillEvent::Moved => {
-                self.unanswered = 0;
-                self.outcome.moves += u64::from(span.contains(Instant::now()));
-                let waiting = (0..self.lines.len()).filter(|&at| self.lines[at].due.is_some());
-                waiting.collect::<Vec<_>>().chunks(BATCH_LINES).for_each(|lines| self.send(lines));
-            }
+            RefillEvent::Moved => self.outcome.moves += u64::from(span.contains(Instant::now())),
         }
+        self.unanswered = 0;
+        let waiting = (0..self.lines.len()).filter(|&at| self.lines[at].due.is_some());
+        waiting.collect::<Vec<_>>().chunks(BATCH_LINES).for_each(|lines| self.send(lines));
         Ok(())
     }
 
     fn credit(&mut self, notice: &Notice, span: Span) -> Result<()> {
         let now = Instant::now();
-        if let Some(answered) = notice.answers {
-            self.unanswered = self.unanswered.min((self.sequence - answered) as usize);
-            self.outcome.batches += u64::from(span.contains(now));
-        }
+        self.unanswered = self.unanswered.min((self.sequence - notice.logged) as usize);
+        self.outcome.batches += u64::from(notice.answers.is_some() && span.contains(now));
         for update in &notice.updates {
             if let Update { line: HELD, cap, verdict, .. } = *update {
-                let pushed = verdict == Verdict::Revoked && notice.answers.is_none();
+                let pushed = verdict == Verdict::Revoked && update.granted > 0;
                 self.giving_back.extend(pushed.then(|| held(cap, 1)));
                 continue;
             }
@@ -218,5 +230,6 @@ pub async fn start_run(group: &Group) -> Result<RunId> {
 }
 
 fn held(cap: CapId, returned: u64) -> Report {
-    Report { cap, line: HELD, served: 0, returned, need: 1, want: 1, claim: None }
+    let totals = LineTotals { granted: returned, served: 0, returned };
+    Report { cap, line: HELD, totals, need: 1, want: 1, reader: None }
 }
