@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::attached::Outbox;
@@ -99,9 +99,11 @@ struct Session<'a> {
 }
 
 /// What seldom happens to a connection.
+#[derive(Clone, Copy)]
 enum Rare {
     Broken,
     NewRoster,
+    NewLeader,
     SilenceCheck,
 }
 
@@ -126,7 +128,7 @@ impl<'a> Session<'a> {
         let (mut rare, mut received) = (self.rare_events(), reader.received());
         let (mut calls, mut call_bytes) = (FuturesUnordered::new(), 0);
         let mut refill = FuturesUnordered::<Submission>::new();
-        let mut pushes = Pushes::default();
+        let (mut pushes, mut watching) = (Pushes::default(), false);
         loop {
             while refill.is_empty()
                 && let Some((run, frame)) = self.held.pop_front()
@@ -146,6 +148,11 @@ impl<'a> Session<'a> {
                         let state = replica.core.state.read();
                         let (roster, position) = (state.head.roster(), state.position());
                         writer.push(&FromGrantor::Welcome { roster, position })?;
+                    }
+                    Rare::NewLeader => {
+                        let leader = *replica.leader.borrow();
+                        let leader = leader.map(|it| Leader { device: it.device, term: it.term });
+                        writer.push(&FromGrantor::Leader(leader))?;
                     }
                     Rare::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
@@ -183,6 +190,14 @@ impl<'a> Session<'a> {
                             in_majority: replica.in_majority(),
                             is_leader: replica.is_leader(),
                         })?,
+                        Ok(ToGrantor::WatchLeader) => if !std::mem::replace(&mut watching, true) {
+                            rare.push(changes(replica.leader.subscribe(), Rare::NewLeader));
+                        },
+                        Ok(ToGrantor::Detach) => {
+                            // The peer reports every line again where it has gone.
+                            self.held.clear();
+                            self.detach();
+                        }
                         Ok(ToGrantor::Call { id, call }) => {
                             let bytes = frame.len();
                             call_bytes += bytes;
@@ -201,13 +216,15 @@ impl<'a> Session<'a> {
     fn rare_events(&self) -> SelectAll<BoxStream<'static, Rare>> {
         let outbox = self.outbox.clone();
         let broken = stream::once(async move { outbox.broken.notified().await });
-        let mut rosters = self.replica.core.roster.subscribe();
-        rosters.mark_changed();
-        let rosters = stream::unfold(rosters, |mut rosters| async {
-            rosters.changed().await.ok().map(|()| (Rare::NewRoster, rosters))
-        });
+        let rosters = changes(self.replica.core.roster.subscribe(), Rare::NewRoster);
         let checks = stream::repeat(SILENCE_LIMIT).then(sleep).map(|()| Rare::SilenceCheck);
-        stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters.boxed(), checks.boxed()])
+        stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters, checks.boxed()])
+    }
+
+    fn detach(&mut self) {
+        for run in self.runs.drain(..) {
+            self.replica.core.attached.detach(self.device, run, &self.outbox);
+        }
     }
 
     fn can_hold(&self) -> bool {
@@ -248,10 +265,20 @@ impl<'a> Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        for run in &self.runs {
-            self.replica.core.attached.detach(self.device, *run, &self.outbox);
-        }
+        self.detach();
     }
+}
+
+/// Gives `event` at once, and again whenever the watched value changes.
+fn changes<T: Send + Sync + 'static>(
+    mut watched: watch::Receiver<T>,
+    event: Rare,
+) -> BoxStream<'static, Rare> {
+    watched.mark_changed();
+    let next = move |mut watched: watch::Receiver<T>| async move {
+        watched.changed().await.ok().map(|()| (event, watched))
+    };
+    stream::unfold(watched, next).boxed()
 }
 
 fn reply(

@@ -44,6 +44,10 @@ pub enum ToGrantor {
     Refill(Batch),
     /// Answered at once by [`FromGrantor::Pong`].
     Ping,
+    /// Asks for [`FromGrantor::Leader`], at once and at each change.
+    WatchLeader,
+    /// The runs of this connection have moved to another grantor, and want no more notices here.
+    Detach,
 }
 
 /// A request that gets one reply.
@@ -74,6 +78,15 @@ pub enum FromGrantor {
     Notice { position: Position, notice: Notice },
     /// `in_majority` is false if this grantor has not heard from a working majority lately.
     Pong { in_majority: bool, is_leader: bool },
+    /// Whom this grantor takes for the leader. Only after [`ToGrantor::WatchLeader`].
+    Leader(Option<Leader>),
+}
+
+/// The leader that a grantor last accepted. It may have died since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    pub device: DeviceId,
+    pub term: u64,
 }
 
 /// The result of a [`Call`].

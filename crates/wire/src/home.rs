@@ -132,6 +132,10 @@ impl Home {
 }
 
 impl Memory for Home {
+    fn kept_roster(&self) -> Option<Roster> {
+        self.roster().ok().flatten()
+    }
+
     fn keep_roster(&self, roster: &Roster) -> io::Result<()> {
         self.save_roster(roster)
     }

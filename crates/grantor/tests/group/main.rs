@@ -3,6 +3,7 @@
 mod cluster;
 mod divergence;
 mod founding;
+mod link;
 mod members;
 mod paused;
 mod recovery;

@@ -12,7 +12,7 @@ use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrant
 use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
-use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, async_trait};
+use countdown_wire::{Connection, Group, Listener, Network, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -23,20 +23,20 @@ use crate::switch::{Conditions, relayed};
 
 /// One device's end of a network in memory.
 #[derive(Clone, Default)]
-struct Port {
+pub struct Port {
     device: DeviceId,
     listeners: Arc<Mutex<BTreeMap<DeviceId, UnboundedSender<Connection>>>>,
-    conditions: watch::Sender<Conditions>,
+    pub conditions: watch::Sender<Conditions>,
     draws: Arc<AtomicU64>,
 }
 
 /// Three grantors, the leader first, and a peer that holds a capability.
-struct Bed {
-    admin: Port,
-    group: Group,
-    grantors: Vec<(Grantor, SimDrive)>,
-    cap: CapId,
-    run: RunId,
+pub struct Bed {
+    pub admin: Port,
+    pub group: Group,
+    pub grantors: Vec<(Grantor, SimDrive)>,
+    pub cap: CapId,
+    pub run: RunId,
 }
 
 #[async_trait]
@@ -64,7 +64,7 @@ impl Network for Port {
 }
 
 impl Bed {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let admin = Port { device: DeviceId([9; 32]), ..Port::default() };
         let mut grantors = Vec::new();
         for number in 1..=3 {
@@ -84,6 +84,11 @@ impl Bed {
         sleep(Duration::from_secs(1)).await;
         grantors.sort_by_key(|(grantor, _)| grantor.status().role != Role::Leader);
         Self { admin, group, grantors, cap, run }
+    }
+
+    /// The administrator's key, on a network whose conditions are not the grantors'.
+    pub fn own_port(&self) -> Port {
+        Port { conditions: Default::default(), ..self.admin.clone() }
     }
 
     async fn connect(&self, index: usize) -> Connection {
@@ -191,7 +196,7 @@ async fn a_follower_grants_nothing_that_only_one_disk_has() {
 #[tokio::test(start_paused = true)]
 async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it() {
     let bed = Bed::new().await;
-    let near = Port { conditions: Default::default(), ..bed.admin.clone() };
+    let near = bed.own_port();
     let link_to = |index: usize| {
         let members = vec![bed.grantors[index].0.endpoint()];
         Group::new(Arc::new(near.clone()), Roster { members, ..bed.group.roster() })
@@ -202,24 +207,6 @@ async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it(
     bed.admin.conditions.send_modify(|now| now.held = [bed.grantors[1].0.endpoint().device].into());
     assert!(bed.grantors[0].0.status().applied < bed.grantors[1].0.status().applied);
     assert!(!is_live(&link_to(0), bed.cap).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_busy_peer_takes_turns_among_the_grantors_however_fast_they_answer() {
-    for (pause_ms, moves) in [(2, 2..=5), (20, 2..=5), (1_000, 0..=0)] {
-        let bed = Bed::new().await;
-        let (mut link, mut visits) = (bed.group.refills(), Vec::new());
-        for sequence in 1..40_000 / pause_ms {
-            let ToGrantor::Refill(batch) = refill(bed.run, bed.cap, 1) else { unreachable!() };
-            link.send(Batch { sequence, ..batch });
-            sleep(Duration::from_millis(pause_ms)).await;
-            if let Some(RefillEvent::Notice(_)) = std::iter::from_fn(|| link.try_next()).last() {
-                visits.extend(bed.grantors.iter().position(|(it, _)| it.stats().attached_runs > 0));
-            }
-        }
-        visits.dedup();
-        assert!(moves.contains(&(visits.len() - 1)), "{visits:?}");
-    }
 }
 
 #[tokio::test(start_paused = true)]

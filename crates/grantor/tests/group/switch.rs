@@ -19,6 +19,8 @@ pub struct Conditions {
     pub delay: Duration,
     /// Frames to and from these wait, as if their processes were paused.
     pub held: BTreeSet<DeviceId>,
+    /// Only the frames that these send wait.
+    pub muted: BTreeSet<DeviceId>,
 }
 
 pub struct Switched {
@@ -61,11 +63,12 @@ pub fn relayed(
     let near = Connection::new(from, theirs);
     let ends = [from, far.remote];
     let out = relay(near.reader, far.writer, ends, conditions.clone());
-    let back = relay(far.reader, near.writer, ends, conditions);
+    let back = relay(far.reader, near.writer, [ends[1], ends[0]], conditions);
     tokio::spawn(futures::future::select(Box::pin(out), Box::pin(back)));
     Connection::new(far.remote, ours)
 }
 
+/// Carries frames from `ends[0]` to `ends[1]`.
 async fn relay(
     mut reader: FrameReader,
     mut writer: FrameWriter,
@@ -86,7 +89,9 @@ async fn relay(
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            let free = |now: &Conditions| ends.iter().all(|end| !now.held.contains(end));
+            let free = |now: &Conditions| {
+                !now.muted.contains(&ends[0]) && ends.iter().all(|end| !now.held.contains(end))
+            };
             conditions.wait_for(free).await.ok()?;
             writer.push_with(&(), |out| io::Write::write_all(out, &frame)).ok()?.ok()?;
             writer.flush().await.ok()?;

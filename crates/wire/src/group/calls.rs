@@ -15,7 +15,6 @@ use crate::{FrameWriter, Network};
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 /// A new grantor has to copy the ledger first.
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
-const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 pub type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
@@ -83,10 +82,14 @@ impl Calls {
         sent
     }
 
+    /// The grantor had no majority for this call, so it is sent again `at` that time.
+    pub fn retry(&mut self, id: u64, at: Instant) {
+        self.open.entry(id).and_modify(|open| open.send_at = Some(at));
+    }
+
     pub fn on_reply(&mut self, id: u64, result: Result<Reply, Refusal>, now: Instant) {
         let Some(open) = self.open.get_mut(&id) else { return };
         match result {
-            Err(Refusal::NoMajority) => open.send_at = Some(now + RETRY_AFTER),
             // Its only copy was refused, so it can safely start over with a newer floor.
             Err(Refusal::StaleRequest) if open.sends == 1 => {
                 (open.sends, open.send_at) = (0, Some(now));
@@ -100,7 +103,7 @@ impl Calls {
         }
     }
 
-    /// Makes every call due again, for a new connection.
+    /// Makes every call due again, for another connection.
     pub fn resend_all(&mut self, now: Instant) {
         self.open.values_mut().for_each(|open| open.send_at = Some(now));
     }

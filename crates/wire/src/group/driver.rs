@@ -1,38 +1,29 @@
-//! The task behind a [`super::Group`]: one connection, and a search for a better one when needed.
+//! The task behind a [`super::Group`]. It sends all work to the best grantor that it is connected to.
 
-use std::future::pending;
-use std::io;
+use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use countdown_model::group::{Call, FromGrantor, Roster, ToGrantor};
 use countdown_model::refill::Batch;
-use countdown_model::{Position, Refusal};
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use countdown_model::{DeviceId, Outcome, Position, Refusal};
+use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::calls::{Calls, Replier};
-use super::dial::{Search, Welcomed};
-use super::manners::scatter;
-use super::watch::{Advice, Watch};
+use super::dial::{self, Welcomed};
+use super::grantors::{Event, Grantors, Want};
+use super::health::{HEARTBEAT, Health, Progress};
 use super::{RefillEvent, Shared};
-use crate::{Connection, Rank, decode};
+use crate::Rank;
 
-/// After this long without work, a link that follows the group pings, and any other hangs up.
-const IDLE_LIMIT: Duration = Duration::from_secs(5);
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
-const FIRST_HEAD_START: Duration = Duration::from_millis(30);
-/// After one or two times this long, a busy peer moves to another grantor if that is about as near.
-/// Otherwise one that has been away would stay idle, and the others carry its share for good.
-/// Counting batches instead would keep peers longest at the grantor that answers slowest.
-const STINT: Duration = Duration::from_secs(8);
-/// The fewest batches that are worth a handshake.
-const STINT_BATCHES: u32 = 256;
-const AS_NEAR: Duration = Duration::from_millis(2);
+/// A link that has nowhere to keep a roster hangs up after this many heartbeats without work.
+const IDLE_HEARTBEATS: u32 = 3;
 
 /// What the handles ask of the driver.
 pub enum Work {
@@ -43,42 +34,42 @@ pub enum Work {
 
 pub struct Driver {
     shared: Arc<Shared>,
-    link: Option<Link>,
-    search: Option<(Advice, BoxFuture<'static, Welcomed>)>,
-    /// Why the latest grantor turned this device away.
-    turned_away: Arc<Mutex<Option<Refusal>>>,
+    grantors: Grantors,
+    /// The grantor that gets the work.
+    current: Option<DeviceId>,
+    progress: Progress,
+    /// Why a grantor last turned this device away.
+    turned_away: Option<Refusal>,
     calls: Calls,
     subscriber: Option<mpsc::UnboundedSender<RefillEvent>>,
-    /// The run may have lines that the ledger needs to hear of, so a lost connection is replaced.
+    /// The run has sent a batch, so it must hear of every move.
     refilling: bool,
+    /// The latest batch, until it is answered.
+    unanswered: Option<u64>,
+    /// The position at which the roster was last given.
+    roster_at: Position,
+    /// The roster has changed since `grantors` was set from it.
+    roster_is_new: bool,
     seen: Position,
     seen_kept: Instant,
     last_work: Instant,
 }
 
-struct Link {
-    connection: Connection,
-    watch: Watch,
-    received: u64,
-    /// The latest batch, until it is answered.
-    unanswered: Option<u64>,
-    /// How long its welcome took.
-    round_trip: Duration,
-    /// When to try another grantor, and the batches to send first.
-    stint: (Instant, u32),
-}
-
 impl Driver {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self {
+            roster_at: shared.seen_at_start,
             seen: shared.seen_at_start,
             shared,
-            link: None,
-            search: None,
-            turned_away: Arc::default(),
+            grantors: Grantors::default(),
+            current: None,
+            progress: Progress::new(),
+            turned_away: None,
             calls: Calls::default(),
             subscriber: None,
             refilling: false,
+            unanswered: None,
+            roster_is_new: true,
             seen_kept: Instant::now(),
             last_work: Instant::now(),
         }
@@ -86,20 +77,9 @@ impl Driver {
 
     pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Work>) {
         let mut timer = pin!(sleep_until(Instant::now()));
+        let mut wake = None;
         loop {
-            let wake = self.tend(Instant::now());
-            // Waking early is harmless, and cheaper than moving the timer for every message.
-            if let Some(wake) = wake.filter(|wake| timer.is_elapsed() || *wake < timer.deadline()) {
-                timer.as_mut().reset(wake);
-            }
-            let (reader, writer) = match &mut self.link {
-                Some(Link { connection, .. }) => {
-                    (Some(&mut connection.reader), Some(&mut connection.writer))
-                }
-                None => (None, None),
-            };
-            let writer = writer.filter(|writer| writer.pending() > 0);
-            let outcome = tokio::select! {
+            tokio::select! {
                 biased;
                 work = inbox.recv() => {
                     let Some(work) = work else { return };
@@ -107,19 +87,14 @@ impl Driver {
                     while let Ok(work) = inbox.try_recv() {
                         self.on_work(work);
                     }
-                    Ok(())
                 }
-                flushed = when(writer.map(|writer| writer.flush())) => flushed,
-                frame = when(reader.map(|reader| reader.frame())) => self.on_frames(frame),
-                found = when(self.search.as_mut().map(|(_, search)| search)) => {
-                    self.attach(found);
-                    Ok(())
-                }
-                () = &mut timer, if wake.is_some() => Ok(()),
-            };
-            if let Err(error) = outcome {
-                tracing::debug!(%error, "lost the connection to a grantor");
-                (self.link, self.search) = (None, None);
+                () = poll_fn(|context| self.poll_grantors(context)) => {}
+                () = &mut timer, if wake.is_some() => {}
+            }
+            wake = self.tend(Instant::now());
+            // Waking early is harmless, and cheaper than moving the timer for every message.
+            if let Some(wake) = wake.filter(|wake| timer.is_elapsed() || *wake < timer.deadline()) {
+                timer.as_mut().reset(wake);
             }
         }
     }
@@ -131,173 +106,212 @@ impl Driver {
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
             Work::Refill(batch) => {
                 self.refilling = true;
-                let Some(link) = &mut self.link else { return };
-                link.unanswered = Some(batch.sequence);
-                link.stint.1 = link.stint.1.saturating_sub(1);
-                link.watch.on_request(self.last_work);
-                if let Err(error) = link.connection.writer.push(&ToGrantor::Refill(batch)) {
-                    tracing::error!(%error, "cannot send a refill batch");
+                let Some(open) = self.grantors.open(self.current) else { return };
+                self.unanswered = Some(batch.sequence);
+                self.progress.on_request(self.last_work);
+                open.send(&ToGrantor::Refill(batch));
+            }
+        }
+    }
+
+    /// Ready once it has handled some event.
+    fn poll_grantors(&mut self, context: &mut Context) -> Poll<()> {
+        let mut handled = Poll::Pending;
+        for at in 0..self.grantors.all.len() {
+            let Poll::Ready(first) = self.grantors.all[at].poll(context) else { continue };
+            let (now, mut next) = (Instant::now(), Some(first));
+            while let Some(event) = next {
+                self.on_event(at, event, now);
+                next = self.grantors.all[at].buffered();
+            }
+            handled = Poll::Ready(());
+        }
+        handled
+    }
+
+    fn on_event(&mut self, at: usize, event: Event, now: Instant) {
+        let (refusal, no_room) = match event {
+            Event::Dialed(Ok(Ok(Welcomed { connection, roster, position, round_trip }))) => {
+                let health = Health::new(connection.remote, now, round_trip);
+                self.grantors.on_welcome(at, connection, health);
+                self.turned_away = None;
+                return self.learn(roster, position);
+            }
+            Event::Dialed(Ok(Err(refusal))) | Event::Message(FromGrantor::Closing(refusal)) => {
+                (Some(refusal), false)
+            }
+            Event::Message(message) => return self.on_message(at, message, now),
+            Event::Dialed(Err(error)) | Event::Lost(error) => {
+                let grantor = &self.grantors.all[at].endpoint;
+                tracing::debug!(%grantor, %error, "no connection to a grantor");
+                let no_room = error.kind() == ErrorKind::ResourceBusy;
+                (no_room.then(|| dial::unreachable(grantor, &error)), no_room)
+            }
+        };
+        self.grantors.on_failure(at, now, no_room, self.shared.network.random());
+        self.current.take_if(|current| *current == self.grantors.all[at].endpoint.device);
+        if self.current.is_none() {
+            self.add_kept_members();
+            match refusal {
+                Some(refusal) if refusal.outcome() != Outcome::Unavailable => {
+                    self.calls.refuse_all(&refusal);
                 }
+                refusal => self.turned_away = refusal.or(self.turned_away.take()),
             }
         }
     }
 
-    fn on_frames(&mut self, first: io::Result<Bytes>) -> io::Result<()> {
-        let now = Instant::now();
-        let mut next = Some(first?);
-        while let Some(frame) = next {
-            self.on_message(decode(&frame)?.0, now)?;
-            let reader = self.link.as_mut().map(|link| &mut link.connection.reader);
-            next = reader.map_or(Ok(None), |reader| reader.buffered())?;
+    fn on_message(&mut self, at: usize, message: FromGrantor, now: Instant) {
+        let grantor = &mut self.grantors.all[at];
+        let is_current = self.current == Some(grantor.endpoint.device);
+        if !matches!(message, FromGrantor::Leader(_)) {
+            grantor.reset_redial();
         }
-        Ok(())
-    }
-
-    fn on_message(&mut self, message: FromGrantor, now: Instant) -> io::Result<()> {
-        let Some(link) = &mut self.link else { return Ok(()) };
+        let Some(health) = grantor.open_mut().map(|open| &mut open.health) else { return };
         match message {
-            FromGrantor::Pong { in_majority, .. } => link.watch.on_pong(now, in_majority),
-            FromGrantor::Welcome { roster, position } => self.learn(roster, position),
-            FromGrantor::Closing(refusal) => {
-                *self.turned_away.lock() = Some(refusal.clone());
-                return Err(io::Error::other(refusal));
+            FromGrantor::Pong { in_majority, .. } => health.on_pong(now, in_majority),
+            FromGrantor::Leader(leader) => {
+                health.leader = leader;
+                health.in_majority |= leader.is_some();
             }
-            FromGrantor::Reply { id, position, result } => {
-                let progress = !matches!(result, Err(Refusal::NoMajority));
-                if progress {
-                    link.watch.on_progress(now, true);
+            FromGrantor::Welcome { roster, position } => self.learn(roster, position),
+            FromGrantor::Reply { id, result: Err(Refusal::NoMajority), .. } if is_current => {
+                self.calls.retry(id, now + health.round_trip.silent_after());
+            }
+            // A grantor that was left may still be the first to answer.
+            FromGrantor::Reply { id, position, result } if result != Err(Refusal::NoMajority) => {
+                if is_current {
+                    self.progress.on_answer(now, health);
                 }
                 // Kept before the caller hears, since it may exit at once.
-                self.saw(position, progress, now);
+                self.saw(position, true, now);
                 self.calls.on_reply(id, result, now);
             }
-            FromGrantor::Notice { position, notice } => {
+            FromGrantor::Notice { position, notice } if is_current => {
                 if notice.answers.is_some() {
-                    link.unanswered.take_if(|latest| Some(*latest) == notice.answers);
-                    link.watch.on_progress(now, true);
+                    self.unanswered.take_if(|latest| Some(*latest) == notice.answers);
+                    self.progress.on_answer(now, health);
                 }
                 self.saw(position, now >= self.seen_kept + KEEP_SEEN_EVERY, now);
                 self.tell(RefillEvent::Notice(notice));
             }
+            // The rest comes from a grantor that was left, and the move has made up for it.
+            _ => {}
         }
-        Ok(())
     }
 
     /// Does whatever is due, and returns when to look again.
     fn tend(&mut self, now: Instant) -> Option<Instant> {
-        self.expire_calls(now);
-        let idle_at = self.last_work + IDLE_LIMIT;
-        let serves = self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
-        self.refilling &= serves;
-        let follows = serves || self.shared.memory.is_some();
-        let Some(link) = &mut self.link else {
-            let wanted = follows || !self.calls.is_empty();
-            self.steer(if wanted { Advice::Leave } else { Advice::Stay(None) });
-            // A refusal arrives through `turned_away`, which wakes nobody.
-            return self.calls.next_due(false).map(|due| due.min(now + FIRST_HEAD_START));
-        };
-        let Connection { reader, writer, .. } = &mut link.connection;
-        if std::mem::replace(&mut link.received, reader.received()) != reader.received() {
-            link.watch.on_bytes(now);
+        let Shared { network, roster, cut_off, .. } = &*self.shared;
+        if std::mem::take(&mut self.roster_is_new) {
+            self.grantors.set(&roster.lock().members, network.random());
         }
-        if self.calls.send_due(now, self.seen, &*self.shared.network, writer) {
-            link.watch.on_request(now);
+        self.calls.expire(now, || self.turned_away.clone().unwrap_or(Refusal::NoMajority));
+        if self.calls.is_empty() && self.unanswered.is_none() {
+            self.progress.on_idle();
         }
-        if self.calls.is_empty() && link.unanswered.is_none() {
-            if now >= idle_at && !follows {
-                (self.link, self.search) = (None, None);
-                return None;
-            } else if now >= idle_at && link.watch.heard() < idle_at {
-                link.watch.on_request(now);
-            } else {
-                self.last_work = if now >= idle_at { now } else { self.last_work };
-                link.watch.on_progress(now, false);
+        self.grantors.check(now, self.current.zip(self.progress.waiting_since));
+        let works = self.grantors.any_works();
+        let since = cut_off.lock().unwrap_or(now);
+        *cut_off.lock() = (!works).then_some(since);
+
+        self.choose(now);
+        if let Some(open) = self.grantors.open(self.current)
+            && self.calls.send_due(
+                now,
+                self.seen,
+                &*self.shared.network,
+                &mut open.connection.writer,
+            )
+        {
+            self.progress.on_request(now);
+        }
+        let (want, shared, seen) = (self.want(now), &self.shared, self.seen);
+        let next_dial = self.grantors.provide(now, want, |member, rank| {
+            dial::dial(shared.network.clone(), member, rank, shared.roster.lock().group, seen)
+                .boxed()
+        });
+        self.current.take_if(|_| want == Want::Only(None));
+        let next_check = self.grantors.check(now, self.current.zip(self.progress.waiting_since));
+        let next_call = self.calls.next_due(self.current.is_some());
+        [next_dial, next_check, next_call, self.progress.overdue_at()].into_iter().flatten().min()
+    }
+
+    /// Moves to the best connection. All work starts over there, so nothing in flight is lost.
+    fn choose(&mut self, now: Instant) {
+        let mut start_over = false;
+        if self.progress.overdue_at().is_some_and(|due| due <= now) {
+            start_over = self.progress.on_overdue();
+            if let Some(open) = self.grantors.open(self.current) {
+                open.health.stalled_at = Some(now);
             }
         }
-        let mut advice = link.watch.advise(now);
-        if advice == Advice::Ping {
-            let _ = writer.push(&ToGrantor::Ping);
-            advice = link.watch.advise(now);
+        let best = self.grantors.best(self.current);
+        if best != self.current {
+            tracing::debug!(from = ?self.current, to = ?best, "moving to another grantor");
+            if let Some(left) = self.grantors.open(self.current).filter(|_| self.refilling) {
+                left.send(&ToGrantor::Detach);
+            }
+            (self.current, start_over) = (best, true);
         }
-        let look_again = match advice {
-            Advice::Stay(until) => until.unwrap_or(self.last_work + IDLE_LIMIT),
-            _ => now + link.watch.patience(),
-        };
-        let restless =
-            link.stint.0 <= now && link.stint.1 == 0 && matches!(advice, Advice::Stay(_));
-        self.steer(if restless { Advice::Roam } else { advice });
-        Some(self.calls.next_due(true).map_or(look_again, |due| due.min(look_again)))
-    }
-
-    fn expire_calls(&mut self, now: Instant) {
-        if self.calls.is_empty() {
-            return;
+        if start_over || best.is_none() {
+            self.unanswered = None;
+            self.progress.on_idle();
         }
-        let mut turned_away = self.turned_away.lock();
-        let for_good =
-            |refusal: &mut Refusal| refusal.outcome() != countdown_model::Outcome::Unavailable;
-        match turned_away.take_if(for_good) {
-            Some(refusal) => self.calls.refuse_all(&refusal),
-            None => self.calls.expire(now, || turned_away.clone().unwrap_or(Refusal::NoMajority)),
+        if start_over && best.is_some() {
+            self.calls.resend_all(now);
+            if self.refilling {
+                self.tell(RefillEvent::Moved);
+            }
         }
     }
 
-    /// Starts or stops the search for another grantor. The present connection stays until one is
-    /// found, so a false alarm costs at most a handshake.
-    fn steer(&mut self, advice: Advice) {
-        let mut cut_off = self.shared.cut_off.lock();
-        *cut_off = (advice == Advice::Leave).then(|| cut_off.unwrap_or_else(Instant::now));
-        if matches!(advice, Advice::Stay(_)) {
-            self.search = None;
-            return;
+    fn want(&mut self, now: Instant) -> Want {
+        if self.subscriber.as_ref().is_some_and(|run| !run.is_closed()) {
+            return Want::All;
         }
-        if self.search.as_ref().is_some_and(|(reason, _)| *reason == advice) {
-            return;
-        }
-        let turned_away = self.turned_away.clone();
-        let search = Search {
-            network: self.shared.network.clone(),
-            roster: self.shared.roster.lock().clone(),
-            seen: self.seen,
-            leaving: self.link.as_ref().map(|link| link.connection.remote),
-            rank: if self.refilling { Rank::Peer } else { Rank::Device },
-            needs_majority: advice != Advice::Leave,
-            head_start: self.link.as_ref().map_or(FIRST_HEAD_START, |link| link.watch.patience()),
-            on_refusal: Box::new(move |refusal| *turned_away.lock() = Some(refusal)),
-        };
-        self.search = Some((advice, Box::pin(search.run())));
-    }
-
-    fn attach(&mut self, Welcomed { connection, roster, position, round_trip }: Welcomed) {
-        let now = Instant::now();
-        let stint = (now + scatter(2 * STINT, self.shared.network.random()), STINT_BATCHES);
-        if let (Some((Advice::Roam, _)), Some(link)) = (self.search.take(), &mut self.link)
-            && round_trip > 2 * link.round_trip + AS_NEAR
-        {
-            link.stint = stint;
-            return;
-        }
-        let watch = Watch::new(now, round_trip);
-        self.link =
-            Some(Link { connection, watch, received: 0, unanswered: None, round_trip, stint });
-        *self.turned_away.lock() = None;
-        self.learn(roster, position);
-        self.calls.resend_all(now);
-        if self.refilling {
-            self.tell(RefillEvent::Moved);
+        let has_work = !self.calls.is_empty();
+        let is_idle = !has_work && now >= self.last_work + IDLE_HEARTBEATS * HEARTBEAT;
+        let rank = if has_work { Rank::Device } else { Rank::Spare };
+        match self.grantors.open(self.current).map(|open| &open.health) {
+            _ if is_idle && self.shared.memory.is_none() => Want::Only(None),
+            None if !has_work && self.shared.memory.is_none() => Want::Only(None),
+            None => Want::Search(rank),
+            Some(health) if health.silent && has_work => Want::Search(rank),
+            Some(health) if !health.in_majority || self.progress.is_stalled() => {
+                Want::Search(Rank::Spare)
+            }
+            Some(_) => Want::Only(self.current),
         }
     }
 
     fn learn(&mut self, roster: Roster, position: Position) {
         let mut known = self.shared.roster.lock();
-        let newer = position >= self.seen && roster.group == known.group;
-        if newer && roster != *known && !roster.members.is_empty() {
-            if let Some(Err(error)) = self.shared.memory.as_ref().map(|m| m.keep_roster(&roster)) {
-                tracing::warn!(%error, "cannot store the group's new members");
+        if position >= self.roster_at && roster.group == known.group && !roster.members.is_empty() {
+            self.roster_at = position;
+            if roster != *known {
+                let kept = self.shared.memory.as_ref().map(|memory| memory.keep_roster(&roster));
+                if let Some(Err(error)) = kept {
+                    tracing::warn!(%error, "cannot store the group's new members");
+                }
+                (*known, self.roster_is_new) = (roster, true);
             }
-            *known = roster;
         }
         self.seen = self.seen.max(position);
+    }
+
+    /// Another process in this home may know of grantors that this one never heard of.
+    fn add_kept_members(&mut self) {
+        let mut known = self.shared.roster.lock();
+        let kept = self.shared.memory.as_ref().and_then(|memory| memory.kept_roster());
+        for member in
+            kept.filter(|kept| kept.group == known.group).into_iter().flat_map(|it| it.members)
+        {
+            if known.members.iter().all(|known| known.device != member.device) {
+                known.members.push(member);
+                self.roster_is_new = true;
+            }
+        }
     }
 
     fn saw(&mut self, position: Position, keep: bool, now: Instant) {
@@ -313,13 +327,5 @@ impl Driver {
         if let Some(subscriber) = &self.subscriber {
             let _ = subscriber.send(event);
         }
-    }
-}
-
-/// Awaits `future`, or forever if there is none.
-async fn when<F: Future>(future: Option<F>) -> F::Output {
-    match future {
-        Some(future) => future.await,
-        None => pending().await,
     }
 }

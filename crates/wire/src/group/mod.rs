@@ -1,13 +1,14 @@
 //! A device's link to its grantor group.
 //!
-//! The link connects when there is work, to any one grantor, and moves to another when that one
-//! falls silent or loses its majority. Calls are repeated across moves; request ids make that safe.
+//! A serving peer's link is connected to every grantor, and sends its work to the leader, or else
+//! to a follower, which forwards it. Any other link uses one grantor, and connects to the rest only
+//! while its work is overdue. Calls are repeated across moves; request ids make that safe.
 
 mod calls;
 mod dial;
 mod driver;
-mod manners;
-mod watch;
+mod grantors;
+mod health;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -29,12 +30,16 @@ use driver::{Driver, Work};
 const CALLS_IN_FLIGHT: usize = 256;
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
 
-/// A device's link to its grantor group. Clones share one connection.
+/// A device's link to its grantor group. Clones share its connections.
 #[derive(Clone)]
 pub struct Group(Arc<Handle>);
 
 /// Where a [`Group`] keeps what it learns, for the next process.
 pub trait Memory: Send + Sync {
+    /// The members as last kept, perhaps by another process.
+    fn kept_roster(&self) -> Option<Roster> {
+        None
+    }
     /// The group's members have changed.
     fn keep_roster(&self, roster: &Roster) -> io::Result<()>;
     /// The group's log is committed up to `position`.
@@ -51,7 +56,7 @@ pub struct RefillLink {
 #[derive(Debug)]
 pub enum RefillEvent {
     Notice(Notice),
-    /// The link has a new connection. Earlier batches and notices may be lost: report every line.
+    /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
     Moved,
 }
 
@@ -67,7 +72,7 @@ struct Shared {
     roster: Mutex<Roster>,
     seen_at_start: Position,
     memory: Option<Box<dyn Memory>>,
-    /// Since when the link has wanted a grantor, and had none that answers.
+    /// Since when no grantor with a majority has answered.
     cut_off: Mutex<Option<Instant>>,
 }
 
@@ -98,7 +103,7 @@ impl Group {
         self.0.shared.roster.lock().clone()
     }
 
-    /// Whether no grantor has answered the link for as long as [`Self::status_of`] would wait.
+    /// Whether no grantor with a majority has answered for as long as [`Self::status_of`] waits.
     pub fn is_cut_off(&self) -> bool {
         self.0.shared.cut_off.lock().is_some_and(|since| since.elapsed() >= STATUS_LIMIT)
     }

@@ -1,0 +1,169 @@
+//! A device's link while grantors fail, on a paused clock. Each hop takes a millisecond.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::DeviceId;
+use countdown_model::command::Command;
+use countdown_model::group::{Role, Roster, ToGrantor};
+use countdown_wire::{Group, RefillEvent, RefillLink};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::*;
+use crate::paused::{Bed, Port};
+
+const LONGEST_STALL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Killed,
+    Paused,
+    /// From the other grantors only.
+    CutOff,
+    /// The other grantors do not hear it.
+    Muted,
+    /// From the device only.
+    OutOfReach,
+}
+
+/// A peer that asks for one refill at a time.
+struct Peer {
+    link: RefillLink,
+    sequence: u64,
+    moves: u32,
+}
+
+impl Peer {
+    async fn new(bed: &Bed, port: &Port) -> Self {
+        let link = Group::new(Arc::new(port.clone()), bed.group.roster()).refills();
+        let mut peer = Self { link, sequence: 0, moves: 0 };
+        peer.longest_of(bed, 10).await;
+        Self { moves: 0, ..peer }
+    }
+
+    /// The longest wait of `count` refills.
+    async fn longest_of(&mut self, bed: &Bed, count: u32) -> Duration {
+        let mut longest = Duration::ZERO;
+        for _ in 0..count {
+            let asked = Instant::now();
+            timeout(Duration::from_secs(20), self.refill(bed)).await.unwrap();
+            longest = longest.max(asked.elapsed());
+            sleep(Duration::from_millis(10)).await;
+        }
+        longest
+    }
+
+    async fn refill(&mut self, bed: &Bed) {
+        loop {
+            self.sequence += 1;
+            let ToGrantor::Refill(batch) = refill(bed.run, bed.cap, self.sequence) else {
+                panic!()
+            };
+            self.link.send(batch);
+            while let RefillEvent::Notice(notice) = self.link.next().await {
+                if notice.answers == Some(self.sequence) {
+                    return;
+                }
+            }
+            self.moves += 1;
+        }
+    }
+}
+
+async fn bed() -> (Bed, Port) {
+    let bed = Bed::new().await;
+    let port = bed.own_port();
+    for port in [&bed.admin, &port] {
+        port.conditions.send_modify(|now| now.delay = Duration::from_millis(1));
+    }
+    (bed, port)
+}
+
+fn key(bed: &Bed, index: usize) -> DeviceId {
+    bed.grantors[index].0.endpoint().device
+}
+
+/// The keys of the grantors that send notices to a peer.
+fn attached(bed: &Bed) -> Vec<DeviceId> {
+    let all = (0..bed.grantors.len()).filter(|at| bed.grantors[*at].0.stats().attached_runs > 0);
+    all.map(|index| key(bed, index)).collect()
+}
+
+fn strike(bed: &mut Bed, device: &Port, index: usize, fault: Fault) {
+    let key = key(bed, index);
+    let hold = |port: &Port| port.conditions.send_modify(|now| now.held = [key].into());
+    match fault {
+        Fault::Killed => drop(bed.grantors.remove(index)),
+        Fault::Paused => [&bed.admin, device].into_iter().for_each(hold),
+        Fault::CutOff => hold(&bed.admin),
+        Fault::Muted => bed.admin.conditions.send_modify(|now| now.muted = [key].into()),
+        Fault::OutOfReach => hold(device),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_goes_to_the_leader_and_stays_however_slow_the_disks_are() {
+    let (bed, port) = bed().await;
+    let mut peer = Peer::new(&bed, &port).await;
+    for (latency_ms, count) in [(0, 2_000), (400, 20)] {
+        for (_, drive) in &bed.grantors {
+            drive.set_latency(Duration::from_millis(latency_ms));
+        }
+        peer.longest_of(&bed, count).await;
+        assert_eq!((attached(&bed), peer.moves), (vec![key(&bed, 0)], 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_follows_the_next_leader_within_250_ms() {
+    for fault in [Fault::Killed, Fault::Paused, Fault::CutOff, Fault::Muted] {
+        let (mut bed, port) = bed().await;
+        let (mut peer, old) = (Peer::new(&bed, &port).await, key(&bed, 0));
+        strike(&mut bed, &port, 0, fault);
+        let stall = peer.longest_of(&bed, 50).await;
+        println!("leader {fault:?}: a refill waits {stall:?}, and moves {} times", peer.moves);
+        assert!(stall <= LONGEST_STALL, "{fault:?}: {stall:?}");
+        let mut others =
+            bed.grantors.iter().map(|it| &it.0).filter(|it| it.endpoint().device != old);
+        assert!(
+            others.all(|it| (it.status().role == Role::Leader) == (it.stats().attached_runs > 0))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_cannot_reach_the_leader_uses_a_follower_until_it_can() {
+    let (mut bed, port) = bed().await;
+    let mut peer = Peer::new(&bed, &port).await;
+    strike(&mut bed, &port, 0, Fault::OutOfReach);
+    let stall = peer.longest_of(&bed, 500).await;
+    assert!(stall <= LONGEST_STALL && peer.moves == 1, "{stall:?}, {} moves", peer.moves);
+
+    // Slower than the link has come to expect, so it tries the other follower, but not for ever.
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::from_millis(400)));
+    peer.longest_of(&bed, 10).await;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::ZERO));
+    port.conditions.send_modify(|now| now.held.clear());
+    peer.longest_of(&bed, 100).await;
+    assert_eq!(attached(&bed), [key(&bed, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_leaves_a_failed_grantor_within_250_ms() {
+    use Fault::*;
+    for index in [0, 1] {
+        for fault in [Killed, Paused, CutOff, Muted, OutOfReach] {
+            let (mut bed, port) = bed().await;
+            let members = vec![bed.grantors[index].0.endpoint()];
+            let group =
+                Group::new(Arc::new(port.clone()), Roster { members, ..bed.group.roster() });
+            assert!(is_live(&group, bed.cap).await);
+            strike(&mut bed, &port, index, fault);
+            let asked = Instant::now();
+            group.command(Command::Revoke { cap: bed.cap }).await.unwrap();
+            let (role, stall) = (["leader", "follower"][index], asked.elapsed());
+            println!("{role} {fault:?}: a command waits {stall:?}");
+            assert!(stall <= LONGEST_STALL, "{role} {fault:?}: {stall:?}");
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! A link's connections: one to each grantor at most, and the dials that make them.
+
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use countdown_model::group::{Endpoint, FromGrantor, ToGrantor};
+use countdown_model::{Backoff, DeviceId};
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use super::dial::Dialed;
+use super::health::{Health, MIN_SILENCE, Step};
+use crate::{Connection, Rank, decode};
+
+const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
+/// A peer that lacks the grantor that it needs dials this many times as often, since reads wait.
+const URGENCY: u32 = 5;
+/// Each further dial that a device has open waits this many times as long as the one before.
+const STAGGER_GROWTH: u32 = 8;
+
+/// The group's members, in the order in which this link tries them.
+#[derive(Default)]
+pub struct Grantors {
+    pub all: Vec<Grantor>,
+    /// When a device may next dial. It waits in few queues at a time, so as not to add to a crowd.
+    next_dial: Option<Instant>,
+}
+
+pub struct Grantor {
+    pub endpoint: Endpoint,
+    state: State,
+    redial: Backoff,
+}
+
+enum State {
+    /// With the time of the last failure, and the delay after it.
+    Closed(Option<(Instant, Duration)>),
+    Dialing(BoxFuture<'static, Dialed>),
+    Open(Box<Open>),
+}
+
+/// A connection that its grantor has welcomed.
+pub struct Open {
+    pub connection: Connection,
+    pub health: Health,
+    /// The grantor has been asked to say who leads.
+    watching: bool,
+    received: u64,
+}
+
+/// What happened at one grantor.
+pub enum Event {
+    Dialed(Dialed),
+    Message(FromGrantor),
+    Lost(io::Error),
+}
+
+/// Which connections the link needs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Want {
+    /// Only this one, or none.
+    Only(Option<DeviceId>),
+    /// A device looks for a grantor, or a better one. Its first dial has this rank.
+    Search(Rank),
+    /// A serving peer stays connected to all, so that it can move without a handshake.
+    All,
+}
+
+impl Grantors {
+    /// Keeps the connections to those that are still `members`. `random` picks whom to try first.
+    pub fn set(&mut self, members: &[Endpoint], random: u64) {
+        let same = |old: &Grantor, new: &Endpoint| match old.state {
+            State::Open(_) => old.endpoint.device == new.device,
+            _ => old.endpoint == *new,
+        };
+        let mut old = std::mem::take(&mut self.all);
+        for member in members {
+            let (state, redial) = match old.iter().position(|old| same(old, member)) {
+                Some(at) => {
+                    (std::mem::replace(&mut old[at].state, State::Closed(None)), old[at].redial)
+                }
+                None => (State::Closed(None), REDIAL),
+            };
+            self.all.push(Grantor { endpoint: member.clone(), state, redial });
+        }
+        self.all.rotate_left(random as usize % members.len().max(1));
+    }
+
+    pub fn open(&mut self, device: Option<DeviceId>) -> Option<&mut Open> {
+        self.all.iter_mut().find(|grantor| Some(grantor.endpoint.device) == device)?.open_mut()
+    }
+
+    /// The best open connection. `current` wins a tie.
+    pub fn best(&self, current: Option<DeviceId>) -> Option<DeviceId> {
+        let merit = |open: &&Open| (open.health.merit(), Some(open.connection.remote) == current);
+        self.connections().max_by_key(merit).map(|open| open.connection.remote)
+    }
+
+    /// Whether some grantor answers, and has a majority.
+    pub fn any_works(&self) -> bool {
+        self.connections().any(|open| !open.health.silent && open.health.in_majority)
+    }
+
+    /// Sends the pings that are due, and closes dead connections. Returns when to call again.
+    /// `waiting` names the grantor that owes an answer, and since when.
+    pub fn check(&mut self, now: Instant, waiting: Option<(DeviceId, Instant)>) -> Option<Instant> {
+        let check = |grantor: &mut Grantor| {
+            let owes = waiting.filter(|(device, _)| *device == grantor.endpoint.device);
+            let open = grantor.open_mut()?;
+            let received = open.connection.reader.received();
+            if std::mem::replace(&mut open.received, received) != received {
+                open.health.heard = now;
+            }
+            loop {
+                match open.health.poll(now, owes.map(|(_, since)| since)) {
+                    Step::WaitUntil(due) => return Some(due),
+                    Step::Ping => open.send(&ToGrantor::Ping),
+                    Step::Close => break,
+                }
+            }
+            grantor.state = State::Closed(None);
+            None
+        };
+        self.all.iter_mut().filter_map(check).min()
+    }
+
+    /// Closes what is not wanted, and dials what is. Returns when another dial is due.
+    pub fn provide(
+        &mut self,
+        now: Instant,
+        want: Want,
+        dial: impl Fn(Endpoint, Rank) -> BoxFuture<'static, Dialed>,
+    ) -> Option<Instant> {
+        if let Want::Only(kept) = want {
+            for other in self.all.iter_mut().filter(|it| Some(it.endpoint.device) != kept) {
+                if !matches!(other.state, State::Closed(_)) {
+                    other.state = State::Closed(None);
+                }
+            }
+            self.next_dial = None;
+            return None;
+        }
+        for open in self.all.iter_mut().filter_map(Grantor::open_mut) {
+            if !std::mem::replace(&mut open.watching, true) {
+                open.send(&ToGrantor::WatchLeader);
+            }
+        }
+        loop {
+            let (due, at) = self.next_to_dial(now, want)?;
+            if now < due {
+                return Some(due);
+            }
+            let dialing =
+                self.all.iter().filter(|it| matches!(it.state, State::Dialing(_))).count();
+            let rank = match want {
+                Want::Search(rank) if dialing == 0 => rank,
+                Want::Search(_) => Rank::Spare,
+                _ => Rank::Peer,
+            };
+            self.next_dial = Some(now + MIN_SILENCE * STAGGER_GROWTH.pow(dialing as u32));
+            self.all[at].state = State::Dialing(dial(self.all[at].endpoint.clone(), rank));
+        }
+    }
+
+    /// Takes the connection that a dial to the grantor `at` made.
+    pub fn on_welcome(&mut self, at: usize, connection: Connection, health: Health) {
+        let open = Open { connection, health, watching: false, received: 0 };
+        (self.all[at].state, self.next_dial) = (State::Open(Box::new(open)), None);
+    }
+
+    /// A dial or a connection has failed. If that grantor had no room, the crowd is at the others
+    /// too, so a device dials none of them for the longest delay.
+    pub fn on_failure(&mut self, at: usize, now: Instant, no_room: bool, random: u64) {
+        let grantor = &mut self.all[at];
+        while no_room && grantor.redial.current() < grantor.redial.next_delay() {}
+        let delay = grantor.redial.next_jittered(random);
+        grantor.state = State::Closed(Some((now, delay)));
+        self.next_dial = no_room.then_some(now + delay);
+    }
+
+    /// The closed grantor whose turn comes first, and when.
+    fn next_to_dial(&self, now: Instant, want: Want) -> Option<(Instant, usize)> {
+        let due = |(at, grantor): (usize, &Grantor)| {
+            let State::Closed(failure) = grantor.state else { return None };
+            let (failed, delay) = failure.unwrap_or((now, Duration::ZERO));
+            let due = match want {
+                Want::All if self.is_needed(grantor) => failed + delay / URGENCY,
+                Want::All => failed + delay,
+                _ => (failed + delay).max(self.next_dial.unwrap_or(now)),
+            };
+            // Those that have not failed go first.
+            Some((due.max(now), failure.is_some(), at))
+        };
+        self.all.iter().enumerate().filter_map(due).min().map(|(due, _, at)| (due, at))
+    }
+
+    /// Whether it is said to lead, or no other grantor works.
+    fn is_needed(&self, grantor: &Grantor) -> bool {
+        let leaders = self.connections().filter_map(|open| open.health.leader);
+        let leader = leaders.max_by_key(|leader| leader.term);
+        !self.any_works() || leader.is_some_and(|leader| leader.device == grantor.endpoint.device)
+    }
+
+    fn connections(&self) -> impl Iterator<Item = &Open> {
+        self.all.iter().filter_map(|grantor| match &grantor.state {
+            State::Open(open) => Some(&**open),
+            _ => None,
+        })
+    }
+}
+
+impl Grantor {
+    pub fn open_mut(&mut self) -> Option<&mut Open> {
+        match &mut self.state {
+            State::Open(open) => Some(open),
+            _ => None,
+        }
+    }
+
+    /// The grantor has done more than give a welcome, so its next failure is a first one.
+    pub fn reset_redial(&mut self) {
+        self.redial.reset();
+    }
+
+    /// Moves the dial or the connection on. After any event but a message, the caller must report
+    /// a welcome or a failure before it polls again.
+    pub fn poll(&mut self, context: &mut Context) -> Poll<Event> {
+        match &mut self.state {
+            State::Closed(_) => Poll::Pending,
+            State::Dialing(dial) => dial.as_mut().poll(context).map(Event::Dialed),
+            State::Open(open) => {
+                let Connection { reader, writer, .. } = &mut open.connection;
+                if writer.pending() > 0
+                    && let Poll::Ready(Err(error)) = pin!(writer.flush()).poll(context)
+                {
+                    return Poll::Ready(Event::Lost(error));
+                }
+                pin!(reader.frame()).poll(context).map(message_in)
+            }
+        }
+    }
+
+    /// The next message, if all of it has already arrived.
+    pub fn buffered(&mut self) -> Option<Event> {
+        self.open_mut()?.connection.reader.buffered().transpose().map(message_in)
+    }
+}
+
+impl Open {
+    /// Queues a message, which leaves at the next poll.
+    pub fn send(&mut self, message: &ToGrantor) {
+        if let Err(error) = self.connection.writer.push(message) {
+            tracing::error!(%error, "cannot send a message to a grantor");
+        }
+    }
+}
+
+fn message_in(frame: io::Result<bytes::Bytes>) -> Event {
+    frame.and_then(|frame| Ok(decode(&frame)?.0)).map_or_else(Event::Lost, Event::Message)
+}
