@@ -59,7 +59,7 @@ impl Serve {
             source: library.clone(),
             listen: listening.as_ref().map_or(daemon::LOOPBACK, |at| &at.listen).into(),
             advertise: listening.as_ref().and_then(|at| at.advertise.clone()),
-            whereabouts: lock.whereabouts(),
+            location: lock.location(),
         };
         let refills = OwnThread::start("refills")?;
         let peer = tokio::select! {

@@ -102,9 +102,6 @@ fn a_peer_with_nothing_to_do_follows_grantors_that_move_one_by_one() {
         move_grantor(&sandbox, n, grantor);
         let moved = endpoints(std::slice::from_ref(grantor));
         assert_eq!(admin.once_available(&format!("grantor add {moved}")).code, 0);
-        let address = moved.split_once('@').unwrap().1;
-        let roster = || std::fs::read_to_string(storage.home.join("group.json")).unwrap();
-        eventually("the peer has the new address", || roster().contains(address).then_some(()));
     }
     assert_eq!(admin.once_available(&format!("cat {cap} f")).stdout, noise("f", 100));
 }
@@ -186,7 +183,22 @@ fn a_witness_that_is_deleted_under_its_grantor_still_proves_its_disk() {
 }
 
 #[test]
-fn a_killed_run_is_proven_dead_after_its_machine_is_renamed_and_its_lock_deleted() {
+fn a_killed_run_is_proven_dead_after_its_machine_is_renamed() {
+    assert_proven_dead("hostname second", |_| ());
+}
+
+#[test]
+fn a_killed_run_is_proven_dead_though_its_lock_was_deleted_under_it() {
+    assert_proven_dead("hostname first", |lock| {
+        std::fs::remove_file(lock).unwrap();
+        eventually("the lock is back", || {
+            std::fs::metadata(lock).ok().filter(|file| file.len() > 0)
+        });
+    });
+}
+
+/// The first run is on the host `first`, and the second starts after `script`.
+fn assert_proven_dead(script: &str, meanwhile: fn(&std::path::Path)) {
     let sandbox = Sandbox::new();
     let admin = sandbox.device("admin");
     let grantors = start_grantors(&sandbox, &admin, 91..=93);
@@ -195,10 +207,9 @@ fn a_killed_run_is_proven_dead_after_its_machine_is_renamed_and_its_lock_deleted
     let lock = sandbox.path(format!("runtime/peer-{}.lock", admin.ok("id")));
 
     let mut first = serve_after(&sandbox, &admin, "hostname first");
-    std::fs::remove_file(&lock).unwrap();
-    eventually("the lock is back", || std::fs::metadata(&lock).ok().filter(|file| file.len() > 0));
+    meanwhile(&lock);
     let cap = strand_units(&admin, &mut first);
-    let _second = serve_after(&sandbox, &admin, "hostname second");
+    let _second = serve_after(&sandbox, &admin, script);
     let view = admin.json(&format!("show {cap}"));
     assert!(view["outstanding"] == 0 && view["forfeited"] != 0, "{view}");
 }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_grantor::{Grantor, GrantorConfig};
-use countdown_model::command::Whereabouts;
+use countdown_model::command::RunLocation;
 use countdown_model::group::Endpoint;
 use countdown_model::query::{AuditAction, Units};
 use countdown_model::{DeviceId, Hash, Name};
@@ -111,7 +111,7 @@ impl Stage {
             source: Arc::new(Library::open(self.home("owner").library_dir())?),
             listen: "127.0.0.1:0".into(),
             advertise: None,
-            whereabouts: Whereabouts { machine: here, boot: here, lock: here },
+            location: RunLocation { machine: here, boot: here, lock: here },
         };
         Ok(Peer::start(config).await?)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
-use countdown_model::command::{Command, Done, Issue, Version, Whereabouts};
+use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
 use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, Hash, Refusal, RunId, Scope};
 use countdown_wire::Group;
@@ -91,8 +91,8 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
 
 async fn start_run(peer: &Group) -> Result<RunId> {
     let here = Hash([2; 32]);
-    let whereabouts = Whereabouts { machine: here, boot: here, lock: here };
-    let start = Command::StartRun { previous: None, whereabouts, address: "mirror:7401".into() };
+    let location = RunLocation { machine: here, boot: here, lock: here };
+    let start = Command::StartRun { previous: None, location, address: "mirror:7401".into() };
     let Done::Started(run) = peer.command(start).await? else { anyhow::bail!("no run began") };
     Ok(run)
 }

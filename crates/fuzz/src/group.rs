@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use countdown_budget::{Budget, Leaf, Policy, Time};
 use countdown_ledger::Ledger;
-use countdown_model::command::{Command, Done, Issue, RequestId, Version, Whereabouts};
+use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
 use countdown_model::query::Query;
@@ -213,8 +213,8 @@ fn publish() -> Command {
 
 fn start(previous: Option<RunId>) -> Command {
     let [machine, boot, lock] = [Hash::default(); 3];
-    let whereabouts = Whereabouts { machine, boot, lock };
-    Command::StartRun { previous, whereabouts, address: "peer:1".into() }
+    let location = RunLocation { machine, boot, lock };
+    Command::StartRun { previous, location, address: "peer:1".into() }
 }
 
 fn issue(reads: u64) -> Issue {

@@ -91,8 +91,8 @@ impl Ledger {
             Command::Renew { cap } => self.renew(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),
             Command::RevokeHolder { holder } => self.revoke_holder(call, holder),
-            Command::StartRun { previous, whereabouts, address } => {
-                self.start_run(call, *previous, *whereabouts, address)
+            Command::StartRun { previous, location, address } => {
+                self.start_run(call, *previous, *location, address)
             }
             Command::EndRun { run } => Ok(self.end_run(call, *run)),
         }

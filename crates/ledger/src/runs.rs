@@ -1,6 +1,6 @@
 //! Runs of serving peers: starting, superseding, ending and forfeiting.
 
-use countdown_model::command::{Done, Whereabouts};
+use countdown_model::command::{Done, RunLocation};
 use countdown_model::limits::RUNS_HOLDING;
 use countdown_model::refill::{Notice, Verdict};
 use countdown_model::{DeviceId, Refusal, RunId, ShareId};
@@ -22,7 +22,7 @@ const ADDRESS_BYTES: usize = 259;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub device: DeviceRef,
-    pub whereabouts: Whereabouts,
+    pub location: RunLocation,
     /// It may settle its lines, but gets no more units.
     pub superseded: bool,
     /// The highest batch applied.
@@ -51,11 +51,6 @@ impl Run {
     pub fn open_lines(&self) -> usize {
         self.leaves.len() - self.vacant.len()
     }
-
-    fn is_proven_dead_by(&self, newer: &Whereabouts) -> bool {
-        let own = &self.whereabouts;
-        own.machine == newer.machine && (own.boot != newer.boot || own.lock == newer.lock)
-    }
 }
 
 impl Ledger {
@@ -76,7 +71,7 @@ impl Ledger {
         &mut self,
         call: &mut Call,
         previous: Option<RunId>,
-        whereabouts: Whereabouts,
+        location: RunLocation,
         address: &str,
     ) -> Result<Done, Refusal> {
         if address.len() > ADDRESS_BYTES {
@@ -89,8 +84,8 @@ impl Ledger {
             return Err(Refusal::Unavailable("the group has no room for another run".into()));
         }
         let earlier = self.devices[call.by].runs.iter().map(|run| &self.runs[*run]);
-        let staying =
-            earlier.filter(|old| old.open_lines() > 0 && !old.is_proven_dead_by(&whereabouts));
+        let staying = earlier
+            .filter(|old| old.open_lines() > 0 && !old.location.is_proven_dead_by(&location));
         within(staying.count() as u64 + 1, RUNS_HOLDING, || {
             format!(
                 "{RUNS_HOLDING} earlier runs of this device may still hold units, which is the \
@@ -100,14 +95,14 @@ impl Ledger {
         // The new run takes its slot first, so that no push for an old run can reach it.
         let run = self.runs.insert(Run {
             device: call.by,
-            whereabouts,
+            location,
             superseded: false,
             sequence: 0,
             holding: 0,
             leaves: Vec::new(),
             vacant: Vec::new(),
         });
-        self.stop_runs(call.by, |old| old.is_proven_dead_by(&whereabouts), &mut call.outbox);
+        self.stop_runs(call.by, |old| old.location.is_proven_dead_by(&location), &mut call.outbox);
         let id = self.runs.serial(run);
         let device = &mut self.devices[call.by];
         device.runs.push(run);

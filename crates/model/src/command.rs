@@ -49,7 +49,7 @@ pub enum Command {
     /// administrator also ends its appointments.
     RevokeHolder { holder: Name },
     /// `Started`. Refused as superseded unless `previous` is the device's latest run.
-    StartRun { previous: Option<RunId>, whereabouts: Whereabouts, address: String },
+    StartRun { previous: Option<RunId>, location: RunLocation, address: String },
     /// `Ok`. The run has stopped serving: what it still holds is forfeited and leaves the window.
     EndRun { run: RunId },
     /// `Issued`. A mirror grants itself one leaf `for_mirror`, for its whole appointment in the
@@ -79,14 +79,26 @@ pub struct Issue {
     pub leaves: Option<u32>,
 }
 
-/// Where a run lives. An older run is proven dead by a newer one with the same `machine` and either
-/// another `boot` or the same `lock`.
+/// Where a run lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Whereabouts {
+pub struct RunLocation {
+    /// Equal across boots only if hardware tells the machine from its clones.
     pub machine: Hash,
     pub boot: Hash,
     /// Names the machine-wide lock that the run holds for as long as it lives.
     pub lock: Hash,
+}
+
+impl RunLocation {
+    /// Whether a run that starts at `newer` shows that the run here has ended: the same kernel has
+    /// freed its lock, whatever the machine is now called, or the same machine has booted again.
+    pub fn is_proven_dead_by(&self, newer: &Self) -> bool {
+        if self.boot == newer.boot {
+            self.lock == newer.lock
+        } else {
+            self.machine == newer.machine
+        }
+    }
 }
 
 /// The result of a command.

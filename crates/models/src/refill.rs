@@ -11,7 +11,7 @@ mod known;
 mod peer;
 
 use countdown_budget::Leaf;
-use countdown_model::command::{Command, Done, Whereabouts};
+use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Notice, Verdict};
 use countdown_model::{CapId, Hash, RunId};
@@ -151,8 +151,8 @@ impl Refill {
         copy: bool,
     ) -> Option<()> {
         let machine = Hash([u8::from(copy); 32]);
-        let whereabouts = Whereabouts { machine, boot: machine, lock: machine };
-        let start = Command::StartRun { previous, whereabouts, address: String::new() };
+        let location = RunLocation { machine, boot: machine, lock: machine };
+        let start = Command::StartRun { previous, location, address: String::new() };
         let Done::Started(run) = self.command(state, device, start)? else { return None };
         let own_leaf = self.bounds.pooled || self.bug == Some(Bug::WindowPerPeer);
         let cap = if own_leaf { self.children[device] } else { self.cap };

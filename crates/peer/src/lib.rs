@@ -14,7 +14,7 @@ use std::time::Duration;
 use countdown_budget::{Budget, Policy};
 pub use countdown_budget::{BudgetStats, Histogram};
 use countdown_content::Source;
-use countdown_model::command::{Command, Done, Whereabouts};
+use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
 use countdown_model::{Outcome, Refusal, RunId, escape, limits};
@@ -39,7 +39,7 @@ pub struct PeerConfig {
     pub listen: String,
     /// The address that holders are told, if it is not the one that was bound.
     pub advertise: Option<String>,
-    pub whereabouts: Whereabouts,
+    pub location: RunLocation,
 }
 
 /// One run of a serving peer. Dropping it is a crash: it gives nothing back.
@@ -84,7 +84,7 @@ impl Peer {
     /// Like [`Self::start`], with refills on the runtime `refills`, where they never queue behind
     /// reads. The group must not have been used yet, or its connection stays where it is.
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
-        let PeerConfig { group, source, listen, advertise, whereabouts } = config;
+        let PeerConfig { group, source, listen, advertise, location } = config;
         let listener = group.network().listen(&listen).await.map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
         })?;
@@ -99,7 +99,7 @@ impl Peer {
             let _there = refills.enter();
             group.refills()
         };
-        let (run, took) = register(&group, whereabouts, advertised).await?;
+        let (run, took) = register(&group, location, advertised).await?;
         let mut budget = Budget::new(run, Policy::Adaptive);
         budget.on_registered(took);
         let shared = Arc::new(Shared {
@@ -184,7 +184,7 @@ impl Peer {
 /// Swaps the device's latest run, as the ledger has it, for a new one. Also returns how long that commit took.
 async fn register(
     group: &Group,
-    whereabouts: Whereabouts,
+    location: RunLocation,
     address: String,
 ) -> Result<(RunId, Duration), Refusal> {
     loop {
@@ -193,7 +193,7 @@ async fn register(
                 return Err(Refusal::NoMajority);
             };
             let (previous, address, asked) = (myself.run, address.clone(), Instant::now());
-            match group.command(Command::StartRun { previous, whereabouts, address }).await? {
+            match group.command(Command::StartRun { previous, location, address }).await? {
                 Done::Started(run) => Ok((run, asked.elapsed())),
                 _ => Err(Refusal::NoMajority),
             }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use countdown_model::command::Whereabouts;
+use countdown_model::command::RunLocation;
 use countdown_model::{DeviceId, Hash};
 use countdown_wire::{RuntimeFile, machine};
 
@@ -15,7 +15,7 @@ const TOKEN_BYTES: usize = 16;
 /// A lock on one device's right to serve from this machine, kept outside the device's home. The
 /// kernel frees it when the process ends, but not when it is paused. Hold it while the peer runs.
 pub struct MachineLock {
-    whereabouts: Whereabouts,
+    location: RunLocation,
     _file: RuntimeFile,
 }
 
@@ -26,8 +26,8 @@ impl MachineLock {
     }
 
     /// What the run tells the ledger.
-    pub fn whereabouts(&self) -> Whereabouts {
-        self.whereabouts
+    pub fn location(&self) -> RunLocation {
+        self.location
     }
 
     fn at(path: &Path) -> io::Result<Self> {
@@ -45,7 +45,7 @@ impl MachineLock {
         let (lock, boot) = (name(&contents, &metadata), machine::boot_id()?);
         // A machine with no lasting id counts as another machine after each boot.
         let machine = machine::machine_id().unwrap_or(boot);
-        Ok(Self { whereabouts: Whereabouts { machine, boot, lock }, _file: file })
+        Ok(Self { location: RunLocation { machine, boot, lock }, _file: file })
     }
 }
 
@@ -74,7 +74,7 @@ mod tests {
     use super::*;
 
     fn name_at(path: &Path) -> Hash {
-        MachineLock::at(path).unwrap().whereabouts().lock
+        MachineLock::at(path).unwrap().location().lock
     }
 
     #[test]
@@ -82,12 +82,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, copy] = ["lock", "copy"].map(|name| folder.path().join(name));
         let first = MachineLock::at(&path).unwrap();
-        let held = first.whereabouts();
+        let held = first.location();
         assert_eq!(MachineLock::at(&path).err().unwrap().kind(), ErrorKind::WouldBlock);
         fs::copy(&path, &copy).unwrap();
         assert_ne!(name_at(&copy), held.lock);
         drop(first);
-        assert_eq!(MachineLock::at(&path).unwrap().whereabouts(), held);
+        assert_eq!(MachineLock::at(&path).unwrap().location(), held);
 
         fs::remove_file(&path).unwrap();
         assert_ne!(name_at(&path), held.lock);
@@ -98,7 +98,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, moved, copy] = ["lock", "moved", "copy"].map(|name| folder.path().join(name));
         let run = MachineLock::at(&path).unwrap();
-        let held = run.whereabouts().lock;
+        let held = run.location().lock;
         fs::rename(&path, &moved).unwrap();
         drop(run);
         fs::copy(&path, &copy).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use countdown_content::MemorySource;
 use countdown_grantor::{Grantor, GrantorConfig};
-use countdown_model::command::Whereabouts;
+use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_peer::{Peer, PeerConfig};
@@ -172,7 +172,7 @@ impl Machine {
                 process.runtime.spawn(run_grantor(config, job.grantor.clone(), stop.clone()))
             }
             Job::Peer(job) => {
-                let config = job.config(network, self.home.clone(), self.whereabouts(job));
+                let config = job.config(network, self.home.clone(), self.location(job));
                 process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
             }
         };
@@ -214,17 +214,17 @@ impl Machine {
     }
 
     /// A container reports the boot of the machine that it is on, so neither of the two reboots.
-    fn whereabouts(&self, job: &PeerJob) -> Whereabouts {
+    fn location(&self, job: &PeerJob) -> RunLocation {
         let hash = |number: u64| Hash(std::array::from_fn(|at| number.to_le_bytes()[at % 8]));
         let own = hash(self.host as u64);
         if job.same_machine {
-            Whereabouts {
+            RunLocation {
                 machine: Hash(self.net.endpoint(self.host).device.0),
                 boot: hash(0),
                 lock: own,
             }
         } else {
-            Whereabouts { machine: own, boot: hash(self.boots), lock: hash(self.boots) }
+            RunLocation { machine: own, boot: hash(self.boots), lock: hash(self.boots) }
         }
     }
 }
@@ -256,13 +256,13 @@ impl PeerJob {
         &self,
         network: Arc<dyn Network>,
         home: Arc<Home>,
-        whereabouts: Whereabouts,
+        location: RunLocation,
     ) -> PeerConfig {
         let roster = home.roster.lock().clone().expect("a peer starts after it has joined");
         let seen = *home.seen.lock();
         let group = Group::remembering(network, roster, seen, Box::new(Kept(home)));
         let source = self.source.clone();
-        PeerConfig { group, source, listen: String::new(), advertise: None, whereabouts }
+        PeerConfig { group, source, listen: String::new(), advertise: None, location }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use countdown_budget::Leaf;
 use countdown_ledger::Ledger;
-use countdown_model::command::{Command, Done, Issue, RequestId, Version, Whereabouts};
+use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
@@ -45,8 +45,8 @@ impl Grantor {
     /// Starts a run, which proves dead the peer's earlier ones on the same `machine`.
     pub fn start(&mut self, index: u8, previous: Option<RunId>, machine: u8) -> RunId {
         let machine = Hash([machine; 32]);
-        let whereabouts = Whereabouts { machine, boot: machine, lock: machine };
-        let start = Command::StartRun { previous, whereabouts, address: "peer:1".into() };
+        let location = RunLocation { machine, boot: machine, lock: machine };
+        let start = Command::StartRun { previous, location, address: "peer:1".into() };
         match self.command(DeviceId([index; 32]), start) {
             Done::Started(run) => run,
             other => panic!("{other:?}"),

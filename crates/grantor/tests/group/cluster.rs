@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use countdown_grantor::{Grantor, GrantorConfig};
-use countdown_model::command::{Command, Done, Issue, Version, Whereabouts};
+use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::refill::{Batch, Notice, Report};
@@ -220,9 +220,9 @@ pub async fn grant(group: &Group) -> CapId {
 
 pub async fn start_run(group: &Group) -> RunId {
     let hash = Hash::default();
-    let whereabouts = Whereabouts { machine: hash, boot: hash, lock: hash };
+    let location = RunLocation { machine: hash, boot: hash, lock: hash };
     let address = "127.0.0.1:1".into();
-    match command(group, Command::StartRun { previous: None, whereabouts, address }).await {
+    match command(group, Command::StartRun { previous: None, location, address }).await {
         Done::Started(run) => run,
         other => panic!("expected a run, got {other:?}"),
     }

@@ -11,7 +11,7 @@ use countdown_check::Micros;
 use countdown_check::plan::DeviceIndex;
 use countdown_check::record::{FaultKind, RefillSample};
 use countdown_content::{Source, Unserved, Wait};
-use countdown_model::command::Whereabouts;
+use countdown_model::command::RunLocation;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Hash, Refusal};
@@ -304,7 +304,7 @@ impl Part {
             listen: listening_for(place.address).to_string(),
             advertise: Some(place.address.to_string()),
             // The lab ends each run before it starts the next, as the machine-wide lock would.
-            whereabouts: Whereabouts { machine: here, boot: here, lock: here },
+            location: RunLocation { machine: here, boot: here, lock: here },
         };
         let start = async {
             vacated(listening_for(place.address)).await;

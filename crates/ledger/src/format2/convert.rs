@@ -7,7 +7,7 @@ mod dates;
 
 use std::collections::BTreeSet;
 
-use countdown_model::command::{Version, Whereabouts};
+use countdown_model::command::{RunLocation, Version};
 use countdown_model::query::{AuditAction, Units};
 
 use crate::audit::{Row, Trail};
@@ -112,7 +112,7 @@ fn run(old: &old::runs::Run) -> Run {
     let old::messages::Whereabouts { machine, boot, lock } = old.whereabouts;
     Run {
         device: old.device,
-        whereabouts: Whereabouts { machine, boot, lock },
+        location: RunLocation { machine, boot, lock },
         superseded: old.superseded,
         sequence: old.sequence,
         holding: 0,

@@ -1,5 +1,5 @@
 use countdown_model::Refusal;
-use countdown_model::command::Command;
+use countdown_model::command::{Command, RunLocation};
 use countdown_model::refill::Verdict::*;
 
 use crate::world::*;
@@ -16,6 +16,18 @@ fn units_leave_the_window_only_on_proof_that_the_old_run_is_dead() {
         let units = world.show(cap).units;
         assert_eq!((units.forfeited, units.outstanding), if dead { (48, 0) } else { (0, 48) });
         assert_eq!(world.refill("p0", report(cap, 0, 0, 48)).0, if dead { 48 } else { 12 });
+    }
+}
+
+#[test]
+fn the_same_boot_and_lock_are_proof_whatever_the_machine_is_now_called() {
+    for (lock, forfeited) in [(0, 48), (1, 0)] {
+        let mut world = World::new();
+        let cap = world.grant("ann", 100);
+        world.refill("p0", report(cap, 0, 0, 48));
+        let renamed = RunLocation { machine: place(1, 0, 0).machine, ..place(0, 0, lock) };
+        world.start("p0", renamed).unwrap();
+        assert_eq!(world.show(cap).units.forfeited, forfeited);
     }
 }
 

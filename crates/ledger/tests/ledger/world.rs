@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_ledger::Ledger;
-use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, Version, Whereabouts};
+use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, CapView, Query};
 use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Position, Refusal, RunId, Scope};
@@ -34,8 +34,10 @@ pub fn scope(items: &[&str]) -> Scope {
     Scope::parse(items).unwrap()
 }
 
-pub fn place(machine: u8, boot: u8, lock: u8) -> Whereabouts {
-    Whereabouts { machine: Hash([machine; 32]), boot: Hash([boot; 32]), lock: Hash([lock; 32]) }
+pub fn place(machine: u8, boot: u8, lock: u8) -> RunLocation {
+    // No two machines share a boot.
+    let boot = Hash(std::array::from_fn(|at| [machine, boot][at % 2]));
+    RunLocation { machine: Hash([machine; 32]), boot, lock: Hash([lock; 32]) }
 }
 
 pub fn issue(to: &[&str], reads: u64) -> Issue {
@@ -89,9 +91,9 @@ impl World {
         self.start(peer, place(0, 0, 0)).unwrap();
     }
 
-    pub fn start(&mut self, peer: &str, whereabouts: Whereabouts) -> Result<RunId, Refusal> {
+    pub fn start(&mut self, peer: &str, location: RunLocation) -> Result<RunId, Refusal> {
         let (previous, address) = (self.runs.get(peer).copied(), format!("{peer}:1"));
-        let done = self.ask(peer, Command::StartRun { previous, whereabouts, address })?;
+        let done = self.ask(peer, Command::StartRun { previous, location, address })?;
         let Done::Started(run) = done else { panic!("{done:?}") };
         self.runs.insert(peer.into(), run);
         Ok(run)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use countdown_model::command::{Command, Done, Whereabouts};
+use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
 use countdown_model::{CapId, Hash, RunId};
@@ -208,9 +208,9 @@ impl Asker {
 /// Registers the device as a serving peer.
 pub async fn start_run(group: &Group) -> Result<RunId> {
     let here = Hash(group.network().device().0);
-    let whereabouts = Whereabouts { machine: here, boot: here, lock: here };
+    let location = RunLocation { machine: here, boot: here, lock: here };
     // Nothing reads from these peers, so nothing dials the address.
-    let start = Command::StartRun { previous: None, whereabouts, address: "127.0.0.1:0".into() };
+    let start = Command::StartRun { previous: None, location, address: "127.0.0.1:0".into() };
     match group.command(start).await? {
         Done::Started(run) => Ok(run),
         _ => bail!("the group gave the wrong kind of answer"),
