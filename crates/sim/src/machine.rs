@@ -224,7 +224,9 @@ impl Machine {
                 lock: own,
             }
         } else {
-            RunLocation { machine: own, boot: hash(self.boots), lock: hash(self.boots) }
+            // Kernels draw their boot ids at random, so no two machines share one.
+            let boot = hash((self.host as u64 + 1) << 32 | self.boots);
+            RunLocation { machine: own, boot, lock: hash(self.boots) }
         }
     }
 }
