@@ -143,7 +143,7 @@ impl World {
                 self.ledger.refill(by, &batch, &mut out);
                 None
             }
-            ToGrantor::Call { .. } | ToGrantor::Ping => None,
+            _ => None,
         };
         let reply = result.map(|result| FromGrantor::Reply { id: 0, position, result });
         let notices = out.into_iter().map(|(_, notice)| FromGrantor::Notice { position, notice });
