@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use countdown_grantor::Grantor;
-use countdown_model::command::{Command, Whereabouts};
+use countdown_model::command::{Command, RunLocation};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Hash};
 use countdown_storage::FileDisk;
@@ -82,8 +82,8 @@ async fn the_units_of_a_ring_stay_in_the_window_until_every_seat_is_proven_dead(
         let previous =
             devices.iter().find(|it| it.name == name("late-seat-0")).and_then(|it| it.run);
         let here = Hash([place; 32]);
-        let whereabouts = Whereabouts { machine: here, boot: here, lock: here };
-        let start = Command::StartRun { previous, whereabouts, address: "seat:7401".into() };
+        let location = RunLocation { machine: here, boot: here, lock: here };
+        let start = Command::StartRun { previous, location, address: "seat:7401".into() };
         Ok(seat.group().command(start).await.map(drop)?)
     };
 
