@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::calls::Need;
@@ -92,9 +92,11 @@ struct Session<'a> {
 }
 
 /// What seldom happens to a connection.
+#[derive(Clone, Copy)]
 enum Rare {
     Broken,
     NewRoster,
+    NewLeader,
     SilenceCheck,
 }
 
@@ -115,6 +117,7 @@ impl Session<'_> {
         }
         let (mut rare, mut received) = (self.rare_events(), reader.received());
         let (mut calls, mut call_bytes) = (FuturesUnordered::new(), 0);
+        let mut watching = false;
         loop {
             let unsent = writer.pending();
             let can_send = unsent < UNSENT_BYTES;
@@ -129,6 +132,11 @@ impl Session<'_> {
                         let state = replica.core.state.read();
                         let (roster, position) = (state.head.roster(), state.position());
                         writer.push(&FromGrantor::Welcome { roster, position })?;
+                    }
+                    Rare::NewLeader => {
+                        let leader = *replica.leader.borrow();
+                        let leader = leader.map(|it| Leader { device: it.device, term: it.term });
+                        writer.push(&FromGrantor::Leader(leader))?;
                     }
                     Rare::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
@@ -153,6 +161,13 @@ impl Session<'_> {
                             in_majority: replica.in_majority(),
                             is_leader: replica.is_leader(),
                         })?,
+                        Ok(ToGrantor::WatchLeader) => if !std::mem::replace(&mut watching, true) {
+                            rare.push(changes(replica.leader.subscribe(), Rare::NewLeader));
+                        },
+                        Ok(ToGrantor::Detach) => {
+                            // The peer reports every line again where it has gone.
+                            self.detach();
+                        }
                         Ok(ToGrantor::Call { id, call }) => {
                             let bytes = frame.len();
                             call_bytes += bytes;
@@ -175,13 +190,15 @@ impl Session<'_> {
     fn rare_events(&self) -> SelectAll<BoxStream<'static, Rare>> {
         let outbox = self.outbox.clone();
         let broken = stream::once(async move { outbox.broken.notified().await });
-        let mut rosters = self.replica.core.roster.subscribe();
-        rosters.mark_changed();
-        let rosters = stream::unfold(rosters, |mut rosters| async {
-            rosters.changed().await.ok().map(|()| (Rare::NewRoster, rosters))
-        });
+        let rosters = changes(self.replica.core.roster.subscribe(), Rare::NewRoster);
         let checks = stream::repeat(SILENCE_LIMIT).then(sleep).map(|()| Rare::SilenceCheck);
-        stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters.boxed(), checks.boxed()])
+        stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters, checks.boxed()])
+    }
+
+    fn detach(&mut self) {
+        for run in self.runs.drain(..) {
+            self.replica.core.office.attached.detach(self.device, run, &self.outbox);
+        }
     }
 
     /// Answers a batch as the leader, or relays it to the leader. With no leader it is dropped, and
@@ -213,10 +230,20 @@ impl Session<'_> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        for run in &self.runs {
-            self.replica.core.office.attached.detach(self.device, *run, &self.outbox);
-        }
+        self.detach();
     }
+}
+
+/// Gives `event` at once, and again whenever the watched value changes.
+fn changes<T: Send + Sync + 'static>(
+    mut watched: watch::Receiver<T>,
+    event: Rare,
+) -> BoxStream<'static, Rare> {
+    watched.mark_changed();
+    let next = move |mut watched: watch::Receiver<T>| async move {
+        watched.changed().await.ok().map(|()| (event, watched))
+    };
+    stream::unfold(watched, next).boxed()
 }
 
 fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {

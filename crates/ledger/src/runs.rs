@@ -1,6 +1,6 @@
 //! Runs of serving peers: starting, superseding, ending and forfeiting.
 
-use countdown_model::command::{Done, Whereabouts};
+use countdown_model::command::{Done, RunLocation};
 use countdown_model::limits::RUNS_HOLDING;
 use countdown_model::{DeviceId, Refusal, RunId, ShareId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ const ADDRESS_BYTES: usize = 259;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub device: DeviceRef,
-    pub whereabouts: Whereabouts,
+    pub location: RunLocation,
     /// It may settle its lines, but gets no more units.
     pub superseded: bool,
     /// The highest batch applied.
@@ -54,11 +54,6 @@ impl Run {
     pub fn open_lines(&self) -> usize {
         self.leaves.len() - self.vacant.len()
     }
-
-    fn is_proven_dead_by(&self, newer: &Whereabouts) -> bool {
-        let own = &self.whereabouts;
-        own.machine == newer.machine && (own.boot != newer.boot || own.lock == newer.lock)
-    }
 }
 
 impl Ledger {
@@ -79,7 +74,7 @@ impl Ledger {
         &mut self,
         call: &mut Call,
         previous: Option<RunId>,
-        whereabouts: Whereabouts,
+        location: RunLocation,
         address: &str,
     ) -> Result<Done, Refusal> {
         if address.len() > ADDRESS_BYTES {
@@ -92,8 +87,8 @@ impl Ledger {
             return Err(Refusal::Unavailable("the group has no room for another run".into()));
         }
         let earlier = self.devices[call.by].runs.iter().map(|run| &self.runs[*run]);
-        let staying =
-            earlier.filter(|old| old.may_hold_units() && !old.is_proven_dead_by(&whereabouts));
+        let staying = earlier
+            .filter(|old| old.may_hold_units() && !old.location.is_proven_dead_by(&location));
         within(staying.count() as u64 + 1, RUNS_HOLDING, || {
             format!(
                 "{RUNS_HOLDING} earlier runs of this device may still hold units, which is the \
@@ -103,7 +98,7 @@ impl Ledger {
         // The new run takes its slot first, so that no push for an old run can reach it.
         let run = self.runs.insert(Run {
             device: call.by,
-            whereabouts,
+            location,
             superseded: false,
             sequence: 0,
             holding: 0,
@@ -111,7 +106,7 @@ impl Ledger {
             vacant: Vec::new(),
             enrolment: Enrolment::default(),
         });
-        self.stop_runs(call.by, |old| old.is_proven_dead_by(&whereabouts), call.effects);
+        self.stop_runs(call.by, |old| old.location.is_proven_dead_by(&location), call.effects);
         let id = self.runs.serial(run);
         let device = &mut self.devices[call.by];
         device.runs.push(run);
