@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
-use countdown_model::refill::{Batch, Report};
+use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, Hash, Refusal, RunId, Scope};
-use countdown_wire::Group;
+use countdown_wire::{Group, RefillEvent};
 use stage::{Stage, name};
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -100,18 +100,17 @@ async fn start_run(peer: &Group) -> Result<RunId> {
 /// Starts a run that needs so many units of each capability, and reports two of each served.
 async fn hold_units(peer: &Group, needs: [(CapId, u64); 2]) -> Result<()> {
     let (run, mut link) = (start_run(peer).await?, peer.refills());
-    for (sequence, served) in [(1, 0), (2, 2)] {
-        let report = |(cap, need)| Report {
-            cap,
-            line: 1,
-            served,
-            returned: 0,
-            need,
-            want: need,
-            claim: None,
-        };
-        link.send(Batch { run, sequence, reports: needs.map(report).into() });
-        link.next().await;
+    let mut epoch = 0;
+    // The first batch only finds the leader's epoch.
+    for (sequence, served) in [(1, 0), (2, 0), (3, 2)] {
+        let totals = LineTotals { granted: served, served, returned: 0 };
+        let report = |(cap, need)| Report { cap, line: 1, totals, need, want: need, reader: None };
+        let reports = needs.map(report).into();
+        link.send(Batch { run, epoch, sequence, confirm: true, reports, ..Batch::default() });
+        while let RefillEvent::Notice(notice) = link.next().await
+            && std::mem::replace(&mut epoch, notice.epoch) == notice.epoch
+            && notice.logged < sequence
+        {}
     }
     Ok(())
 }

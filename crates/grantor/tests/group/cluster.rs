@@ -8,7 +8,7 @@ use countdown_grantor::{Grantor, GrantorConfig};
 use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::query::{Answer, CapState, Query};
-use countdown_model::refill::{Batch, Notice, Report};
+use countdown_model::refill::{Batch, Epoch, LineTotals, Notice, Report};
 use countdown_model::{CapId, Hash, Name, Refusal, RunId};
 use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, Identity, Network};
@@ -228,11 +228,45 @@ pub async fn start_run(group: &Group) -> RunId {
     }
 }
 
-/// Batch number `sequence` of a run that serves each unit that it gets, and asks for one more.
-pub fn refill(run: RunId, cap: CapId, sequence: u64) -> ToGrantor {
-    let (served, need) = (sequence - 1, sequence);
-    let report = Report { cap, line: 1, served, returned: 0, need, want: need, claim: None };
-    ToGrantor::Refill(Batch { run, sequence, reports: vec![report] })
+/// A run that serves each unit that it gets, and asks for one more.
+pub struct Asker {
+    run: RunId,
+    cap: CapId,
+    pub epoch: Epoch,
+    sequence: u64,
+    pub granted: u64,
+}
+
+impl Asker {
+    pub fn new(run: RunId, cap: CapId) -> Self {
+        Self { run, cap, epoch: 0, sequence: 0, granted: 0 }
+    }
+
+    /// The next batch, which asks for the run's unit number `unit`.
+    pub fn batch(&mut self, unit: u64) -> Batch {
+        self.sequence += 1;
+        let Self { run, cap, epoch, sequence, .. } = *self;
+        let totals = LineTotals { granted: unit - 1, served: unit - 1, returned: 0 };
+        let report = Report { cap, line: 1, totals, need: unit, want: unit, reader: None };
+        Batch { run, epoch, sequence, reports: vec![report], ..Batch::default() }
+    }
+
+    /// Returns whether the notice comes from a new leader, which must be asked again.
+    pub fn hear(&mut self, notice: &Notice) -> bool {
+        self.granted = notice.updates.iter().map(|it| it.granted).fold(self.granted, u64::max);
+        notice.epoch > std::mem::replace(&mut self.epoch, notice.epoch)
+    }
+
+    /// Gets one more unit.
+    pub async fn refill(&mut self, connection: &mut Connection) {
+        let (unit, mut ask) = (self.granted + 1, true);
+        while self.granted < unit {
+            if ask {
+                connection.writer.send(&ToGrantor::Refill(self.batch(unit))).await.unwrap();
+            }
+            ask = self.hear(&next_notice(connection).await);
+        }
+    }
 }
 
 pub async fn is_live(group: &Group, cap: CapId) -> bool {

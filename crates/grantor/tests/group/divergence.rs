@@ -83,9 +83,9 @@ async fn replicas_go_on_comparing_while_the_log_grows() {
     let (cluster, group) = Cluster::founded(3).await;
     let (cap, run) = (grant(&group).await, start_run(&group).await);
     let mut peer = cluster.connect(&*cluster.admin, 0).await;
-    for sequence in 1..=3 {
-        peer.writer.send(&refill(run, cap, sequence)).await.unwrap();
-        next_notice(&mut peer).await;
+    let mut asker = Asker::new(run, cap);
+    for _ in 0..3 {
+        asker.refill(&mut peer).await;
         let position = cluster.grantor(0).status().applied;
         grant(&group).await;
         agree_after(&cluster, position).await;

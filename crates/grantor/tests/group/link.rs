@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::command::Command;
-use countdown_model::group::{Role, Roster, ToGrantor};
+use countdown_model::group::{Role, Roster};
 use countdown_wire::{Group, RefillEvent, RefillLink};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,43 +29,43 @@ enum Fault {
 /// A peer that asks for one refill at a time.
 struct Peer {
     link: RefillLink,
-    sequence: u64,
+    asker: Asker,
     moves: u32,
 }
 
 impl Peer {
     async fn new(bed: &Bed, port: &Port) -> Self {
         let link = Group::new(Arc::new(port.clone()), bed.group.roster()).refills();
-        let mut peer = Self { link, sequence: 0, moves: 0 };
-        peer.longest_of(bed, 10).await;
+        let mut peer = Self { link, asker: Asker::new(bed.run, bed.cap), moves: 0 };
+        peer.longest_of(10).await;
         Self { moves: 0, ..peer }
     }
 
     /// The longest wait of `count` refills.
-    async fn longest_of(&mut self, bed: &Bed, count: u32) -> Duration {
+    async fn longest_of(&mut self, count: u32) -> Duration {
         let mut longest = Duration::ZERO;
         for _ in 0..count {
             let asked = Instant::now();
-            timeout(Duration::from_secs(20), self.refill(bed)).await.unwrap();
+            timeout(Duration::from_secs(20), self.refill()).await.unwrap();
             longest = longest.max(asked.elapsed());
             sleep(Duration::from_millis(10)).await;
         }
         longest
     }
 
-    async fn refill(&mut self, bed: &Bed) {
-        loop {
-            self.sequence += 1;
-            let ToGrantor::Refill(batch) = refill(bed.run, bed.cap, self.sequence) else {
-                panic!()
-            };
-            self.link.send(batch);
-            while let RefillEvent::Notice(notice) = self.link.next().await {
-                if notice.answers == Some(self.sequence) {
-                    return;
-                }
+    async fn refill(&mut self) {
+        let (unit, mut ask) = (self.asker.granted + 1, true);
+        while self.asker.granted < unit {
+            if ask {
+                self.link.send(self.asker.batch(unit));
             }
-            self.moves += 1;
+            ask = match self.link.next().await {
+                RefillEvent::Notice(notice) => self.asker.hear(&notice),
+                RefillEvent::Moved => {
+                    self.moves += 1;
+                    true
+                }
+            };
         }
     }
 }
@@ -109,7 +109,7 @@ async fn a_peer_goes_to_the_leader_and_stays_however_slow_the_disks_are() {
         for (_, drive) in &bed.grantors {
             drive.set_latency(Duration::from_millis(latency_ms));
         }
-        peer.longest_of(&bed, count).await;
+        peer.longest_of(count).await;
         assert_eq!((attached(&bed), peer.moves), (vec![key(&bed, 0)], 0));
     }
 }
@@ -120,7 +120,7 @@ async fn a_peer_follows_the_next_leader_within_250_ms() {
         let (mut bed, port) = bed().await;
         let (mut peer, old) = (Peer::new(&bed, &port).await, key(&bed, 0));
         strike(&mut bed, &port, 0, fault);
-        let stall = peer.longest_of(&bed, 50).await;
+        let stall = peer.longest_of(50).await;
         println!("leader {fault:?}: a refill waits {stall:?}, and moves {} times", peer.moves);
         assert!(stall <= LONGEST_STALL, "{fault:?}: {stall:?}");
         let mut others =
@@ -136,15 +136,15 @@ async fn a_peer_that_cannot_reach_the_leader_uses_a_follower_until_it_can() {
     let (mut bed, port) = bed().await;
     let mut peer = Peer::new(&bed, &port).await;
     strike(&mut bed, &port, 0, Fault::OutOfReach);
-    let stall = peer.longest_of(&bed, 500).await;
+    let stall = peer.longest_of(500).await;
     assert!(stall <= LONGEST_STALL && peer.moves == 1, "{stall:?}, {} moves", peer.moves);
 
     // Slower than the link has come to expect, so it tries the other follower, but not for ever.
     bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::from_millis(400)));
-    peer.longest_of(&bed, 10).await;
+    peer.longest_of(10).await;
     bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::ZERO));
     port.conditions.send_modify(|now| now.held.clear());
-    peer.longest_of(&bed, 100).await;
+    peer.longest_of(100).await;
     assert_eq!(attached(&bed), [key(&bed, 0)]);
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use countdown_grantor::{Grantor, GrantorConfig, found};
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
-use countdown_model::refill::{Batch, Report};
+use countdown_model::refill::{Batch, Report, Verdict};
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, Listener, Network, async_trait};
@@ -99,23 +99,29 @@ impl Bed {
         peer
     }
 
-    async fn time_refill(&self, peer: &mut Connection, sequence: u64) -> Duration {
-        let asked = Instant::now();
-        peer.writer.send(&refill(self.run, self.cap, sequence)).await.unwrap();
-        assert_eq!(next_notice(peer).await.answers, Some(sequence));
-        asked.elapsed()
+    /// A peer at the grantor `index`, which has had one unit.
+    async fn peer(&self, index: usize) -> (Asker, Connection) {
+        let (mut asker, mut connection) =
+            (Asker::new(self.run, self.cap), self.connect(index).await);
+        asker.refill(&mut connection).await;
+        (asker, connection)
     }
+}
+
+async fn time_refill((asker, connection): &mut (Asker, Connection)) -> Duration {
+    let asked = Instant::now();
+    asker.refill(connection).await;
+    asked.elapsed()
 }
 
 /// Takes 2 s if openraft no longer ends its lease on a transfer of leadership to nobody.
 #[tokio::test(start_paused = true)]
 async fn a_silent_leader_stalls_a_refill_for_at_most_150_ms() {
     let bed = Bed::new().await;
-    let mut peer = bed.connect(1).await;
-    bed.time_refill(&mut peer, 1).await;
+    let mut peer = bed.peer(1).await;
     let leader = bed.grantors[0].0.endpoint().device;
     bed.admin.conditions.send_modify(|now| now.held = [leader].into());
-    let stall = bed.time_refill(&mut peer, 2).await;
+    let stall = time_refill(&mut peer).await;
     assert!(stall <= Duration::from_millis(150), "{stall:?}");
     assert_ne!(bed.grantors[1].0.status().leader, Some(leader));
 }
@@ -123,54 +129,68 @@ async fn a_silent_leader_stalls_a_refill_for_at_most_150_ms() {
 #[tokio::test(start_paused = true)]
 async fn a_lone_refill_at_a_follower_waits_for_no_heartbeat() {
     let bed = Bed::new().await;
-    let mut peer = bed.connect(1).await;
-    for sequence in 1..=2_000 {
-        let wait = bed.time_refill(&mut peer, sequence).await;
+    let mut peer = bed.peer(1).await;
+    for _ in 0..2_000 {
+        let wait = time_refill(&mut peer).await;
         assert!(wait <= Duration::from_millis(10), "{wait:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ping_is_answered_while_batches_wait_for_room() {
+async fn a_ping_is_answered_while_batches_wait_for_the_disks() {
     const BATCHES: u64 = 16;
     let bed = Bed::new().await;
-    let mut peer = bed.connect(1).await;
-    bed.time_refill(&mut peer, 1).await;
+    let (mut asker, mut peer) = bed.peer(1).await;
     bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::from_millis(200)));
-    // About 50 KiB each: more than the bundles in flight and the queue behind them can hold.
-    for sequence in 2..2 + BATCHES {
-        let ToGrantor::Refill(one) = refill(bed.run, bed.cap, 2) else { unreachable!() };
+    let mut sequences = Vec::new();
+    for _ in 0..BATCHES {
+        let one = asker.batch(2);
         let reports = vec![one.reports[0].clone(); 3_400];
-        peer.writer.push(&ToGrantor::Refill(Batch { sequence, reports, ..one })).unwrap();
+        sequences.push(Some(one.sequence));
+        peer.writer.push(&ToGrantor::Refill(Batch { reports, ..one })).unwrap();
     }
     peer.writer.send(&ToGrantor::Ping).await.unwrap();
-    assert!(matches!(next(&mut peer).await, FromGrantor::Pong { in_majority: true, .. }));
-    for sequence in 2..2 + BATCHES {
-        assert_eq!(next_notice(&mut peer).await.answers, Some(sequence));
+    let (mut answers, mut ponged) = (Vec::new(), false);
+    while asker.granted < 2 {
+        match next(&mut peer).await {
+            FromGrantor::Notice { notice, .. } => {
+                asker.hear(&notice);
+                answers.extend(notice.answers.map(Some));
+            }
+            other => ponged = matches!(other, FromGrantor::Pong { in_majority: true, .. }),
+        }
     }
+    assert!(ponged);
+    assert_eq!(answers, sequences);
 }
 
-/// Through a follower, a refill takes two round trips if it waits for no other.
+/// A peer at the leader has a logged refill after two round trips, if that waits for no other.
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_refills_takes_little_longer_than_one() {
     const BATCHES: u32 = 2_000;
     const ROUND_TRIP: Duration = Duration::from_millis(20);
     let bed = Bed::new().await;
-    let Connection { mut reader, mut writer, .. } = bed.connect(1).await;
+    let (mut asker, Connection { mut reader, mut writer, .. }) = bed.peer(0).await;
     bed.admin.conditions.send_modify(|now| now.delay = ROUND_TRIP / 2);
     let start = Instant::now();
-    let due = |sequence: u32| start + sequence * Duration::from_millis(1);
+    let due = |number: u32| start + number * Duration::from_millis(1);
     let ask = async {
-        for sequence in 1..=BATCHES {
-            sleep_until(due(sequence)).await;
-            writer.send(&refill(bed.run, bed.cap, sequence.into())).await.unwrap();
+        for number in 1..=BATCHES {
+            sleep_until(due(number)).await;
+            writer.send(&ToGrantor::Refill(asker.batch((number + 1).into()))).await.unwrap();
         }
     };
     let hear = async {
-        let mut total = Duration::ZERO;
-        for sequence in 1..=BATCHES {
-            assert!(matches!(reader.message().await.unwrap(), FromGrantor::Notice { .. }));
-            total += due(sequence).elapsed();
+        let (mut total, mut number) = (Duration::ZERO, 0);
+        while number < BATCHES {
+            let FromGrantor::Notice { notice, .. } = reader.message().await.unwrap() else {
+                panic!("only notices are due");
+            };
+            for update in notice.updates {
+                number += 1;
+                assert_eq!(update.granted, u64::from(number + 1));
+                total += due(number).elapsed();
+            }
         }
         total / BATCHES
     };
@@ -180,21 +200,34 @@ async fn a_stream_of_refills_takes_little_longer_than_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_grants_nothing_that_only_one_disk_has() {
-    for stuck in [[0, 2], [1, 2]] {
+async fn one_stalled_disk_delays_no_refill() {
+    for stalled in 0..3 {
         let bed = Bed::new().await;
-        let mut peer = bed.connect(1).await;
-        bed.time_refill(&mut peer, 1).await;
-        for index in stuck {
-            bed.grantors[index].1.set_latency(Duration::from_secs(1 << 20));
+        let mut peer = bed.peer(0).await;
+        bed.grantors[stalled].1.set_latency(Duration::from_secs(1));
+        for _ in 0..2_000 {
+            let wait = time_refill(&mut peer).await;
+            assert!(wait <= Duration::from_millis(10), "{wait:?} with disk {stalled} stalled");
+            sleep(Duration::from_millis(1)).await;
         }
-        assert!(timeout(Duration::from_secs(2), bed.time_refill(&mut peer, 2)).await.is_err());
     }
 }
 
-/// The follower's acknowledgment is held up, so the leader cannot tell that the entry is committed.
 #[tokio::test(start_paused = true)]
-async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it() {
+async fn a_follower_grants_nothing_that_only_one_disk_has() {
+    for stuck in [[0, 2], [1, 2]] {
+        let bed = Bed::new().await;
+        let mut peer = bed.peer(1).await;
+        for index in stuck {
+            bed.grantors[index].1.set_latency(Duration::from_secs(1 << 20));
+        }
+        assert!(timeout(Duration::from_secs(2), time_refill(&mut peer)).await.is_err());
+    }
+}
+
+/// The follower that stored it then falls silent, and the other one's disk is slow.
+#[tokio::test(start_paused = true)]
+async fn the_leader_shows_a_revocation_that_was_acknowledged_at_a_follower() {
     let bed = Bed::new().await;
     let near = bed.own_port();
     let link_to = |index: usize| {
@@ -205,30 +238,31 @@ async fn the_leader_shows_a_revocation_that_a_follower_acknowledged_ahead_of_it(
     bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
     command(&link_to(1), Command::Revoke { cap: bed.cap }).await;
     bed.admin.conditions.send_modify(|now| now.held = [bed.grantors[1].0.endpoint().device].into());
-    assert!(bed.grantors[0].0.status().applied < bed.grantors[1].0.status().applied);
     assert!(!is_live(&link_to(0), bed.cap).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_grant_that_waits_for_an_answer_that_never_comes_leaves_before_the_next_pong() {
+async fn a_parked_line_gets_a_top_up_unasked() {
     let bed = Bed::new().await;
     let issue = Issue { to: vec![name("admin")], reads: 1, scope: None, leaves: None };
     let grant = Command::Grant { share: name("reel"), issue, for_mirror: false };
     let Done::Issued(caps) = command(&bed.group, grant).await else { panic!() };
-    let ToGrantor::Refill(mut batch) = refill(bed.run, caps[0], 1) else { unreachable!() };
-    // The second line parks, and recalls the first.
-    batch.reports.push(Report { line: 2, ..batch.reports[0].clone() });
-    let (mut peer, batch) = (bed.connect(1).await, ToGrantor::Refill(batch));
+    let (mut asker, mut peer) = (Asker::new(bed.run, caps[0]), bed.connect(1).await);
+    asker.refill(&mut peer).await;
+    // A second line parks, and recalls the first.
+    let mut batch = asker.batch(1);
+    batch.reports = vec![Report { line: 2, ..batch.reports[0].clone() }];
+    let batch = ToGrantor::Refill(batch);
     peer.writer.send(&batch).await.unwrap();
-    assert_eq!(next_notice(&mut peer).await.answers, Some(1));
-    assert_eq!(next_notice(&mut peer).await.updates[0].line, 1);
+    for expected in [(2, Verdict::Parked), (1, Verdict::Recall)] {
+        let update = next_notice(&mut peer).await.updates.remove(0);
+        assert_eq!((update.line, update.verdict), expected);
+    }
 
     // A repeat gets no answer.
     peer.writer.send(&batch).await.unwrap();
-    command(&bed.group, Command::TopUp { cap: caps[0], reads: 1 }).await;
     assert!(timeout(Duration::from_secs(1), next(&mut peer)).await.is_err());
-    peer.writer.send(&ToGrantor::Ping).await.unwrap();
+    command(&bed.group, Command::TopUp { cap: caps[0], reads: 1 }).await;
     let update = next_notice(&mut peer).await.updates.remove(0);
     assert_eq!((update.line, update.granted), (2, 1));
-    assert!(matches!(next(&mut peer).await, FromGrantor::Pong { .. }));
 }

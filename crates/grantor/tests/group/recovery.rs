@@ -1,7 +1,7 @@
 //! Replicas that come back with old, empty, damaged or full disks.
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::group::Role;
+use countdown_model::group::{Role, ToGrantor};
 use countdown_model::query::Query;
 use countdown_model::{CapId, Outcome, Scope, limits};
 use countdown_wire::Group;
@@ -111,8 +111,12 @@ async fn a_rebooted_leader_drops_what_it_never_committed() {
     let (caps, run) = (history(&group).await, start_run(&group).await);
     let [leader] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, leader).await;
+    let mut asker = Asker::new(run, caps[1]);
+    peer.writer.send(&ToGrantor::Refill(asker.batch(1))).await.unwrap();
+    assert!(asker.hear(&next_notice(&mut peer).await), "the first batch only finds the epoch");
     cluster.hold(&[leader]);
-    peer.writer.send(&refill(run, caps[1], 1)).await.unwrap();
+    peer.writer.send(&ToGrantor::Refill(asker.batch(1))).await.unwrap();
+    assert!(next_notice(&mut peer).await.follows);
     cluster.trouble(leader, "no majority").await;
     cluster.cut_power(leader).await;
     grant(&group).await;

@@ -25,9 +25,9 @@ async fn a_follower_grants_units_and_pushes_a_revocation() {
     let (cap, run) = (grant(&group).await, start_run(&group).await);
     let [_, follower] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, follower).await;
-    peer.writer.send(&refill(run, cap, 1)).await.unwrap();
-    let answer = next_notice(&mut peer).await;
-    assert_eq!((answer.answers, answer.updates[0].granted), (Some(1), 1));
+    let mut asker = Asker::new(run, cap);
+    asker.refill(&mut peer).await;
+    assert_eq!(asker.granted, 1);
 
     let Done::Revoked(receipt) = command(&group, Command::Revoke { cap }).await else { panic!() };
     assert_eq!(receipt.outstanding, 1);
@@ -36,26 +36,37 @@ async fn a_follower_grants_units_and_pushes_a_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_batch_is_answered_once_and_in_order_across_a_change_of_leader() {
-    const BATCHES: u64 = 3_000;
+async fn a_stream_of_refills_is_charged_exactly_across_a_change_of_leader() {
+    const UNITS: u64 = 3_000;
     let (mut cluster, group) = Cluster::founded(3).await;
     let (cap, run) = (grant(&group).await, start_run(&group).await);
     let [leader, follower] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, follower).await;
-    for sequence in 1..=BATCHES + 100 {
-        if sequence <= BATCHES {
-            peer.writer.send(&refill(run, cap, sequence)).await.unwrap();
+    let (mut asker, mut asked, mut last, mut alive) = (Asker::new(run, cap), 0, (0, 0), true);
+    while asker.granted < UNITS {
+        // Up to 40 batches are in flight. Each asks for one more unit than the one before.
+        while asked < UNITS.min(asker.granted + 40) {
+            asked += 1;
+            let mut batch = asker.batch(asker.granted + 1);
+            batch.reports[0].need = asked;
+            peer.writer.send(&ToGrantor::Refill(batch)).await.unwrap();
         }
-        if sequence == BATCHES / 2 {
+        if asked >= UNITS / 2 && std::mem::take(&mut alive) {
             cluster.kill(leader).await;
         }
-        if sequence > 100 {
-            assert_eq!(next_notice(&mut peer).await.answers, Some(sequence - 100));
+        let notice = next_notice(&mut peer).await;
+        if asker.hear(&notice) {
+            asked = asker.granted;
+        } else if notice.serial > 0 {
+            assert_eq!((notice.epoch, notice.serial), (last.0, last.1 + 1), "none is out of turn");
         }
+        last = last.max((notice.epoch, notice.serial));
     }
+    asker.refill(&mut peer).await;
+    cluster.agree().await;
     let stats = cluster.grantor(follower).stats();
-    assert_eq!(stats.refill_batches_total, BATCHES);
-    assert!(stats.entries_total < BATCHES, "batches share entries");
+    assert_eq!(stats.ledger.map(|it| (it.served, it.outstanding)), Some((UNITS, 1)));
+    assert!(stats.entries_total < UNITS, "batches share entries");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -70,9 +81,10 @@ async fn strangers_can_join_in_a_crowd_and_do_nothing_else() {
     for request in [revoke, remove, Call::Query(Query::Myself)] {
         assert_eq!(call(&mut connection, request).await.unwrap_err().outcome(), Outcome::Denied);
     }
-    connection.writer.send(&refill(run, cap, 1)).await.unwrap();
+    connection.writer.send(&ToGrantor::Refill(Asker::new(run, cap).batch(1))).await.unwrap();
     assert!(matches!(next(&mut connection).await, FromGrantor::Closing(Refusal::Denied(_))));
-    let stats = cluster.grantor(0).stats();
+    let [leader] = cluster.by_role().await;
+    let stats = cluster.grantor(leader).stats();
     assert_eq!((stats.commands_total, stats.refill_batches_total), (3, 0));
 
     let join = async |number: u8| {
@@ -101,12 +113,13 @@ async fn a_key_that_is_no_member_cannot_speak_as_a_grantor() {
 async fn a_malformed_request_is_refused_and_stops_no_replica() {
     let (cluster, group) = Cluster::founded(3).await;
     let (cap, run) = (grant(&group).await, start_run(&group).await);
-    let ToGrantor::Refill(mut overlong) = refill(run, cap, 9) else { unreachable!() };
+    let mut asker = Asker::new(run, cap);
+    let mut overlong = asker.batch(9);
     overlong.reports = vec![overlong.reports[0].clone(); countdown_model::limits::BATCH_LINES + 1];
     let (call_tag, refill_tag, unknown_command) = (0_u8, 1_u8, 100_u8);
     let frames = [
         postcard::to_stdvec(&(refill_tag, run, 9_u64, u64::MAX)),
-        postcard::to_stdvec(&(refill(run, cap, 9), "and more")),
+        postcard::to_stdvec(&(ToGrantor::Refill(asker.batch(9)), "and more")),
         postcard::to_stdvec(&ToGrantor::Refill(overlong)),
         postcard::to_stdvec(&(call_tag, [0_u8; 4], unknown_command)),
     ];
@@ -116,8 +129,8 @@ async fn a_malformed_request_is_refused_and_stops_no_replica() {
         assert!(matches!(next(&mut bad).await, FromGrantor::Closing(Refusal::BadInput(_))));
     }
     let mut peer = cluster.connect(&*cluster.admin, 0).await;
-    peer.writer.send(&refill(run, cap, 1)).await.unwrap();
-    assert_eq!(next_notice(&mut peer).await.answers, Some(1));
+    asker.refill(&mut peer).await;
+    assert_eq!(asker.granted, 1);
     cluster.agree().await;
 }
 
@@ -148,28 +161,18 @@ async fn a_replica_that_skips_entries_drops_its_peers() {
     let (cap, run) = (grant(&group).await, start_run(&group).await);
     let [leader, laggard] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, laggard).await;
-    peer.writer.send(&refill(run, cap, 1)).await.unwrap();
-    next_notice(&mut peer).await;
+    let mut asker = Asker::new(run, cap);
+    asker.refill(&mut peer).await;
 
     cluster.hold(&[laggard]);
     let mut busy = cluster.connect(&*cluster.admin, leader).await;
     // Long enough for the leader to give up on the held connection, and on what it sent there.
     let until = cluster.grantor(leader).stats().snapshots_taken_total + 50;
-    for sequence in
-        (2..).take_while(|_| cluster.grantor(leader).stats().snapshots_taken_total < until)
-    {
-        busy.writer.send(&refill(run, cap, sequence)).await.unwrap();
-        next_notice(&mut busy).await;
+    while cluster.grantor(leader).stats().snapshots_taken_total < until {
+        asker.refill(&mut busy).await;
     }
     cluster.hold(&[]);
-    // Entries from before the gap may still arrive, but none from after it.
-    for expected in 2.. {
-        match next(&mut peer).await {
-            FromGrantor::Notice { notice, .. } => assert_eq!(notice.answers, Some(expected)),
-            FromGrantor::Closing(Refusal::Unavailable(_)) => break,
-            other => panic!("{other:?}"),
-        }
-    }
+    assert!(matches!(next(&mut peer).await, FromGrantor::Closing(Refusal::Unavailable(_))));
     cluster.agree().await;
     assert!(cluster.grantor(laggard).stats().snapshots_received_total > 0);
 }

@@ -62,12 +62,13 @@ async fn stall(round_trip_ms: u64, disk_ms: u64, silently: bool) -> (Duration, u
     let needless = cluster.grantor(0).status().term - term;
     let [leader, follower] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, follower).await;
+    let mut asker = Asker::new(run, cap);
+    asker.refill(&mut peer).await;
     let failed = Instant::now();
     match silently {
         true => cluster.hold(&[leader]),
         false => cluster.kill(leader).await,
     }
-    peer.writer.send(&refill(run, cap, 1)).await.unwrap();
-    next_notice(&mut peer).await;
+    asker.refill(&mut peer).await;
     (failed.elapsed(), needless)
 }
