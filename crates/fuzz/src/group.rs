@@ -2,13 +2,13 @@
 
 use std::sync::LazyLock;
 
-use countdown_budget::{Budget, Leaf, Policy, Time};
-use countdown_ledger::Ledger;
+use countdown_budget::{Budget, Leaf, Time};
+use countdown_ledger::{Allocator, Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
 use countdown_model::query::Query;
-use countdown_model::refill::{Batch, Report};
+use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
 
 use crate::{encode, take};
@@ -20,31 +20,40 @@ const HOLDER: u8 = 2;
 /// The magic and the version, which the snapshot's hash does not cover.
 const SNAPSHOT_HEAD: usize = 12;
 
+const EPOCH: u64 = 1;
+
 /// An owner, a running mirror, and a holder with two capabilities.
-#[derive(Clone)]
 struct World {
     ledger: Ledger,
-    position: u64,
     cap: CapId,
-    /// One with enough units for spare ones.
+    /// One with enough units for spare ones and for credit.
     ample: CapId,
     run: RunId,
 }
 
+/// A leader of that world, and a replica that commits each of its entries at once.
+struct Group {
+    leader: Allocator,
+    ledger: Ledger,
+    position: u64,
+}
+
 static WORLD: LazyLock<World> = LazyLock::new(|| {
-    let ledger = Ledger::found(GROUP, key(OWNER), name(OWNER));
+    let mut ledger = Ledger::found(GROUP, key(OWNER), name(OWNER));
+    ledger.begin_epoch(EPOCH, [9; 32]);
     let (cap, ample) = Default::default();
-    let mut world = World { ledger, position: 0, cap, ample, run: 0 };
+    let mut world = World { ledger, cap, ample, run: 0 };
     let setup = [PEER, HOLDER].into_iter().flat_map(admission).chain([
         (OWNER, publish()),
         (OWNER, Command::Appoint { share: name(9), peer: name(PEER), scope: Scope::everything() }),
-        (OWNER, Command::Grant { share: name(9), issue: issue(200), for_mirror: false }),
+        (OWNER, Command::Grant { share: name(9), issue: issue(2_000), for_mirror: false }),
         (OWNER, Command::Grant { share: name(9), issue: issue(70), for_mirror: false }),
         (PEER, start(None)),
     ]);
     for (nonce, (by, command)) in (1_000..).zip(setup) {
-        let request = RequestId { floor: 0, nonce };
-        match world.ledger.command(0, 0, key(by), request, &command, &mut Vec::new()) {
+        let id = RequestId { floor: 0, nonce };
+        let request = Request { position: 0, at_unix_ms: 0, by: key(by), id, command };
+        match world.ledger.command(&request) {
             Ok(Done::Issued(caps)) => (world.ample, world.cap) = (world.cap, caps[0]),
             Ok(Done::Started(run)) => world.run = run,
             other => drop(other.expect("the setup is accepted")),
@@ -53,17 +62,19 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
     world
 });
 
-/// Frames from any devices. The ledger keeps every invariant, and its snapshot reads back.
+/// Frames from any devices. The leader and the replica keep every invariant and agree, and their
+/// snapshot reads back.
 pub fn to_grantor(mut input: &[u8]) -> bool {
-    let (mut world, mut accepted) = (WORLD.clone(), false);
+    let (mut group, mut accepted) = (Group::new(), false);
     while let Some((by, message)) = take(&mut input) {
         accepted = true;
-        for reply in world.handle(by, message) {
+        for reply in group.handle(by, message) {
             assert!(encode(&reply).len() <= FRAME_BYTES, "a reply does not fit a frame");
         }
-        assert_eq!(world.ledger.check(), Ok(()));
+        assert_eq!((group.ledger.check(), group.leader.check()), (Ok(()), Ok(())));
     }
-    Ledger::read_from(&stored(&world.ledger)[..]).expect("a snapshot reads back");
+    assert!(stored(&group.ledger) == stored(group.leader.ledger()), "the replica differs");
+    Ledger::read_from(&stored(&group.ledger)[..]).expect("a snapshot reads back");
     accepted
 }
 
@@ -77,7 +88,7 @@ pub fn from_grantor(input: &[u8]) -> bool {
 }
 
 fn hear(mut input: &[u8], cap: CapId) -> bool {
-    let mut budget = Budget::new(WORLD.run, Policy::default());
+    let mut budget = Budget::new(WORLD.run, Time::ZERO);
     let (leaf, mut now, mut accepted) = (Leaf { cap, reader: key(HOLDER) }, Time::ZERO, false);
     take::<Hello>(&mut input);
     while let Some(message) = take(&mut input) {
@@ -100,9 +111,9 @@ fn hear(mut input: &[u8], cap: CapId) -> bool {
 
 pub fn from_grantor_seeds() -> Vec<Vec<u8>> {
     let seed = |frames: Vec<(u8, ToGrantor)>| {
-        let (mut world, roster) = (WORLD.clone(), Roster { group: GROUP, members: Vec::new() });
+        let (mut group, roster) = (Group::new(), Roster { group: GROUP, members: Vec::new() });
         let mut replies = vec![FromGrantor::Welcome { roster, position: 0 }];
-        replies.extend(frames.into_iter().flat_map(|(by, frame)| world.handle(by, frame)));
+        replies.extend(frames.into_iter().flat_map(|(by, frame)| group.handle(by, frame)));
         let hello = encode(&Hello::Device { group: GROUP, seen: 0 });
         hello.into_iter().chain(replies.iter().flat_map(encode)).collect()
     };
@@ -119,32 +130,41 @@ pub fn snapshot(state: &[u8]) -> bool {
 
 pub fn snapshot_seeds() -> Vec<Vec<u8>> {
     let seed = |frames: Vec<(u8, ToGrantor)>| {
-        let mut world = WORLD.clone();
-        frames.into_iter().for_each(|(by, frame)| drop(world.handle(by, frame)));
-        let stored = stored(&world.ledger);
+        let mut group = Group::new();
+        frames.into_iter().for_each(|(by, frame)| drop(group.handle(by, frame)));
+        let stored = stored(&group.ledger);
         stored[SNAPSHOT_HEAD..stored.len() - blake3::OUT_LEN].to_vec()
     };
     conversations().map(seed).collect()
 }
 
-impl World {
+impl Group {
+    fn new() -> Self {
+        let ledger = WORLD.ledger.clone();
+        Self { leader: Allocator::new(ledger.clone()), ledger, position: EPOCH }
+    }
+
     fn handle(&mut self, by: u8, message: ToGrantor) -> Vec<FromGrantor> {
         self.position += 1;
         let (by, position, mut out) = (key(by), self.position, Vec::new());
         let result = match message {
-            ToGrantor::Call { call: Call::Command(request, command), .. } => {
-                let done = self.ledger.command(position, 0, by, request, &command, &mut out);
-                Some(done.map(Reply::Done))
+            ToGrantor::Call { call: Call::Command(id, command), .. } => {
+                let request = Request { position, at_unix_ms: 0, by, id, command };
+                Some(self.leader.command(request, &mut out).1.map(Reply::Done))
             }
             ToGrantor::Call { call: Call::Query(query), .. } => {
                 Some(self.ledger.query(by, &query).map(Reply::Answer))
             }
             ToGrantor::Refill(batch) => {
-                self.ledger.refill(by, &batch, &mut out);
+                self.leader.refill(by, &batch, &mut out);
                 None
             }
             _ => None,
         };
+        while let Some(steps) = self.leader.take_entry() {
+            self.ledger.replay(&steps).expect("a replica reads its leader's entry");
+            self.leader.on_commit(&mut out);
+        }
         let reply = result.map(|result| FromGrantor::Reply { id: 0, position, result });
         let notices = out.into_iter().map(|(_, notice)| FromGrantor::Notice { position, notice });
         notices.chain(reply).collect()
@@ -152,15 +172,23 @@ impl World {
 }
 
 /// Each kind of call, between a refill that parks and one that settles. Beside those, a line of an
-/// ample count gives some units back.
+/// ample count gives some units back, and asks often enough for an advance.
 fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     let World { cap, ample, run, .. } = *WORLD;
     let refill = move |sequence, served, need| {
-        let claim = Some(Box::new(key(HOLDER)));
-        let report = Report { cap, line: 1, served, returned: 0, need, want: need, claim };
-        let other =
-            Report { cap: ample, served: served / 4, returned: served / 2, ..report.clone() };
-        (PEER, ToGrantor::Refill(Batch { run, sequence, reports: vec![report, other] }))
+        let reader = Some(Box::new(key(HOLDER)));
+        let totals = LineTotals { granted: served, served, returned: 0 };
+        let report = Report { cap, line: 1, totals, need, want: need, reader };
+        let totals = LineTotals {
+            granted: (sequence - 1) * 4,
+            served: sequence - 1,
+            returned: (sequence - 1) * 2,
+        };
+        let need = totals.granted + 4;
+        let reports =
+            vec![report.clone(), Report { cap: ample, totals, need, want: need, ..report }];
+        let batch = Batch { run, epoch: EPOCH, sequence, near: true, reports, ..Batch::default() };
+        (PEER, ToGrantor::Refill(batch))
     };
     let commands = admission(3).into_iter().chain([
         (OWNER, publish()),
@@ -195,7 +223,8 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         .map(|(nonce, (by, command))| (by, Call::Command(RequestId { floor: 0, nonce }, command)));
     let calls = calls.chain(queries.map(|query| (HOLDER, Call::Query(query))));
     calls.map(move |(by, call)| {
-        vec![refill(1, 0, 60), (by, ToGrantor::Call { id: 0, call }), refill(2, 48, 75)]
+        let call = (by, ToGrantor::Call { id: 0, call });
+        vec![refill(1, 0, 60), refill(2, 0, 60), refill(3, 0, 60), call, refill(4, 48, 75)]
     })
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Issue};
 use countdown_model::query::Query;
-use countdown_model::refill::{Batch, Report};
+use countdown_model::refill::{LineTotals, Report};
 use countdown_model::{CapId, Scope};
 use world::*;
 
@@ -82,29 +82,37 @@ fn pool(world: &mut World, leaves: usize) -> (CapId, Vec<CapId>) {
 /// Each peer reports on its own leaves. A line that keeps no unit back closes every other round.
 fn refills(world: &mut World, leaves: &[CapId], what: &str, kept_back: u64) {
     const ROUNDS: u64 = 400;
-    let (mut spent, mut out) = (Duration::ZERO, Vec::new());
-    let before = world.ledger.totals().refills;
+    let (mut deciding, mut replaying, mut out) = (Duration::ZERO, Duration::ZERO, Vec::new());
+    let (before, mut granted) = (world.ledger.totals().refills, 0);
     for round in 0..ROUNDS {
         let (served, need) = match kept_back {
             0 => (round.div_ceil(2) * 8, (round / 2 + 1) * 8),
             _ => (round * 8, round * 8 + 8 + kept_back),
         };
+        let totals =
+            LineTotals { granted: std::mem::replace(&mut granted, need), served, returned: 0 };
         for index in 0..BUSY_PEERS {
             let peer = format!("busy{index}");
             let own = leaves.iter().skip(index).step_by(BUSY_PEERS);
-            let reports: Vec<Report> = own.map(|cap| report(*cap, served, 0, need)).collect();
-            world.position += 1;
-            let batch = Batch { run: world.runs[&peer], sequence: world.position, reports };
+            let reports = own.map(|cap| Report { totals, ..report(*cap, 0, 0, need) });
+            let batch = world.next_batch(world.runs[&peer], reports.collect());
             let (by, start) = (key(&peer), Instant::now());
-            world.ledger.refill(by, &batch, &mut out);
+            world.leader.refill(by, &batch, &mut out);
             out.clear();
-            spent += start.elapsed();
+            deciding += start.elapsed();
         }
+        let start = Instant::now();
+        world.commit();
+        world.out.clear();
+        replaying += start.elapsed();
     }
     let reports = ROUNDS * leaves.len() as u64;
     let granting = world.ledger.totals().refills - before;
-    let each = spent / reports as u32;
-    println!("{what}: {each:?} a report ({granting} of {reports} got units)");
+    let [deciding, replaying] = [deciding, replaying].map(|spent| spent / reports as u32);
+    println!(
+        "{what}: {deciding:?} a report to decide, {replaying:?} to replay and answer \
+         ({granting} of {reports} got units)"
+    );
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

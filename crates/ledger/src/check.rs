@@ -18,6 +18,7 @@ macro_rules! ensure {
         }
     };
 }
+pub(crate) use ensure;
 
 impl Ledger {
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and

@@ -12,7 +12,7 @@ use crate::table::Slot;
 pub const MAX_TOTAL: u64 = 1 << 62;
 
 /// Names a line, whether it is open or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LineKey {
     pub leaf: Slot,
     pub run: Slot,

@@ -1,8 +1,8 @@
 //! Random histories that the ledger of format 2 recorded, with rings, forgers and every command.
 //! The frozen rules must get from any of its snapshots to each later one.
 
-use countdown_ledger::Ledger;
 use countdown_ledger::format2::Upgradable;
+use countdown_ledger::{Ledger, Request};
 use countdown_model::command::{Command, RequestId};
 use countdown_model::{DeviceId, Position};
 
@@ -52,10 +52,12 @@ fn no_converted_window_is_stuck_once_its_peers_are_destroyed() {
         freed += ledger.totals().outstanding;
         for peer in 3..7 {
             let name = format!("d{peer}").parse().unwrap();
-            let remove = Command::RemoveDevice { name, destroyed: true, heir: None };
-            let request = RequestId { floor: 0, nonce: peer };
+            let command = Command::RemoveDevice { name, destroyed: true, heir: None };
+            let id = RequestId { floor: 0, nonce: peer };
+            let request =
+                Request { position: Position::MAX, at_unix_ms: 0, by: ADMIN, id, command };
             // The first snapshot predates the peers.
-            let _ = ledger.command(Position::MAX, 0, ADMIN, request, &remove, &mut Vec::new());
+            let _ = ledger.command(&request);
             ledger.check().unwrap();
         }
         assert_eq!((ledger.totals().outstanding, ledger.totals().runs), (0, 0));

@@ -180,8 +180,9 @@ impl Allocator {
         let Wish { line, reported, .. } = *wish;
         let Some(at) = self.ledger.find_line(line) else {
             let open = self.ledger.caps[line.leaf].lines().iter().map(|open| open.run);
-            let parked = self.parking.lines_of(line.leaf).map(|parked| parked.run);
-            let lines = open.chain(parked).filter(|run| *run == line.run).count();
+            let parked = self.parking.lines_of(line.leaf).filter(|parked| parked.run == line.run);
+            let lines = open.filter(|run| *run == line.run).count()
+                + parked.filter(|parked| self.ledger.find_line(*parked).is_none()).count();
             let has_room = reporter.may_open && lines < LINES_PER_RUN;
             return reported.settled() <= MAX_TOTAL && (self.parking.renew(wish) || has_room);
         };

@@ -49,6 +49,11 @@ impl Dispenser {
         known || self.leaves.insert(leaf, Leaf::default()).is_some()
     }
 
+    /// Whether [`Self::take_idle`] will return `leaf` once it stops asking.
+    pub fn watches(&self, leaf: Slot) -> bool {
+        self.leaves.contains_key(&leaf)
+    }
+
     pub fn on_top_up(&mut self, leaf: Slot, serial: u64, units: u64) {
         let top_ups = &mut self.leaves.entry(leaf).or_default().top_ups;
         top_ups.retain(|(serial, _)| *serial > self.committed);

@@ -5,11 +5,14 @@
 //! that it keeps is replicated: a new leader starts empty, and the peers tell it what they need.
 
 mod batches;
+mod check;
 mod dispenser;
 mod grants;
 mod outbox;
 mod parking;
 mod policy;
+
+use std::collections::BTreeSet;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
@@ -90,7 +93,7 @@ impl Allocator {
 
     /// The next entry for the log.
     pub fn take_entry(&mut self) -> Option<Steps> {
-        self.outbox.take_entry()
+        self.outbox.take_entry().inspect(|steps| self.ledger.last_entry = steps.serial)
     }
 
     /// The oldest entry that was taken has committed, and [was next](Ledger::is_next).
@@ -157,7 +160,7 @@ impl Allocator {
         }
         for (run, share) in std::mem::take(&mut self.effects.dismissed) {
             let Found::At(slot) = self.ledger.runs.find(run) else { continue };
-            let mut lines = self.ledger.lines_of(slot);
+            let mut lines = BTreeSet::from_iter(self.ledger.lines_of(slot));
             lines.extend(self.parking.lines_where(|parked| parked.run == run));
             let cap = |line: &LineKey| &self.ledger.caps[line.leaf];
             lines.retain(|line| cap(line).share == share && !cap(line).is_revoked());
@@ -174,7 +177,7 @@ impl Allocator {
     }
 
     /// Tells lines that they get no more units, and why.
-    fn turn_away(&mut self, lines: Vec<LineKey>, verdict: Verdict) {
+    fn turn_away(&mut self, lines: BTreeSet<LineKey>, verdict: Verdict) {
         for line in lines {
             let parked = self.parking.remove(line).map(|parked| parked.run);
             let update = self.update(line, verdict);

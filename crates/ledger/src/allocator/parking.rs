@@ -61,9 +61,22 @@ impl Parking {
         self.of(leaf).iter().map(|parked| parked.wish.line)
     }
 
+    /// In no order.
+    pub fn all(&self) -> impl Iterator<Item = &Parked> {
+        self.by_leaf.values().flatten()
+    }
+
+    /// Whether the queues and the sums agree with the lines.
+    pub fn is_sound(&self) -> bool {
+        let queued = self.all().filter_map(|it| Some(((it.on?, it.ticket), it.wish.line)));
+        let mut by_run = HashMap::<_, _, FixedState>::default();
+        self.all().for_each(|parked| *by_run.entry(parked.wish.run).or_default() += 1);
+        self.queues == queued.collect() && self.by_run == by_run && self.count == self.all().count()
+    }
+
     /// Oldest first.
     pub fn lines_where(&self, is_it: impl Fn(&Wish) -> bool) -> Vec<LineKey> {
-        let all = self.by_leaf.values().flatten().filter(|parked| is_it(&parked.wish));
+        let all = self.all().filter(|parked| is_it(&parked.wish));
         let by_ticket: BTreeMap<_, _> = all.map(|it| (it.ticket, it.wish.line)).collect();
         by_ticket.into_values().collect()
     }

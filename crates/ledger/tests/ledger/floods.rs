@@ -48,8 +48,8 @@ fn a_flood_of_revoked_scopes_is_never_refused_and_drops_only_its_own_text() {
     assert_eq!(world.show(flood[599]).terms.scope, large_scope(599));
     assert_eq!(world.show(flood[0]).terms.scope, scope(&["(no longer kept)"]));
 
-    let claim = Some(Box::new(key("bob")));
-    let update = world.update("p0", Report { claim, ..report(flood[0], 0, 0, 1) });
+    let reader = Some(Box::new(key("bob")));
+    let update = world.update("p0", Report { reader, ..report(flood[0], 0, 0, 1) });
     assert_eq!((update.granted, update.verdict, update.terms), (0, Verdict::Revoked, None));
 }
 

@@ -238,7 +238,9 @@ impl History {
             Report { line: *at as u64, want: need + spare, ..totals }
         });
         run.sequence += 1;
-        let batch = Batch { run: run.id, sequence: run.sequence, reports: reports.collect() };
+        let (epoch, sequence, reports) =
+            (self.world.leader.epoch(), run.sequence, reports.collect());
+        let batch = Batch { run: run.id, epoch, sequence, reports, ..Batch::default() };
         self.network.push(Message::Up(run.peer, batch));
         let mut next = Some(cap);
         while let Some(at) = next {
@@ -292,7 +294,7 @@ impl History {
                 }
             }
         }
-        assert_eq!((self.world.ledger.totals().lines, self.world.ledger.totals().parked), (0, 0));
+        assert_eq!((self.world.ledger.totals().lines, self.world.leader.parked()), (0, 0));
         let run = self.runs.iter().position(|run| run.id == self.world.runs["p0"]).unwrap();
         for cap in 0..self.caps.len() {
             let mut idle_rounds = 0;

@@ -33,7 +33,7 @@ fn a_full_window_parks_a_line_and_recalls_the_others_once() {
     let cap = world.grant("ann", 1_000);
     world.fill_window(cap);
     assert_eq!(world.refill("p3", report(cap, 0, 0, 5)), (1, Parked));
-    assert_eq!(world.pushes(), [("p0", 48, Recall), ("p1", 12, Recall), ("p2", 3, Recall)]);
+    assert_eq!(world.pushes(), [("p0", 0, Recall), ("p1", 0, Recall), ("p2", 0, Recall)]);
     assert_eq!(world.refill("p3", report(cap, 0, 0, 5)), (1, Parked));
     assert_eq!(world.pushes(), []);
     world.refill("p0", report(cap, 8, 40, 0));
@@ -44,11 +44,10 @@ fn a_full_window_parks_a_line_and_recalls_the_others_once() {
 fn spare_units_are_shared_and_never_come_from_the_last_sixteen() {
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
-    let first = world.update("p0", greedy(cap));
-    assert_eq!((first.granted, first.share), (48, 48));
+    assert_eq!(world.refill("p0", greedy(cap)), (48, Open));
     assert_eq!(world.refill("p1", greedy(cap)), (1, Open));
     let second = world.update("p0", Report { want: 200, ..report(cap, 48, 0, 49) });
-    assert_eq!((second.granted, second.share), (48 + 24, 24));
+    assert_eq!(second.granted, 48 + 24);
 }
 
 #[test]
@@ -67,12 +66,12 @@ fn lines_parked_on_a_dry_pool_are_served_in_order_then_told_it_is_exhausted() {
     world.refill("p0", report(a, 0, 0, 2));
     assert_eq!(world.refill("p2", report(b, 0, 0, 1)), (0, Parked));
     assert_eq!(world.refill("p1", report(c, 0, 0, 1)), (0, Parked));
-    assert_eq!(world.pushes(), [("p0", 2, Recall)]);
+    assert_eq!(world.pushes(), [("p0", 0, Recall)]);
     // p0 cannot take back what it returns: it is last in the queue.
     assert_eq!(world.refill("p0", report(a, 1, 1, 3)), (2, Parked));
     assert_eq!(world.pushes(), [("p2", 1, Recall)]);
     world.refill("p2", report(b, 1, 0, 1));
-    assert_eq!(world.pushes(), [("p0", 2, Exhausted), ("p1", 0, Exhausted)]);
+    assert_eq!(world.pushes(), [("p0", 0, Exhausted), ("p1", 0, Exhausted)]);
     assert_eq!(world.ledger.totals().lines, 0);
 }
 
@@ -103,14 +102,15 @@ fn a_pooled_ceiling_binds_its_whole_subtree_and_a_top_up_wakes_it() {
 fn a_repeated_or_overtaken_batch_changes_nothing() {
     let mut world = World::new();
     let cap = world.grant("ann", 100);
-    let run = world.runs["p0"];
-    let batch = |sequence, report| Batch { run, sequence, reports: vec![report] };
+    let empty = world.next_batch(world.runs["p0"], Vec::new());
+    let batch = |sequence, report| Batch { sequence, reports: vec![report], ..empty.clone() };
     world.apply("p0", &batch(1, report(cap, 0, 0, 4)));
     world.apply("p0", &batch(3, report(cap, 4, 0, 4)));
     let before = bytes(&world.ledger);
+    world.out.clear();
     world.apply("p0", &batch(1, report(cap, 0, 0, 4)));
     world.apply("p0", &batch(2, report(cap, 0, 0, 9)));
-    assert!(before == bytes(&world.ledger) && world.out.len() == 2);
+    assert!(before == bytes(&world.ledger) && world.out.is_empty());
 }
 
 #[test]
@@ -134,7 +134,8 @@ fn impossible_totals_move_no_unit() {
     world.refill("p0", report(cap, 2, 1, 6));
     let before = world.show(cap);
     for (served, returned) in [(6, 1), (1, 1), (2, 0), (u64::MAX, 1), (u64::MAX, 0)] {
-        assert_eq!(world.refill("p0", report(cap, served, returned, u64::MAX)).0, 6);
+        assert_eq!(world.refill("p0", report(cap, served, returned, u64::MAX)).1, Parked);
+        assert_eq!(world.refill("p0", report(cap, 2, 1, 6)), (6, Open));
     }
     world.refill("p1", report(cap, u64::MAX - 1, 0, u64::MAX));
     assert_eq!(world.show(cap), before);
@@ -146,14 +147,16 @@ fn several_lines_of_one_run_share_its_three_quarters() {
     let cap = world.grant("ann", 1_000);
     let reports = (0..100).map(|line| Report { line, ..report(cap, 0, 0, 30) });
     world.batch("p0", world.runs["p0"], reports.collect());
-    assert_eq!((world.show(cap).units.outstanding, world.ledger.totals().lines), (48, 8));
+    assert_eq!(world.show(cap).units.outstanding, 48);
+    // The second line is both open and parked.
+    assert_eq!((world.ledger.totals().lines, world.leader.parked()), (2, 7));
 }
 
 #[test]
 fn terms_and_units_go_only_to_an_appointed_peer_that_names_the_holder() {
     let mut world = World::new();
     let cap = world.grant("ann", 100);
-    let claim = |by| Report { claim: Some(Box::new(key(by))), ..report(cap, 0, 0, 1) };
+    let claim = |by| Report { reader: Some(Box::new(key(by))), ..report(cap, 0, 0, 1) };
     let wrong = world.update("p0", claim("bob"));
     assert_eq!((wrong.granted, wrong.verdict, wrong.terms), (0, NotYours, None));
     assert_eq!(world.update("p0", claim("ann")).terms.unwrap().holder, key("ann"));

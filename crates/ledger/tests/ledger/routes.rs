@@ -1,3 +1,4 @@
+use countdown_ledger::Request;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::query::{Answer, Query, Routes};
 use countdown_model::{CapId, Hash, Refusal, Scope};
@@ -137,12 +138,11 @@ fn each_version_is_dated_after_the_last_whatever_the_clock_says() {
     let mut dates = vec![date(&world, first)];
     for (root, clock) in [(2, NOW), (3, NOW), (2, 0), (4, NOW + 60_000)] {
         let version = Version { root: Hash([root; 32]), files: 1, bytes: 1 };
-        let publish = Command::Publish { share: name("reel"), version };
-        let (request, ledger) = (world.next_request(), &mut world.ledger);
+        let command = Command::Publish { share: name("reel"), version };
+        let (id, by) = (world.next_request(), key("owner"));
         world.position += 1;
-        ledger
-            .command(world.position, clock, key("owner"), request, &publish, &mut Vec::new())
-            .unwrap();
+        let request = Request { position: world.position, at_unix_ms: clock, by, id, command };
+        world.leader.command(request, &mut world.out).1.unwrap();
         let cap = world.grant("ann", 10);
         dates.push(date(&world, cap));
     }

@@ -1,5 +1,6 @@
 use countdown_model::Refusal;
 use countdown_model::command::{Command, RunLocation};
+use countdown_model::refill::RunStatus::*;
 use countdown_model::refill::Verdict::*;
 
 use crate::world::*;
@@ -12,7 +13,7 @@ fn units_leave_the_window_only_on_proof_that_the_old_run_is_dead() {
         let (cap, old) = (world.grant("ann", 100), world.runs["p0"]);
         world.refill("p0", report(cap, 0, 0, 48));
         world.start("p0", place(machine, boot, lock)).unwrap();
-        assert!(world.out.iter().any(|(_, notice)| notice.run == old && notice.superseded));
+        assert!(world.out.iter().any(|(_, it)| (it.run, it.status) == (old, Superseded)));
         let units = world.show(cap).units;
         assert_eq!((units.forfeited, units.outstanding), if dead { (48, 0) } else { (0, 48) });
         assert_eq!(world.refill("p0", report(cap, 0, 0, 48)).0, if dead { 48 } else { 12 });
@@ -37,9 +38,9 @@ fn a_superseded_run_may_settle_but_gets_no_more() {
     let (cap, old) = (world.grant("ann", 100), world.runs["p0"]);
     world.refill("p0", report(cap, 0, 0, 10));
     world.start("p0", place(1, 0, 0)).unwrap();
-    for _ in 0..2 {
+    for status in [Superseded, Ended] {
         let answer = world.batch("p0", old, vec![report(cap, 4, 6, 20)]);
-        assert!(answer.superseded && answer.updates[0].granted == 10);
+        assert_eq!((answer.status, answer.updates[0].granted), (status, 10));
         assert_eq!((world.show(cap).units.served, world.show(cap).units.free), (4, 96));
     }
 }
@@ -61,7 +62,7 @@ fn a_start_that_names_an_older_run_evicts_nobody() {
     let new = world.start("p0", place(0, 0, 0)).unwrap();
     world.runs.insert("p0".into(), old);
     assert_eq!(world.start("p0", place(0, 0, 0)), Err(Refusal::Superseded));
-    assert!(!world.batch("p0", new, Vec::new()).superseded);
+    assert_eq!(world.batch("p0", new, Vec::new()).status, Serving);
 }
 
 #[test]
@@ -69,7 +70,7 @@ fn only_its_own_device_can_use_or_end_a_run_and_ending_forfeits() {
     let mut world = World::new();
     let (cap, run) = (world.grant("ann", 5), world.runs["p0"]);
     world.refill("p0", report(cap, 0, 0, 5));
-    assert!(world.batch("p1", run, vec![report(cap, 0, 5, 0)]).superseded);
+    assert_eq!(world.batch("p1", run, vec![report(cap, 0, 5, 0)]).status, Ended);
     world.ok("p1", Command::EndRun { run });
     assert_eq!(world.refill("p1", report(cap, 0, 0, 1)), (0, Parked));
     world.pushes();

@@ -72,8 +72,7 @@ fn a_restored_group_keeps_devices_and_shares_but_no_capability_or_invitation() {
     let old = world.grant("ann", 50);
     world.refill("p0", report(old, 0, 0, 3));
     world.ok("admin", invite("dee"));
-    world.ledger = world.ledger.restored_as(GroupId([8; 16]), |_| true);
-    world.runs.clear();
+    let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
     assert_eq!(world.ledger.standing(key("admin")), Standing::Admin);
     assert!(world.ask("dee", Command::Join { secret: key("dee").0 }).is_err());
     world.start("p0", place(0, 0, 0)).unwrap();

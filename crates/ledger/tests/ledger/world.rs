@@ -1,18 +1,23 @@
-//! A ledger with an administrator, a share `reel` of `owner`'s, holders and appointed peers.
+//! A leader and a replica, with an administrator, a share `reel` of `owner`'s, holders and appointed
+//! peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use countdown_ledger::Ledger;
+use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, CapView, Query};
-use countdown_model::refill::{Batch, Notice, Report, Update, Verdict};
+use countdown_model::refill::{Batch, LineTotals, Notice, Report, Update, Verdict};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Position, Refusal, RunId, Scope};
 
 pub const HOLDERS: [&str; 3] = ["ann", "bob", "cy"];
 pub const PEERS: [&str; 4] = ["p0", "p1", "p2", "p3"];
 
 pub struct World {
+    pub leader: Allocator,
+    /// The replica, which has replayed the committed entries.
     pub ledger: Ledger,
+    /// Entries that the leader has handed out, and that are not yet committed.
+    pub uncommitted: VecDeque<Steps>,
     pub position: Position,
     /// Notices that no test has looked at yet.
     pub out: Vec<(DeviceId, Notice)>,
@@ -57,9 +62,10 @@ pub fn remove(device: &str, destroyed: bool) -> Command {
     Command::RemoveDevice { name: name(device), destroyed, heir: None }
 }
 
-/// A report on line 1 that wants no spare units.
+/// A report on line 1 that wants no spare units. It knows of no grant, so the leader names the total.
 pub fn report(cap: CapId, served: u64, returned: u64, need: u64) -> Report {
-    Report { cap, line: 1, served, returned, need, want: need, claim: None }
+    let totals = LineTotals { granted: 0, served, returned };
+    Report { cap, line: 1, totals, need, want: need, reader: None }
 }
 
 pub fn bytes(ledger: &Ledger) -> Vec<u8> {
@@ -70,14 +76,41 @@ pub fn bytes(ledger: &Ledger) -> Vec<u8> {
 
 impl World {
     pub fn new() -> Self {
-        let ledger = Ledger::found(GroupId([7; 16]), key("admin"), name("admin"));
-        let mut world =
-            Self { ledger, position: 0, out: Vec::new(), runs: BTreeMap::new(), checked: true };
+        let mut world = Self::on(Ledger::found(GroupId([7; 16]), key("admin"), name("admin")));
         ["owner"].iter().chain(&HOLDERS).for_each(|device| world.admit(device));
         let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
         world.ok("owner", Command::Publish { share: name("reel"), version });
         PEERS.iter().for_each(|peer| world.add_peer(peer, Scope::everything()));
         world
+    }
+
+    /// The first leader of a group that has this ledger.
+    pub fn on(mut ledger: Ledger) -> Self {
+        ledger.begin_epoch(1, [9; 32]);
+        let (leader, (uncommitted, out, runs)) = (Allocator::new(ledger.clone()), <_>::default());
+        Self { leader, ledger, uncommitted, position: 1, out, runs, checked: true }
+    }
+
+    /// Hands the leader's entries to the log, where they wait for their commit.
+    pub fn propose(&mut self) {
+        self.uncommitted.extend(std::iter::from_fn(|| self.leader.take_entry()));
+    }
+
+    /// Commits the oldest entry that was proposed, if there is one.
+    pub fn commit_one(&mut self) {
+        let Some(steps) = self.uncommitted.pop_front() else { return };
+        assert!(self.ledger.is_next(&steps));
+        self.ledger.replay(&steps).unwrap();
+        self.leader.on_commit(&mut self.out);
+        self.check();
+    }
+
+    /// Commits all that the leader has decided.
+    pub fn commit(&mut self) {
+        self.propose();
+        while !self.uncommitted.is_empty() {
+            self.commit_one();
+        }
     }
 
     pub fn admit(&mut self, device: &str) {
@@ -104,10 +137,21 @@ impl World {
     }
 
     pub fn send(&mut self, by: &str, id: RequestId, command: &Command) -> Result<Done, Refusal> {
-        self.position += 1;
-        let result = self.ledger.command(self.position, 0, key(by), id, command, &mut self.out);
-        self.check();
+        let result = self.submit(by, id, command.clone()).1;
+        self.commit();
         result
+    }
+
+    /// Gives the leader a command. Returns the entry that its result must wait for, and the result.
+    pub fn submit(
+        &mut self,
+        by: &str,
+        id: RequestId,
+        command: Command,
+    ) -> (u64, Result<Done, Refusal>) {
+        self.position += 1;
+        let request = Request { position: self.position, at_unix_ms: 0, by: key(by), id, command };
+        self.leader.command(request, &mut self.out)
     }
 
     pub fn ask(&mut self, by: &str, command: Command) -> Result<Done, Refusal> {
@@ -155,17 +199,42 @@ impl World {
         }
     }
 
+    /// Gives the leader a batch, and commits what it decides.
     pub fn apply(&mut self, peer: &str, batch: &Batch) {
-        self.ledger.refill(key(peer), batch, &mut self.out);
-        self.check();
+        self.leader.refill(key(peer), batch, &mut self.out);
+        self.commit();
     }
 
-    /// Sends a new batch from `run`, and takes its answer out of the notices.
-    pub fn batch(&mut self, peer: &str, run: RunId, reports: Vec<Report>) -> Notice {
+    pub fn next_batch(&mut self, run: RunId, reports: Vec<Report>) -> Batch {
         self.position += 1;
-        let first = self.out.len();
-        self.apply(peer, &Batch { run, sequence: self.position, reports });
-        self.out.remove(first).1
+        let (epoch, sequence) = (self.leader.epoch(), self.position);
+        Batch { run, epoch, sequence, reports, ..Batch::default() }
+    }
+
+    /// Sends a new batch from `run`. Takes what is said of its lines, before the commit and after,
+    /// out of the notices, and sums that up in one update for each report. The leader names no total
+    /// for a line that is closed, so that is what the line has settled.
+    pub fn batch(&mut self, peer: &str, run: RunId, reports: Vec<Report>) -> Notice {
+        let (batch, first) = (self.next_batch(run, reports), self.out.len());
+        self.apply(peer, &batch);
+        let (mut answer, mut heard) = (Notice::default(), BTreeMap::<_, Vec<Update>>::new());
+        heard.extend(batch.reports.iter().map(|report| ((report.cap, report.line), Vec::new())));
+        let own = self.out[first..].iter_mut().filter(|it| (it.0, it.1.run) == (key(peer), run));
+        for (_, notice) in own {
+            answer.status = answer.status.max(notice.status);
+            notice.updates.retain(|update| {
+                let updates = heard.get_mut(&(update.cap, update.line));
+                updates.map(|updates| updates.push(update.clone())).is_none()
+            });
+        }
+        let sum = |&Report { cap, line, totals, .. }: &Report| {
+            let updates = heard[&(cap, line)].iter();
+            let granted = updates.clone().map(|it| it.granted).fold(totals.settled(), u64::max);
+            let terms = updates.clone().find_map(|update| update.terms.clone());
+            let verdict = updates.last().map_or(Verdict::Open, |update| update.verdict);
+            Update { cap, line, granted, verdict, terms }
+        };
+        Notice { updates: batch.reports.iter().map(sum).collect(), ..answer }
     }
 
     pub fn update(&mut self, peer: &str, report: Report) -> Update {
@@ -194,9 +263,13 @@ impl World {
         }
     }
 
-    fn check(&self) {
+    pub fn check(&self) {
         if self.checked {
             self.ledger.check().unwrap();
+            self.leader.ledger().check().unwrap();
+            self.leader.check().unwrap();
+            let lags = !self.uncommitted.is_empty() || self.leader.has_entry();
+            assert!(lags || bytes(&self.ledger) == bytes(self.leader.ledger()), "they differ");
         }
     }
 }

@@ -1,0 +1,46 @@
+//! The allocator's own invariants, worked out from scratch.
+
+use countdown_model::limits::WINDOW;
+
+use super::Allocator;
+use super::parking::Parked;
+use super::policy::MIN_LEFTOVER;
+use crate::check::ensure;
+use crate::table::Found;
+
+impl Allocator {
+    /// Checks that no line is parked beside units that it could have, that none waits in vain, and
+    /// that all of this leader's credit will be given back once its leaf is idle.
+    pub fn check(&self) -> Result<(), String> {
+        ensure!(self.parking.is_sound(), "the parked lines are miscounted");
+        for parked in self.parking.all() {
+            self.check_parked(parked)
+                .map_err(|fault| format!("{:?}: {fault}", parked.wish.line))?;
+        }
+        for &(_, epoch, leaf) in &self.ledger.credits.leaves {
+            ensure!(epoch < self.epoch() || self.dispenser.watches(leaf), "credit is forgotten");
+        }
+        Ok(())
+    }
+
+    fn check_parked(&self, Parked { wish, on, .. }: &Parked) -> Result<(), &'static str> {
+        let (ledger, line) = (&self.ledger, wish.line);
+        let cap = ledger.caps.get(line.leaf).ok_or("it outlived its leaf")?;
+        ensure!(ledger.runs.find(wish.run) == Found::At(line.run), "it outlived its run");
+        ensure!(ledger.may_serve(line.run, cap.share) && !cap.is_revoked(), "it waits in vain");
+        ensure!(wish.need > ledger.line_totals(line, wish.reported).granted, "it needs nothing");
+        let credit = |leaf| ledger.own_credit(leaf).unwrap_or(0);
+        if let Some(count) = *on {
+            let units = ledger.caps[count].units();
+            ensure!(units.free == 0, "it waits beside free units");
+            ensure!(units.outstanding > 0, "it waits although its count is exhausted");
+            let mut pool = ledger.caps.pool(count).into_iter();
+            ensure!(pool.all(|leaf| credit(leaf) == 0), "it waits beside credit");
+        } else {
+            let holds = cap.lines().iter().any(|open| open.run == line.run);
+            let room = (WINDOW - (cap.window() - credit(line.leaf))) * 3 / 4;
+            ensure!(holds || room < MIN_LEFTOVER, "it waits beside a free window");
+        }
+        Ok(())
+    }
+}
