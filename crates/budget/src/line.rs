@@ -16,6 +16,8 @@ use crate::{Leaf, Time};
 const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
 /// The same, while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
+/// In a run that has long been cut off, a read still waits this long plus two refills.
+const MIN_WAIT: Duration = Duration::from_millis(50);
 /// How long reads wait before a line that was refused asks again.
 const AFTER_REFUSAL: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(200));
 /// A settled line is kept this long for its terms.
@@ -174,8 +176,12 @@ impl<W> Line<W> {
         let asked = self.told.need > totals.granted;
         let repeats = asked && self.refused.is_some();
         let withdraws = asked && need <= totals.granted;
-        let runs_low = need + (want - need) / 2 > self.told.want.max(totals.granted);
         let unreported = totals.settled() - self.told.settled;
+        // The window may have kept the leader from granting what the line last wanted. Then only
+        // settled units make it worth asking again.
+        let expected = if unreported < MIN_REPORT { self.told.want } else { 0 };
+        let low_mark = need + (want - need).div_ceil(2);
+        let runs_low = self.refused.is_none() && low_mark > expected.max(totals.granted);
         if may_ask && !repeats && need > self.told.need.max(totals.granted) {
             Urgency::Now
         } else if self.told.in_doubt || withdraws || runs_low {
@@ -217,14 +223,14 @@ impl<W> Line<W> {
         self.demand.latest() + if useful { KEEP_TERMS } else { WAIT_LIMIT }
     }
 
-    /// Even in a run that has long been cut off, a read waits for one more try.
     fn overdue_at(&self, exchange: &Exchange) -> Option<Time> {
         let since = self.waiters.front()?.0.max(self.progressed);
         if self.account.taken() > 0 {
             return Some(since + BUSY_WAIT_LIMIT);
         }
         let stuck_since = exchange.owed_since().map_or(since, |owed| owed.min(since));
-        Some((stuck_since + WAIT_LIMIT).max(since + exchange.patience().min(WAIT_LIMIT)))
+        let min_wait = (MIN_WAIT + 2 * exchange.path().refill).min(WAIT_LIMIT);
+        Some((stuck_since + WAIT_LIMIT).max(since + min_wait))
     }
 
     /// The granted totals that the line needs and wants.

@@ -80,7 +80,7 @@ pub enum Step {
 }
 
 /// What steps have done that the leader must follow up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Effects {
     pub result: Option<Result<Done, Refusal>>,
     /// Capabilities that have more free units, or more room in their window.

@@ -1,4 +1,4 @@
-//! The refill protocol: the production ledger, and the production budget of two serving peers.
+//! The refill protocol: the production allocator and ledger, and the production budget of two serving peers.
 //!
 //! Every message that was ever sent may arrive at any later time, any number of times or never.
 //! A peer that takes no step is paused, cut off or crashed.
@@ -9,6 +9,8 @@
 mod group;
 mod known;
 mod peer;
+
+use std::mem::take;
 
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done, RunLocation};
@@ -112,7 +114,12 @@ impl Refill {
     }
 
     fn commit(&self, state: &mut State, entry: &Known<Entry>) -> Option<Done> {
-        let applied = self.entries.get(state.group.print, entry.print, || state.group.apply(entry));
+        self.decide(state, entry, true)
+    }
+
+    fn decide(&self, state: &mut State, entry: &Known<Entry>, commits: bool) -> Option<Done> {
+        let (group, input) = (&state.group, entry.print ^ u128::from(commits));
+        let applied = self.entries.get(group.print, input, || group.apply(entry, commits));
         state.group = applied.group;
         applied.notices.into_iter().for_each(|notice| send(&mut state.notices, notice));
         applied.done
@@ -127,7 +134,7 @@ impl Refill {
         let input = match &event {
             Event::Burst => 0,
             Event::Reply => {
-                state.served += run.peer.taken + std::mem::take(&mut run.inherited);
+                state.served += run.peer.taken + take(&mut run.inherited);
                 1
             }
             Event::Pause => 2,
@@ -158,6 +165,11 @@ impl Refill {
         let cap = if own_leaf { self.children[device] } else { self.cap };
         let peer = Peer::start(run, Leaf { cap, reader: OWNER });
         state.runs.push(Run { device, peer, inherited: 0 });
+        // A run finds the leader before it is read from.
+        let in_flight = (take(&mut state.batches), take(&mut state.notices));
+        self.happen(state, state.runs.len() - 1, Event::Reconnect);
+        self.deliver_all(state);
+        (state.batches, state.notices) = in_flight;
         Some(())
     }
 
@@ -170,6 +182,8 @@ impl Refill {
                 self.happen(&mut state, run, event.clone());
                 self.deliver_all(&mut state);
             }
+            self.commit(&mut state, &Known::plain(Entry::Tick));
+            self.deliver_all(&mut state);
         }
         let (totals, units) = (state.group.ledger.totals(), state.group.units(self.cap));
         let held: u64 = state.runs.iter().map(|run| run.peer.holding).sum();
@@ -179,17 +193,20 @@ impl Refill {
 
     fn deliver_all(&self, state: &mut State) {
         for exchanges in 0.. {
-            let Some(batch) = state.batches.pop() else { return };
-            assert!(
-                exchanges < MOST_EXCHANGES,
-                "a peer and the ledger never fall quiet: {batch:?}"
-            );
-            self.commit(state, &batch);
-            for notice in std::mem::take(&mut state.notices) {
+            assert!(exchanges < MOST_EXCHANGES, "peers and leader never fall quiet: {state:?}");
+            let mut notices = take(&mut state.notices);
+            notices.sort_by_key(|notice| (notice.epoch, notice.serial));
+            for notice in notices {
                 if let Some(run) = state.addressee(&notice) {
                     self.happen(state, run, Event::Notice(notice));
                 }
             }
+            let mut batches = take(&mut state.batches);
+            if batches.is_empty() {
+                return;
+            }
+            batches.sort_by_key(|entry| entry.sequence());
+            batches.iter().for_each(|batch| drop(self.commit(state, batch)));
         }
     }
 }

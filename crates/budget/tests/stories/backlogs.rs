@@ -20,12 +20,22 @@ fn a_backlog_on_many_peers_drains_in_large_grants() {
     assert!(refills < world.served() as u64 / 8, "{refills}");
 }
 
+/// A cluster whose peers have found the leader, `round_trip` away.
+fn at_a_distance(round_trip: Duration) -> Cluster {
+    let mut cluster = Cluster::registered_in(round_trip, 10_000, &[]);
+    cluster.poll();
+    while !cluster.network.is_empty() {
+        cluster.now += round_trip / 2;
+        std::mem::take(&mut cluster.network).into_iter().for_each(|one| cluster.deliver(one));
+    }
+    cluster
+}
+
 /// The most units that a peer has out for 600 waiting reads, and the round trips that they take, if
 /// its refills take `round_trip` and its link sends `replies` in that time.
 fn backlog_at_a_distance(round_trip: Duration, replies: u64) -> (u64, u64) {
     const STEPS: u64 = 40;
-    let mut cluster = Cluster::new(10_000, &[]);
-    cluster.runs[0].budget.on_registered(round_trip);
+    let mut cluster = at_a_distance(round_trip);
     cluster.read(0, 0, 600);
     let (mut under_way, mut most, mut step) = (VecDeque::new(), 0, 0);
     while cluster.leaves[0].served < 600 {
@@ -59,8 +69,7 @@ fn a_distant_peer_takes_only_as_much_of_the_window_as_its_link_can_spend() {
 
 #[test]
 fn replies_that_are_stuck_at_a_distant_peer_do_not_stop_its_other_reads() {
-    let mut cluster = Cluster::new(10_000, &[]);
-    cluster.runs[0].budget.on_registered(200 * MS);
+    let mut cluster = at_a_distance(200 * MS);
     for unsent in 1..=30 {
         cluster.read(0, 0, 1);
         cluster.poll();

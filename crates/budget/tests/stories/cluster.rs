@@ -4,8 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use countdown_budget::{Budget, Leaf, Policy, Taken, Time, Unit};
-use countdown_ledger::Ledger;
+use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::Units;
@@ -13,6 +12,7 @@ use countdown_model::refill::{Batch, Notice};
 use countdown_model::{Refusal, RunId};
 
 use crate::grantor::Grantor;
+use crate::world::MS;
 
 pub const PEERS: usize = 3;
 /// More messages than this with no read and no time in between are a livelock.
@@ -26,6 +26,8 @@ pub struct Cluster {
     /// Every run that is alive. The first [`PEERS`] are each peer's latest.
     pub runs: Vec<Run>,
     pub network: VecDeque<Message>,
+    /// The leader commits only when the test says so.
+    pub lagging: bool,
     crashes: u64,
     machines: u8,
 }
@@ -58,14 +60,29 @@ pub enum Message {
 
 impl Cluster {
     pub fn new(count: u64, pooled: &[u64]) -> Self {
+        Self::registered_in(MS, count, pooled)
+    }
+
+    /// A cluster whose runs took `time` to register, and have yet to find the leader.
+    pub fn registered_in(time: Duration, count: u64, pooled: &[u64]) -> Self {
         let mut grantor = Grantor::new();
-        let runs = (0..PEERS as u8).map(|peer| Run::new(grantor.add_peer(peer), peer, 0)).collect();
+        let runs =
+            (0..PEERS as u8).map(|peer| Run::new(grantor.add_peer(peer), peer, 0, time)).collect();
         let known = |leaf, count| Known { leaf, count, served: 0, bound: None, refusals: vec![] };
         let root = grantor.grant(count);
         let children = pooled.iter().map(|&count| known(pool(&mut grantor, root, count), count));
         let leaves = [known(root, count)].into_iter().chain(children).collect();
         let network = VecDeque::new();
-        Self { now: Time::ZERO, grantor, leaves, runs, network, crashes: 0, machines: 0 }
+        Self {
+            now: Time::ZERO,
+            grantor,
+            leaves,
+            runs,
+            network,
+            lagging: false,
+            crashes: 0,
+            machines: 0,
+        }
     }
 
     pub fn read(&mut self, run: usize, leaf: usize, reads: u64) {
@@ -92,8 +109,10 @@ impl Cluster {
 
     pub fn revoke(&mut self, leaf: usize) -> u64 {
         let known = &mut self.leaves[leaf];
-        let (outstanding, before) = (self.grantor.units(known.leaf.cap).outstanding, known.served);
-        let done = self.grantor.by_owner(Command::Revoke { cap: known.leaf.cap });
+        let (cap, before) = (known.leaf.cap, known.served);
+        let done = self.grantor.by_owner(Command::Revoke { cap });
+        // The revocation itself takes back the leader's credit.
+        let outstanding = self.grantor.units(cap).outstanding;
         let exact = matches!(&done, Done::Revoked(receipt) if receipt.outstanding == outstanding);
         assert!(exact, "{outstanding} units are out: {done:?}");
         known.bound.get_or_insert(before + outstanding);
@@ -105,7 +124,7 @@ impl Cluster {
         self.machines += u8::from(!crashed);
         let machine = if crashed { self.runs[peer].machine } else { self.machines };
         let id = self.grantor.start(peer as u8, Some(self.runs[peer].id), machine);
-        let old = std::mem::replace(&mut self.runs[peer], Run::new(id, peer as u8, machine));
+        let old = std::mem::replace(&mut self.runs[peer], Run::new(id, peer as u8, machine, MS));
         self.runs.extend((!crashed).then_some(old));
         self.crashes += u64::from(crashed);
     }
@@ -116,6 +135,10 @@ impl Cluster {
 
     /// Puts all that is due on the network, and checks the promises.
     pub fn poll(&mut self) {
+        self.grantor.pass_time(self.now);
+        if !self.lagging {
+            self.grantor.commit();
+        }
         for run in 0..self.runs.len() {
             while let Some(batch) = self.runs[run].budget.poll_batch(self.now) {
                 self.network.push_back(Message::Up(self.runs[run].peer, batch));
@@ -131,8 +154,8 @@ impl Cluster {
     pub fn deliver(&mut self, message: Message) {
         match message {
             Message::Up(peer, batch) => {
+                self.grantor.reload_ledger();
                 self.grantor.refill(peer.into(), &batch);
-                self.reload_ledger();
             }
             Message::Down(notice) => {
                 let run = self.runs.iter_mut().find(|run| run.id == notice.run);
@@ -161,17 +184,10 @@ impl Cluster {
             self.exchange();
             let busy = self.runs.iter().any(|run| !run.taken.is_empty()).then_some(self.now);
             let timers = self.runs.iter().filter_map(|run| run.budget.poll_timeout());
-            let next = timers.chain(busy).fold(end, Time::min);
+            let next = timers.chain(busy).fold(end.min(self.grantor.next_tick), Time::min);
             self.now = next.max(self.now + Duration::from_millis(1));
         }
         self.exchange();
-    }
-
-    /// The ledger carries on from its own snapshot, which must pass its check.
-    pub fn reload_ledger(&mut self) {
-        let mut stored = Vec::new();
-        self.grantor.ledger.write_to(&mut stored).unwrap();
-        self.grantor.ledger = Ledger::read_from(&stored[..]).unwrap();
     }
 
     fn on_taken(&mut self, run: usize, leaf: usize, taken: Taken) {
@@ -198,8 +214,8 @@ impl Cluster {
 }
 
 impl Run {
-    fn new(id: RunId, peer: u8, machine: u8) -> Self {
-        Self { budget: Budget::new(id, Policy::Adaptive), taken: vec![], id, peer, machine }
+    fn new(id: RunId, peer: u8, machine: u8, registering: Duration) -> Self {
+        Self { budget: Budget::new(id, registering), taken: vec![], id, peer, machine }
     }
 }
 

@@ -1,24 +1,39 @@
-//! The real ledger with one share, and no network. Peers are numbered from 0.
+//! The real allocator and a replica of its ledger, with one share and no network. Peers are numbered
+//! from 0.
 
-use countdown_budget::Leaf;
-use countdown_ledger::Ledger;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use countdown_budget::{Leaf, Time};
+use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
 
 const OWNER: DeviceId = DeviceId([255; 32]);
+/// How often a leader looks for idle credit.
+const IDLE: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct Grantor {
+    /// What is committed.
     pub ledger: Ledger,
+    /// When [`Self::pass_time`] next has work.
+    pub next_tick: Time,
+    leader: Allocator,
+    /// Entries that have yet to commit.
+    log: VecDeque<Steps>,
     position: u64,
     notices: Vec<(DeviceId, Notice)>,
 }
 
 impl Grantor {
     pub fn new() -> Self {
-        let ledger = Ledger::found(GroupId([1; 16]), OWNER, name("owner"));
-        let mut grantor = Self { ledger, position: 0, notices: Vec::new() };
+        let mut ledger = Ledger::found(GroupId([1; 16]), OWNER, name("owner"));
+        ledger.begin_epoch(1, [3; 32]);
+        let (leader, log, notices) = (Allocator::new(ledger.clone()), VecDeque::new(), Vec::new());
+        let mut grantor = Self { ledger, next_tick: IDLE, leader, log, position: 1, notices };
         let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
         grantor.by_owner(Command::Publish { share: name("reel"), version });
         grantor
@@ -65,8 +80,48 @@ impl Grantor {
         self.command(OWNER, command)
     }
 
+    /// The leader decides on a batch and answers it. Nothing commits.
     pub fn refill(&mut self, peer: usize, batch: &Batch) {
-        self.ledger.refill(DeviceId([peer as u8; 32]), batch, &mut self.notices);
+        self.leader.refill(DeviceId([peer as u8; 32]), batch, &mut self.notices);
+    }
+
+    pub fn pass_time(&mut self, now: Time) {
+        if now >= self.next_tick {
+            self.next_tick = now + IDLE;
+            self.leader.release_idle(&mut self.notices);
+        }
+    }
+
+    /// Closes the entry that the leader is filling, and puts it in the log.
+    pub fn propose(&mut self) -> bool {
+        let entry = self.leader.take_entry();
+        entry.map(|steps| self.log.push_back(steps)).is_some()
+    }
+
+    /// Commits the oldest entry in the log, if there is one.
+    pub fn commit_one(&mut self) -> bool {
+        let Some(steps) = self.log.pop_front() else { return false };
+        assert!(self.ledger.is_next(&steps));
+        self.ledger.replay(&steps).unwrap();
+        self.leader.on_commit(&mut self.notices);
+        true
+    }
+
+    /// Commits all that the leader has decided.
+    pub fn commit(&mut self) {
+        while self.propose() {}
+        while self.commit_one() {}
+    }
+
+    /// The replica carries on from its own snapshot, which must pass its check. Once everything is
+    /// committed, its totals must be the leader's.
+    pub fn reload_ledger(&mut self) {
+        let mut stored = Vec::new();
+        self.ledger.write_to(&mut stored).unwrap();
+        self.ledger = Ledger::read_from(&stored[..]).unwrap();
+        if self.leader.uncommitted_bytes() == 0 {
+            assert_eq!(self.ledger.totals(), self.leader.ledger().totals());
+        }
     }
 
     /// Takes out the notices made so far, each with its peer.
@@ -77,16 +132,29 @@ impl Grantor {
 
     pub fn units(&self, cap: CapId) -> Units {
         self.ledger.check().unwrap();
+        self.leader.check().unwrap();
         match self.ledger.query(OWNER, &Query::Capability(cap)).unwrap() {
             Answer::Capability(view) => view.units,
             other => panic!("{other:?}"),
         }
     }
 
+    /// What is outstanding under `cap` besides the leader's credit, which a revocation takes back.
+    pub fn on_lines(&self, cap: CapId) -> u64 {
+        let mut copy = self.clone();
+        copy.by_owner(Command::Revoke { cap });
+        copy.units(cap).outstanding
+    }
+
+    /// Commits the command, and so all that was decided before it.
     fn command(&mut self, by: DeviceId, command: Command) -> Done {
         self.position += 1;
-        let request = RequestId { floor: self.position, nonce: self.position };
-        self.ledger.command(self.position, 0, by, request, &command, &mut self.notices).unwrap()
+        let (position, id) =
+            (self.position, RequestId { floor: self.position, nonce: self.position });
+        let request = Request { position, at_unix_ms: 0, by, id, command };
+        let (_, result) = self.leader.command(request, &mut self.notices);
+        self.commit();
+        result.unwrap()
     }
 }
 

@@ -95,7 +95,7 @@ impl History {
                 known.count += 150;
                 self.cluster.grantor.by_owner(Command::TopUp { cap: known.leaf.cap, reads: 150 });
             }
-            _ => self.cluster.reload_ledger(),
+            _ => self.cluster.grantor.reload_ledger(),
         }
     }
 
@@ -126,6 +126,8 @@ impl History {
         self.cluster.pass(11_000 * MS);
         let totals = self.cluster.grantor.ledger.totals();
         assert_eq!((totals.lines, totals.outstanding), (0, 0), "something is left open");
+        // A peer asks for word of the last commit only when it is about to forget the line.
+        self.cluster.pass(10_000 * MS);
         assert!(self.cluster.runs.iter().all(|run| run.budget.is_settled()));
     }
 

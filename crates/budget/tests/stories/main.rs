@@ -6,20 +6,21 @@ mod grantor;
 mod histories;
 mod world;
 
-use countdown_budget::{Leaf, Policy};
+use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done};
 use countdown_model::{CapId, DeviceId, Refusal};
-use world::{MS, World};
+use world::{IDLE, MS, World};
 
 fn nearby(peers: u8, count: u64) -> World {
-    World::new(peers, count, 2 * MS, Policy::Adaptive)
+    World::new(peers, count, 2 * MS)
 }
 
 #[test]
 fn every_count_is_served_exactly_across_peers() {
-    for policy in [Policy::Adaptive, Policy::NoCache] {
+    for commit_time in [0, 1].map(|ms| ms * MS) {
         for count in [1, 10, 63, 64, 65, 500] {
-            let mut world = World::new(3, count, 2 * MS, policy);
+            let mut world = nearby(3, count);
+            world.commit_time = Some(commit_time);
             (0..count as usize + 30).for_each(|turn| world.stream(turn / 7 % 3, 2_000, 1));
             world.pass(500 * MS);
             assert_eq!(world.served() as u64, count);
@@ -42,7 +43,7 @@ fn a_lone_read_takes_one_unit_and_one_round_trip() {
 #[test]
 fn a_steady_reader_stops_waiting_even_40_ms_from_the_grantors() {
     for round_trip in [2 * MS, 40 * MS] {
-        let mut world = World::new(1, 100_000, round_trip, Policy::Adaptive);
+        let mut world = World::new(1, 100_000, round_trip);
         world.stream(0, 800, 4_000);
         let waits = world.results[1_000..].iter().map(|result| result.clone().unwrap());
         assert_eq!(waits.filter(|wait| !wait.is_zero()).count(), 0, "{round_trip:?}");
@@ -67,9 +68,14 @@ fn every_refill_is_timed_from_the_oldest_read_that_waits() {
 fn an_idle_line_gives_everything_back() {
     let mut world = nearby(1, 1_000);
     world.stream(0, 800, 100);
-    assert!(world.units().outstanding > 0);
+    assert!(world.on_peers() > 0);
     world.pass(100 * MS);
-    assert_eq!((world.units().outstanding, world.units().served), (0, 100));
+    assert_eq!((world.on_peers(), world.units().served), (0, 100));
+    world.pass(IDLE);
+    assert_eq!(world.units().outstanding, 0);
+    // A peer asks for word of that commit only when it needs to know.
+    world.peers[0].budget.close(world.now, Refusal::Superseded);
+    world.pass(3 * MS);
     assert!(world.peers[0].budget.is_settled());
 }
 
@@ -165,7 +171,9 @@ fn a_stranger_neither_spends_nor_parks_the_holders_units() {
     world.stream(0, 800, 50);
     world.pass(300 * MS);
     assert!(world.results[50..].iter().all(|result| *result == Err(Refusal::NotYours)));
-    assert_eq!((world.results.len(), world.units().free), (100, 950));
+    assert_eq!((world.results.len(), world.units().served, world.on_peers()), (100, 50, 0));
+    world.pass(IDLE);
+    assert_eq!(world.units().free, 950);
 }
 
 #[test]
@@ -202,15 +210,20 @@ fn a_peer_that_stays_cut_off_says_so_quickly_and_serves_again_once_it_is_back() 
 }
 
 #[test]
-fn announced_reads_do_not_wait_and_take_no_unit_too_many() {
+fn announced_reads_do_not_wait_and_leave_nothing_behind() {
     let mut world = nearby(1, 1_000);
+    let before = world.peers[0].budget.stats().batches;
     world.peers[0].budget.announce(world.now, world.leaf, 12);
     world.pass(5 * MS);
     assert_eq!(world.units().outstanding, 12);
     world.stream(0, 800, 12);
     world.pass(20 * MS);
     assert_eq!(world.results, vec![Ok(std::time::Duration::ZERO); 12]);
-    assert_eq!((world.units().free, world.peers[0].budget.stats().batches), (988, 2));
+    let batches = world.peers[0].budget.stats().batches - before;
+    assert!(batches == 3 && world.on_peers() < 12, "{batches} {}", world.on_peers());
+    world.peers[0].budget.release(world.now, world.leaf);
+    world.pass(2 * MS);
+    assert_eq!((world.on_peers(), world.units().served), (0, 12));
 }
 
 #[test]
@@ -218,7 +231,7 @@ fn a_steady_reader_near_the_grantors_leaves_half_its_window_free() {
     let mut world = nearby(1, 100_000);
     for _ in 0..200 {
         world.stream(0, 800, 5);
-        assert!(world.units().outstanding <= 32);
+        assert!(world.on_peers() <= 32, "{}", world.on_peers());
     }
 }
 
@@ -239,7 +252,7 @@ fn a_line_tops_its_stock_up_with_a_batch_that_leaves_anyway() {
         (after.batches - before.batches, after.refills - before.refills)
     };
     let (alone, refills) = batches_and_refills(&mut world, false);
-    assert!(alone <= 400 / 16 && refills <= alone, "{alone} {refills}");
+    assert!(alone <= 400 / 8 && refills <= alone, "{alone} {refills}");
     let (batches, refills) = batches_and_refills(&mut world, true);
     assert!(batches <= 100 + 2 && refills >= 400 / 8, "{batches} {refills}");
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use countdown_budget::{Budget, Leaf, Policy, Taken, Time};
+use countdown_budget::{Budget, Leaf, Taken, Time};
 use countdown_model::command::{Command, Done};
 use countdown_model::query::Units;
 use countdown_model::refill::{Batch, Notice};
@@ -12,6 +12,8 @@ use countdown_model::{Refusal, RunId};
 use crate::grantor::Grantor;
 
 pub const MS: Duration = Duration::from_millis(1);
+/// The leader has given back an idle leaf's credit after this long.
+pub const IDLE: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_micros(250);
 
 pub struct World {
@@ -20,8 +22,12 @@ pub struct World {
     pub peers: Vec<Peer>,
     /// How long each read waited, or why it was refused.
     pub results: Vec<Result<Duration, Refusal>>,
+    /// How long an entry takes to commit, or `None` while the leader has no majority.
+    pub commit_time: Option<Duration>,
     grantor: Grantor,
     one_way: Duration,
+    /// When each uncommitted entry went into the log.
+    commits: VecDeque<Time>,
 }
 
 pub struct Peer {
@@ -37,16 +43,22 @@ pub struct Peer {
 }
 
 impl World {
-    /// One capability of `count` reads, whose share `peers` peers serve.
-    pub fn new(peers: u8, count: u64, round_trip: Duration, policy: Policy) -> Self {
+    /// One capability of `count` reads, whose share `peers` peers serve. They have found the leader.
+    pub fn new(peers: u8, count: u64, round_trip: Duration) -> Self {
         let mut grantor = Grantor::new();
-        let peers = (0..peers).map(|index| Peer::new(grantor.add_peer(index), policy)).collect();
+        let peers =
+            (0..peers).map(|index| Peer::new(grantor.add_peer(index), round_trip)).collect();
         let leaf = grantor.grant(count);
-        Self { now: Time::ZERO, leaf, peers, results: Vec::new(), grantor, one_way: round_trip / 2 }
+        let (now, one_way, commit_time) = (Time::ZERO, round_trip / 2, Some(Duration::ZERO));
+        let (results, commits) = Default::default();
+        let mut world = Self { now, leaf, peers, results, commit_time, grantor, one_way, commits };
+        world.pass(3 * round_trip);
+        world
     }
 
     pub fn by_owner(&mut self, command: Command) -> Done {
         let done = self.grantor.by_owner(command);
+        self.commits.clear();
         self.post();
         done
     }
@@ -82,6 +94,11 @@ impl World {
         self.grantor.units(self.leaf.cap)
     }
 
+    /// The outstanding units, less the leader's credit.
+    pub fn on_peers(&self) -> u64 {
+        self.grantor.on_lines(self.leaf.cap)
+    }
+
     fn step(&mut self, index: usize) {
         let now = self.now;
         let peer = &mut self.peers[index];
@@ -95,9 +112,21 @@ impl World {
         while let Some((_, batch)) = peer.up.pop_front_if(|(at, _)| *at <= now) {
             self.grantor.refill(index, &batch);
         }
+        self.lead();
         self.post();
         while let Some((since, taken)) = self.peers[index].budget.poll_woken() {
             self.finish(index, since, taken);
+        }
+    }
+
+    fn lead(&mut self) {
+        self.grantor.pass_time(self.now);
+        while self.grantor.propose() {
+            self.commits.push_back(self.now);
+        }
+        let due = |since: &mut Time| self.commit_time.is_some_and(|time| *since + time <= self.now);
+        while self.commits.pop_front_if(due).is_some() {
+            self.grantor.commit_one();
         }
     }
 
@@ -118,9 +147,9 @@ impl World {
 }
 
 impl Peer {
-    fn new(run: RunId, policy: Policy) -> Self {
+    fn new(run: RunId, round_trip: Duration) -> Self {
         Self {
-            budget: Budget::new(run, policy),
+            budget: Budget::new(run, round_trip),
             mute: false,
             deaf: false,
             history: Vec::new(),

@@ -4,6 +4,7 @@
 //! Then the credit covers it in whatever part of the leader's log survives.
 
 use std::collections::HashMap;
+use std::fmt;
 
 use countdown_model::refill::{Advance, Epoch, LineAdvance};
 use countdown_model::{RunId, ShareId};
@@ -11,6 +12,7 @@ use foldhash::fast::FixedState;
 
 use crate::table::Slot;
 
+#[derive(Clone)]
 pub struct Dispenser {
     key: [u8; 32],
     /// The serial of the last entry that has committed.
@@ -20,7 +22,7 @@ pub struct Dispenser {
 }
 
 /// A leaf that has lately asked for units.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Leaf {
     /// Additions to its credit, with the entries that hold them. Older ones have committed.
     top_ups: Vec<(u64, u64)>,
@@ -28,10 +30,17 @@ struct Leaf {
 }
 
 /// A run that is enrolled for these shares, by these entries.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Run {
     shares: Vec<(ShareId, u64)>,
     idle: bool,
+}
+
+/// Leaves out the key.
+impl fmt::Debug for Dispenser {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.committed, &self.leaves, &self.runs).fmt(f)
+    }
 }
 
 impl Dispenser {

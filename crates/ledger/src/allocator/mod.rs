@@ -13,6 +13,7 @@ mod parking;
 mod policy;
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
@@ -26,6 +27,7 @@ use dispenser::Dispenser;
 use outbox::{Out, Outbox};
 use parking::Parking;
 
+#[derive(Clone)]
 pub struct Allocator {
     ledger: Ledger,
     outbox: Outbox,
@@ -33,6 +35,13 @@ pub struct Allocator {
     parking: Parking,
     /// What has yet to be followed up.
     effects: Effects,
+}
+
+/// Shows all but the ledger.
+impl fmt::Debug for Allocator {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (&self.outbox, &self.dispenser, &self.parking).fmt(f)
+    }
 }
 
 impl Allocator {

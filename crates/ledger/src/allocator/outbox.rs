@@ -16,6 +16,7 @@ const ENTRY_BYTES: usize = 256 << 10;
 /// Notices to send, each with the device that it is for.
 pub type Out = Vec<(DeviceId, Notice)>;
 
+#[derive(Clone, Debug)]
 pub struct Outbox {
     epoch: Epoch,
     /// Uncommitted entries, oldest first. The first `taken` have gone to the log, and the last is
@@ -32,7 +33,7 @@ pub struct Outbox {
     removals: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Entry {
     steps: Vec<u8>,
     bytes: usize,
@@ -43,7 +44,7 @@ struct Entry {
 }
 
 /// What one run is told when an entry commits.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Word {
     /// Its last batch in the entry.
     pub logged: u64,
@@ -53,6 +54,7 @@ pub struct Word {
     pub updates: Vec<Update>,
 }
 
+#[derive(Clone, Debug)]
 struct Recipient {
     device: DeviceId,
     serial: u64,

@@ -14,7 +14,7 @@ use crate::lines::LineKey;
 use crate::table::Slot;
 
 /// What a line last asked for, as granted totals.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Wish {
     pub line: LineKey,
     pub run: RunId,
@@ -25,6 +25,7 @@ pub struct Wish {
     pub leftover: bool,
 }
 
+#[derive(Clone, Debug)]
 pub struct Parked {
     pub wish: Wish,
     /// Lower tickets are served first. A line keeps its ticket until its need is met.
@@ -33,7 +34,7 @@ pub struct Parked {
     pub on: Option<Slot>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Parking {
     /// Each leaf's parked lines, oldest first.
     by_leaf: HashMap<Slot, Vec<Parked>, FixedState>,

@@ -1,8 +1,8 @@
-//! The production [`Ledger`] as a value, standing for a group that commits one entry at a time.
+//! The production [`Allocator`] and the [`Ledger`] that it has committed, as one value.
 
 use std::fmt;
 
-use countdown_ledger::Ledger;
+use countdown_ledger::{Allocator, Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, Version};
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, Notice};
@@ -14,14 +14,20 @@ use super::known::Known;
 pub const OWNER: DeviceId = DeviceId([0; 32]);
 pub const PEERS: [DeviceId; 2] = [DeviceId([1; 32]), DeviceId([2; 32])];
 
+/// What can happen to the group.
 #[derive(Debug)]
 pub enum Entry {
     Command(DeviceId, Command),
     Refill(DeviceId, Known<Batch>),
+    /// The leader looks for idle credit.
+    Tick,
+    /// A new leader takes over, and what the old one had not committed is lost.
+    Elect,
 }
 
 pub struct Group {
     pub ledger: Ledger,
+    leader: Allocator,
     /// The ledger passes its own check.
     pub sound: bool,
 }
@@ -33,13 +39,22 @@ pub struct Applied {
     pub notices: Vec<Known<Notice>>,
 }
 
+impl Entry {
+    /// Orders the batches of one run.
+    pub fn sequence(&self) -> Option<u64> {
+        if let Self::Refill(_, batch) = self { Some(batch.sequence) } else { None }
+    }
+}
+
 impl Group {
     /// A group with two appointed peers, a capability of `count` units, and two pooled children.
     pub fn found(count: u64) -> (Known<Self>, CapId, [CapId; 2]) {
         let name = |text: &str| text.parse::<Name>().expect("a name");
-        let mut group = Self::seal(Ledger::found(GroupId([7; 16]), OWNER, name("owner")));
+        let mut ledger = Ledger::found(GroupId([7; 16]), OWNER, name("owner"));
+        let leader = elect(&mut ledger);
+        let mut group = Self::seal(ledger, leader);
         let mut ask = |by, command| {
-            let applied = group.apply(&Known::plain(Entry::Command(by, command)));
+            let applied = group.apply(&Known::plain(Entry::Command(by, command)), true);
             group = applied.group;
             match applied.done.expect("the setup is accepted") {
                 Done::Issued(caps) => caps,
@@ -62,17 +77,33 @@ impl Group {
         (group, cap, [children[0], children[1]])
     }
 
-    pub fn apply(&self, entry: &Known<Entry>) -> Applied {
-        let (mut ledger, mut out, mut done) = (self.ledger.clone(), Vec::new(), None);
+    /// The leader takes in `entry`. If it `commits`, so does all that it has decided before.
+    pub fn apply(&self, entry: &Known<Entry>, commits: bool) -> Applied {
+        let (mut ledger, mut leader) = (self.ledger.clone(), self.leader.clone());
+        let (mut out, mut done) = (Vec::new(), None);
         match &**entry {
             Entry::Command(by, command) => {
-                let request = RequestId { floor: 0, nonce: entry.print as u64 };
-                done = ledger.command(1, 0, *by, request, command, &mut out).ok();
+                let (id, command) =
+                    (RequestId { floor: 0, nonce: entry.print as u64 }, command.clone());
+                let request = Request { position: 1, at_unix_ms: 0, by: *by, id, command };
+                done = leader.command(request, &mut out).1.ok();
             }
-            Entry::Refill(by, batch) => ledger.refill(*by, batch, &mut out),
+            Entry::Refill(by, batch) => drop(leader.refill(*by, batch, &mut out)),
+            Entry::Tick => leader.release_idle(&mut out),
+            Entry::Elect => leader = elect(&mut ledger),
+        }
+        while commits && let Some(steps) = leader.take_entry() {
+            ledger.replay(&steps).expect("an entry can be read");
+            leader.on_commit(&mut out);
         }
         let notices = out.into_iter().map(|(_, notice)| Known::plain(notice)).collect();
-        Applied { group: Self::seal(ledger), done, notices }
+        // Telling a run that it has ended takes an empty entry. Counting those would never end.
+        let is_repeatable =
+            matches!(&**entry, Entry::Refill(by, batch) if !self.leader.knows(*by, batch.run));
+        if is_repeatable {
+            (ledger, leader) = (self.ledger.clone(), self.leader.clone());
+        }
+        Applied { group: Self::seal(ledger, leader), done, notices }
     }
 
     pub fn units(&self, cap: CapId) -> Units {
@@ -82,11 +113,19 @@ impl Group {
         }
     }
 
-    fn seal(ledger: Ledger) -> Known<Self> {
+    fn seal(ledger: Ledger, leader: Allocator) -> Known<Self> {
         let mut snapshot = Vec::new();
         ledger.write_to(&mut snapshot).expect("memory takes a snapshot");
-        Known::new(Self { sound: ledger.check().is_ok(), ledger }, &snapshot)
+        // The leader's own ledger is this one, plus the entries that it shows.
+        snapshot.extend(format!("{leader:?}").bytes());
+        let sound = ledger.check().is_ok() && leader.ledger().check().is_ok();
+        Known::new(Self { ledger, leader, sound }, &snapshot)
     }
+}
+
+fn elect(ledger: &mut Ledger) -> Allocator {
+    ledger.begin_epoch(ledger.epoch() + 1, [9; 32]);
+    Allocator::new(ledger.clone())
 }
 
 impl fmt::Debug for Group {

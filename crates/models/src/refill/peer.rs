@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use countdown_budget::{Budget, Leaf, Policy, Time, Unit};
+use countdown_budget::{Budget, Leaf, Time, Unit};
 use countdown_model::RunId;
 use countdown_model::refill::{Batch, Notice};
 
@@ -48,7 +48,7 @@ impl Peer {
     }
 
     fn replay(run: RunId, leaf: Leaf, history: Vec<Event>) -> Stepped {
-        let mut budget = Budget::new(run, Policy::default());
+        let mut budget = Budget::new(run, Duration::from_millis(1));
         let (mut now, mut units, mut batch) = (Time::ZERO, Vec::<Unit>::new(), None);
         for event in &history {
             match event {
