@@ -40,9 +40,27 @@ Rows and dead scopes each have one queue for each device (`fair.rs`). A device l
 more. Live scopes cannot be dropped, so those have a limit of 256 MiB for each issuer, which revoking frees at once.
 `tests/ledger/floods.rs` runs all three floods at the real limits.
 
+## Against a flooder that hides its own reads
+
+Fairness between devices let a holder erase its own past: delegate, have the reads served, revoke, then loop until
+those rows were its oldest. `a_flooders_rows_outlast_its_flood_if_reads_were_served_under_them` kept none of its four rows.
+
+| Option | Why not |
+|---|---|
+| Within a device's queue, drop unused rows first | Once an honest scheduler's share is all used rows, each new row of another kind, such as a removal, is dropped at once |
+| Judge a row when it is pushed out | The flood can come first and the reads after it |
+| **Push out as before. Issue and revocation rows then wait while their capability is in force, and join a second queue if it served** | |
+
+An ancestor counts as having served, so the chain of delegations stays whole. So does a capability that forfeited units. Top-ups are
+left out, since one capability can have any number. The second queue holds a million rows, so the worst case grows by half, plus two rows
+for each capability's record. Pushing a row out of it takes reads that are charged to a count, about one for every 64 rows at the deepest delegation.
+
+Scopes that served are dropped after the device's other scopes. That is weaker: 256 MiB is about 512 of the largest, and each
+needs only one unit out when it is revoked. The row, its holder and its count of reads remain.
+
 ## The price
 
-- A flooder can still push out its own rows, and bring a larger honest author down to its own size: half, with one
+- A flooder can still push out its own rows that served nothing, and bring a larger honest author down to its own size: half, with one
   flooder. The grant that it started from is its issuer's row. For a trail that lasts, copy it elsewhere.
 - Two more index entries for each row. With a million capabilities, memory went from 463 to 584 MiB, and a snapshot
   from 154 to 172 MiB (one run of the `measure` example).

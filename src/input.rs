@@ -1,10 +1,16 @@
 //! What people type: counts, lists of paths and lists of devices.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use countdown_model::{Name, Refusal, Scope, escape, limits};
+use futures::{StreamExt, TryStreamExt, stream};
+
+const LOOKUPS_AT_ONCE: usize = 32;
+/// How many lengths of a line's padding are tried on each side, before the whole line is.
+const PADDING_TRIED: usize = 4;
 
 /// The `--path` and `--paths-from` options.
 #[derive(Debug, clap::Args)]
@@ -29,19 +35,70 @@ pub struct Recipients {
     to_from: Option<PathBuf>,
 }
 
+/// The paths that were asked for, before they are compared with what exists.
+pub struct Selection {
+    pub scope: Option<Scope>,
+    /// The lines of the list that had spaces around them.
+    padded: Vec<String>,
+}
+
 impl Paths {
-    /// `None` if neither option was given. An empty path or list is refused, so that a script's
-    /// unset variable never stands for the whole share.
-    pub fn scope(&self) -> Result<Option<Scope>, Refusal> {
+    /// The scope is `None` if neither option was given. An empty path or list is refused, so that
+    /// a script's unset variable never stands for the whole share.
+    pub fn read(&self) -> Result<Selection, Refusal> {
         if self.paths.iter().any(String::is_empty) {
             return Err(Refusal::BadInput("--path is empty; type `.` for everything".into()));
         }
-        let mut items = self.paths.clone();
+        let mut lines = Vec::new();
         if let Some(file) = &self.paths_from {
-            items.extend(read_list(file, |line| Scope::parse([line]).map(|_| line.to_owned()))?);
+            lines = read_list(file, |line| Scope::parse([line.trim()]).map(|_| line.to_owned()))?;
         }
-        (!items.is_empty()).then(|| Scope::parse(items)).transpose()
+        let listed = lines.iter().map(|line| line.trim());
+        let items: Vec<&str> = self.paths.iter().map(String::as_str).chain(listed).collect();
+        let scope = (!items.is_empty()).then(|| Scope::parse(items)).transpose()?;
+        lines.retain(|line| line != line.trim());
+        Ok(Selection { scope, padded: lines })
     }
+}
+
+impl Selection {
+    /// Refuses a line of the list that names one thing with its spaces and another without.
+    pub async fn require_unambiguous(
+        &self,
+        exists: impl AsyncFn(&Scope) -> Result<bool, Refusal>,
+    ) -> Result<(), Refusal> {
+        let exists = async |item: &str| match Scope::parse([item]) {
+            Ok(scope) => exists(&scope).await,
+            Err(_) => Ok(false),
+        };
+        let check = async |(bare, padded): (&str, &str)| {
+            if Scope::parse([padded]) == Scope::parse([bare])
+                || !(exists(padded).await? && exists(bare).await?)
+            {
+                return Ok(());
+            }
+            let (bare, padded) = (escape(bare), escape(padded));
+            Err(Refusal::BadInput(format!(
+                "a line of the list could mean `{bare}` or `{padded}`, and both exist; remove its \
+                 spaces for the first, or give the second with --path"
+            )))
+        };
+        let pairs =
+            self.padded.iter().flat_map(|line| paddings(line).map(|one| (line.trim(), one)));
+        stream::iter(pairs.map(check)).buffered(LOOKUPS_AT_ONCE).try_collect().await
+    }
+}
+
+/// The line with some of its spaces, since an editor may have added the others.
+fn paddings(line: &str) -> impl Iterator<Item = &str> {
+    let (start, end) = (line.len() - line.trim_start().len(), line.trim_end().len());
+    let cuts = move |range: RangeInclusive<usize>| range.filter(|at| line.is_char_boundary(*at));
+    let starts = cuts(0..=start).rev().take(PADDING_TRIED);
+    starts
+        .flat_map(move |from| {
+            cuts(end..=line.len()).take(PADDING_TRIED).map(move |to| &line[from..to])
+        })
+        .chain([line])
 }
 
 impl Recipients {
@@ -49,7 +106,7 @@ impl Recipients {
     pub fn names(&self) -> Result<Vec<Name>, Refusal> {
         let mut names = self.to.clone();
         if let Some(file) = &self.to_from {
-            names.extend(read_list(file, str::parse)?);
+            names.extend(read_list(file, |line| line.trim().parse())?);
         }
         let mut seen = BTreeSet::new();
         names.retain(|name| seen.insert(name.clone()));
@@ -92,14 +149,14 @@ pub fn shown(path: &Path) -> String {
     escape(&path.to_string_lossy()).into_owned()
 }
 
+/// `parse` gets each line that is not blank, with its spaces.
 fn read_list<T>(
     file: &Path,
     parse: impl Fn(&str) -> Result<T, Refusal>,
 ) -> Result<Vec<T>, Refusal> {
     let text = read_text(file)?;
     let text = text.replace("\r\n", "\n");
-    let lines =
-        (1..).zip(text.split(['\n', '\r']).map(str::trim)).filter(|(_, line)| !line.is_empty());
+    let lines = (1..).zip(text.split(['\n', '\r'])).filter(|(_, line)| !line.trim().is_empty());
     let items = lines.map(|(number, line)| {
         parse(line).map_err(|error| bad_file(file, format_args!("line {number}: {error}")))
     });

@@ -1,18 +1,16 @@
 //! `grant`, `delegate` and `top-up`.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
-use countdown_client::{Inventory, spare_reads};
+use countdown_client::spare_reads;
 use countdown_content::Measure;
 use countdown_model::command::Issue;
-use countdown_model::{CapId, Name, Refusal, Scope, limits};
+use countdown_model::{CapId, Name, Refusal, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::share::{check_scope, own_catalog};
+use super::scope::{self, Contents};
 use crate::context::Context;
-use crate::input::{Paths, Recipients, count};
+use crate::input::{Paths, Recipients, Selection, count};
 use crate::output::{Output, counted, number, table};
 
 #[derive(clap::Args)]
@@ -66,15 +64,12 @@ struct Wanted {
 
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (issue, client) = (self.wanted.issue()?, context.client()?);
+        let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let mut measure = None;
-        if issue.scope.is_some() || self.wanted.needs_sizes() {
-            let catalog = own_catalog(context, &client, &self.share).await?;
-            let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
-            check_scope(&catalog, &scope, context.out)?;
-            if self.wanted.needs_sizes() {
-                measure = Some(catalog.measure(&scope).map_err(Refusal::from)?);
-            }
+        if self.wanted.needs_sizes() {
+            measure = Some(scope::measure(context, &client, &self.share, &asked).await?);
+        } else {
+            scope::check(context, &client, &self.share, &asked).await?;
         }
         let grant = async |issue| client.grant(self.share, issue).await;
         self.wanted.conclude(issue, measure, grant, context.out).await
@@ -83,8 +78,10 @@ impl Grant {
 
 impl Delegate {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (issue, client) = (self.wanted.issue()?, context.client()?);
+        let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
+        let contents = Contents::Listed(client.capability(parent));
+        contents.require_unambiguous(&asked).await?;
         let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = client.show(parent).await?.terms.scope;
@@ -93,8 +90,7 @@ impl Delegate {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
             }
             let _listing = context.out.waiting("listing");
-            let inventory = client.capability(parent).walk(Some(&scope)).await?;
-            measure = Some(measure_alone(&inventory, &scope));
+            measure = Some(contents.measure(&scope).await?);
         }
         let delegate = async |issue| client.delegate(parent, issue, self.pooled).await;
         self.wanted.conclude(issue, measure, delegate, context.out).await
@@ -113,9 +109,10 @@ impl TopUp {
 
 impl Wanted {
     /// Its count is not final if [`Self::needs_sizes`].
-    fn issue(&self) -> Result<Issue, Refusal> {
-        let (to, scope) = (self.to.names()?, self.paths.scope()?);
-        Ok(Issue { to, reads: self.reads.unwrap_or(0), scope, leaves: self.leaves })
+    fn issue(&self) -> Result<(Issue, Selection), Refusal> {
+        let (to, asked) = (self.to.names()?, self.paths.read()?);
+        let scope = asked.scope.clone();
+        Ok((Issue { to, reads: self.reads.unwrap_or(0), scope, leaves: self.leaves }, asked))
     }
 
     fn needs_sizes(&self) -> bool {
@@ -145,16 +142,6 @@ impl Wanted {
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }
-}
-
-/// What a holder of just `scope` pays. It also lists the folders on the way, which show it so
-/// little that each is one page.
-fn measure_alone(inventory: &Inventory, scope: &Scope) -> Measure {
-    let tops = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
-    let on_the_way: BTreeSet<&str> =
-        tops.flat_map(|top| top.lineage().filter(|above| *above != top.as_str())).collect();
-    let (below, above) = (inventory.measure(), on_the_way.len() as u64);
-    Measure { folders: below.folders + above, reads: below.reads.saturating_add(above), ..below }
 }
 
 fn leaves(text: &str) -> Result<u32, String> {

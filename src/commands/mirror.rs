@@ -15,10 +15,10 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::inspect::brief;
-use super::share::{check_scope, hashing, own_catalog};
+use super::share::hashing;
 use super::status::answers;
 use crate::context::Context;
-use crate::input::{Paths, Recipients, shown};
+use crate::input::{Paths, Recipients, Selection, shown};
 use crate::output::{Output, counted, number, table, word};
 
 #[derive(clap::Subcommand)]
@@ -50,8 +50,7 @@ impl MirrorCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Add { share, to, paths, no_wait } => {
-                let scope = paths.scope()?.unwrap_or_else(Scope::everything);
-                add(context, share, to.names()?, scope, !no_wait).await
+                add(context, share, to.names()?, paths.read()?, !no_wait).await
             }
             Self::Remove { share, to } => {
                 let (peers, client) = (to.names()?, context.client()?);
@@ -96,12 +95,12 @@ async fn add(
     context: &Context,
     share: Name,
     peers: Vec<Name>,
-    scope: Scope,
+    asked: Selection,
     wait: bool,
 ) -> Result<()> {
     let client = context.client()?;
-    let catalog = own_catalog(context, &client, &share).await?;
-    check_scope(&catalog, &scope, context.out)?;
+    super::scope::check(context, &client, &share, &asked).await?;
+    let scope = asked.scope.unwrap_or_else(Scope::everything);
     for peer in &peers {
         client.appoint(share.clone(), peer.clone(), scope.clone()).await?;
     }

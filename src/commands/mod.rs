@@ -14,6 +14,7 @@ mod owners;
 mod read;
 mod restore;
 mod revoke;
+mod scope;
 mod serve;
 mod share;
 mod status;

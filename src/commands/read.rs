@@ -11,6 +11,7 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use tokio::task::block_in_place;
 
+use super::scope::Contents;
 use crate::context::Context;
 use crate::input::Paths;
 use crate::output::{counted, table};
@@ -111,7 +112,9 @@ impl Cat {
 
 impl Get {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (mut scope, capability) = (self.paths.scope()?, context.capability(&self.cap).await?);
+        let (asked, capability) = (self.paths.read()?, context.capability(&self.cap).await?);
+        Contents::Listed(capability.clone()).require_unambiguous(&asked).await?;
+        let mut scope = asked.scope;
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;
         scope.take_if(|scope| *scope == held);

@@ -3,18 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use countdown_client::Client;
-use countdown_content::{Catalog, Progress};
+use countdown_content::Progress;
 use countdown_mirror::{ShareRecords, Wanted};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Name, Refusal};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::scope::not_an_owner;
 use super::{mirror, status};
 use crate::context::Context;
 use crate::input::shown;
-use crate::output::{Output, counted, number};
+use crate::output::{counted, number};
 
 #[derive(clap::Args)]
 pub struct Share {
@@ -37,7 +37,7 @@ impl Share {
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {
-            Ok(share) if !share.owners.contains(&myself.name) => bail!(not_the_owner(&name)),
+            Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(&name)),
             Ok(share) => Some(share),
             Err(Refusal::NoSuchName(_)) => None,
             Err(refusal) => bail!(refusal),
@@ -114,41 +114,10 @@ fn check_shrink(folder: &Path, before: u64, now: u64) -> Result<(), Refusal> {
     )))
 }
 
-/// The catalog of the newest version of a share that this device owns.
-pub async fn own_catalog(context: &Context, client: &Client, name: &Name) -> Result<Catalog> {
-    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    if !share.owners.contains(&myself.name) {
-        bail!(not_the_owner(name));
-    }
-    Ok(context.library()?.catalog(share.id, share.newest.root).map_err(Refusal::from)?)
-}
-
-/// Refuses a scope with an item that matches nothing, and notes frames that are missing.
-pub fn check_scope(catalog: &Catalog, scope: &Scope, out: Output) -> Result<(), Refusal> {
-    if let Some(item) = catalog.first_unmatched(scope)? {
-        let why = format!("`{item}` matches nothing in the share; check its spelling");
-        return Err(Refusal::NoSuchName(why));
-    }
-    if let Ok(frames) = Scope::new(Vec::new(), scope.frames().to_vec()) {
-        let named = frames.frames().iter().map(|range| u64::from(range.last - range.first) + 1);
-        let (named, found) = (named.sum(), catalog.measure(&frames)?.files);
-        if found < named {
-            out.note(format!("only {} of the {} exist", number(found), counted(named, "frame")));
-        }
-    }
-    Ok(())
-}
-
 /// Shows a library's progress on `bar`.
 pub fn hashing(bar: ProgressBar) -> impl Fn(Progress) + Send + Sync {
     move |progress| {
         bar.set_length(progress.total_bytes);
         bar.set_position(progress.bytes);
     }
-}
-
-fn not_the_owner(share: &Name) -> Refusal {
-    Refusal::Denied(format!(
-        "the share `{share}` belongs to other devices; `countdown owners {share}` lists them"
-    ))
 }

@@ -27,6 +27,23 @@ fn a_contractor_leaves() {
 }
 
 #[test]
+fn a_storage_server_is_lost() {
+    let cluster = Cluster::new();
+    admit(&cluster, "nas");
+    let nas = cluster.device("nas");
+    write(cluster.path("reel/f"), "frame");
+    let mut serving = nas.start("serve");
+    nas.ok("share reel --name reel");
+    nas.ok("mirror add reel --to admin");
+    serving.kill();
+
+    let guide = include_str!("../../docs/guides/server-is-lost.md");
+    let printed = follow(&cluster, guide, &["admin", "admin", "new-nas", "admin"]);
+    assert!(printed.ends_with("admin\nnas\n"), "{printed}");
+    cluster.device("new-nas").ok("share reel --name reel");
+}
+
+#[test]
 fn a_render_job_gets_its_shots() {
     let cluster = Cluster::new();
     for shot in ["sh010", "sh020", "sh030", "sh040"] {

@@ -14,6 +14,7 @@ mod hosts;
 mod mirrors;
 mod mount;
 mod operating;
+mod owners;
 mod publishing;
 mod restore;
 mod slow_disk;

@@ -251,7 +251,11 @@ impl Capability {
     }
 }
 
-/// The record of a revoked capability may have been collected already.
+/// The record of a revoked capability may have been collected already. A removed device is told
+/// nothing else, and its removal revoked all that it held.
 fn says_revoked(status: &Result<CapView, Refusal>) -> bool {
-    matches!(status, Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Revoked))
+    matches!(
+        status,
+        Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Revoked | Refusal::Removed)
+    )
 }

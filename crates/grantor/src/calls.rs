@@ -135,9 +135,7 @@ pub fn judge(ledger: &Ledger, by: DeviceId, need: Need) -> Result<(), Refusal> {
         (Standing::Stranger, _) => {
             "the group does not know this device; ask for an invitation and run `countdown join`"
         }
-        (Standing::Removed, Need::Member | Need::Admin) => {
-            "this device was removed from the group; ask an administrator"
-        }
+        (Standing::Removed, Need::Member | Need::Admin) => return Err(Refusal::Removed),
         (Standing::Member, Need::Admin) => "only an administrator may change the grantors",
         _ => return Ok(()),
     };

@@ -239,7 +239,7 @@ pub(crate) async fn accept_enlistment(node: &Node, roster: &Roster) -> Result<()
     };
     let founder = state.zip(node.config.founder).map(|(state, key)| state.ledger.standing(key));
     if founder == Some(Standing::Removed) {
-        return Err(Refusal::Denied("this device was removed from the group".into()));
+        return Err(Refusal::Removed);
     }
     let _joining = node.joining.lock().await;
     node.join(roster).map_err(refused)?;

@@ -46,7 +46,7 @@ impl Ledger {
         }
         // Not remembered: a removal is for good, so a repeat is refused as well.
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
-            return Err(Refusal::removed());
+            return Err(Refusal::Removed);
         }
         let mut call = call(device);
         let result = self.apply(&mut call, command);
@@ -59,7 +59,7 @@ impl Ledger {
     /// The device with this key, unless it is a stranger or was removed.
     pub(crate) fn member(&self, key: DeviceId) -> Result<DeviceRef, Refusal> {
         let device = self.devices.by_key(key).ok_or_else(stranger)?;
-        if self.devices[device].removed { Err(Refusal::removed()) } else { Ok(device) }
+        if self.devices[device].removed { Err(Refusal::Removed) } else { Ok(device) }
     }
 
     fn apply(&mut self, call: &mut Call, command: &Command) -> Result<Done, Refusal> {

@@ -56,6 +56,8 @@ pub enum Refusal {
     /// Another start of this serving peer registered first.
     #[error("another run of this serving peer has taken over; run only one copy of a device")]
     Superseded,
+    #[error("this device was removed from the group; ask an administrator to invite a new one")]
+    Removed,
     /// The peer's copy is missing or gives an I/O error. The client asks another.
     #[error("a peer cannot read its copy of `{0}`; try later, or check `countdown status` there")]
     Unreadable(SharePath),
@@ -89,22 +91,17 @@ impl Refusal {
         Self::BadInput(format!("too many {what}: the limit is {limit}"))
     }
 
-    /// What a device is told once it has been removed.
-    pub fn removed() -> Self {
-        let fault =
-            "this device was removed from the group; ask an administrator to invite a new one";
-        Self::Denied(fault.into())
-    }
-
     /// What the caller should make of it.
     pub fn outcome(&self) -> Outcome {
         match self {
             Self::LocalFault(_) => Outcome::LocalFault,
             Self::BadInput(_) => Outcome::BadInput,
             Self::NoSuchPath(_) | Self::NoSuchName(_) => Outcome::NotFound,
-            Self::Revoked | Self::UnknownCapability | Self::NotYours | Self::Denied(_) => {
-                Outcome::Denied
-            }
+            Self::Revoked
+            | Self::Removed
+            | Self::UnknownCapability
+            | Self::NotYours
+            | Self::Denied(_) => Outcome::Denied,
             Self::Exhausted | Self::TooFewLeft { .. } => Outcome::Exhausted,
             Self::NoMajority
             | Self::NoPeer

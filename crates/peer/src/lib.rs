@@ -156,7 +156,7 @@ impl Peer {
         loop {
             match self.group.query(Query::Myself).await {
                 Err(Refusal::NoMajority) => {}
-                Err(denied @ Refusal::Denied(_)) => return denied,
+                Err(Refusal::Removed) => return Refusal::Removed,
                 _ => return refusal,
             }
         }
@@ -231,7 +231,7 @@ async fn accept(mut listener: Listener, shared: Arc<Shared>) {
         };
         let holder = connection.remote;
         let refusal = if removed.borrow().contains(&holder) {
-            Refusal::removed()
+            Refusal::Removed
         } else if sessions.len() >= limits::CONNECTIONS {
             let limit = limits::CONNECTIONS;
             Refusal::Unavailable(format!("the peer has {limit} connections, its limit; try later"))

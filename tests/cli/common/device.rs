@@ -158,6 +158,11 @@ impl Process {
         self.child.try_wait().unwrap().is_none()
     }
 
+    /// `None` while it runs.
+    pub fn exit_code(&mut self) -> Option<i32> {
+        self.child.try_wait().unwrap().map(|status| status.code().expect("it was killed"))
+    }
+
     /// Asks it to stop, and gives whether it ended well.
     pub fn stop(&mut self) -> bool {
         self.end(Signal::TERM)

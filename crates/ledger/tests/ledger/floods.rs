@@ -1,7 +1,7 @@
 //! A holder that delegates and revokes without end, at the real limits.
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::query::{Answer, AuditRecord, Query};
+use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
 use countdown_model::refill::{Report, Verdict};
 use countdown_model::{CapId, Refusal, Scope};
 
@@ -91,4 +91,58 @@ fn a_flood_of_audit_rows_pushes_out_only_the_flooders_oldest() {
     let (by_bob, about_bob): (Vec<_>, Vec<_>) = kept.iter().partition(|row| row.by == name("bob"));
     assert!(about_bob.into_iter().eq(of_bob.iter().filter(|row| row.by != name("bob"))));
     assert!(Some(by_bob[0].position) > first_of_flood.map(|position| position + 2));
+}
+
+#[test]
+fn a_flooders_rows_outlast_its_flood_if_reads_were_served_under_them() {
+    let mut world = World { checked: false, ..World::new() };
+    let hostile = roomy_grant(&mut world, "bob");
+    let serve = |world: &mut World, cap, served| {
+        world.refill("p0", report(cap, 0, 0, 1));
+        world.refill("p0", report(cap, served, 1 - served, 0));
+    };
+    let shot = || Some(scope(&["sh010"]));
+    let [above, unused, reads_later, idles] =
+        [(); 4].map(|()| world.issued("bob", delegation(hostile, &["bob"], shot()))[0]);
+    let used = world.issued("bob", delegation(above, &["cy"], None))[0];
+    serve(&mut world, used, 1);
+    serve(&mut world, unused, 0);
+    for cap in [above, unused] {
+        world.ok("bob", Command::Revoke { cap });
+    }
+    let flood = |world: &mut World, rounds| {
+        for _ in 0..rounds {
+            let top = Issue { leaves: Some(20_001), ..issue(&["bob"], 1) };
+            let top = Command::Delegate { parent: hostile, issue: top, pooled: true };
+            let cap = world.issued("bob", top)[0];
+            world.ok("bob", delegation(cap, &["bob"; 20_000], None));
+            world.ok("bob", Command::Revoke { cap });
+        }
+    };
+    flood(&mut world, 101);
+    serve(&mut world, reads_later, 1);
+    for cap in [reads_later, idles] {
+        world.ok("bob", Command::Revoke { cap });
+    }
+    for number in 0..600 {
+        let cap = world.issued("bob", delegation(hostile, &["bob"], Some(large_scope(number))))[0];
+        world.ok("bob", Command::Revoke { cap });
+    }
+    // Enough for those two records to be collected.
+    flood(&mut world, 7);
+    world.ledger.check().unwrap();
+
+    use AuditAction::{Delegated, Revoked};
+    let rows = audit(&world, "bob");
+    let early = [above, unused, reads_later, idles, used];
+    let kept = rows.iter().filter(|row| row.cap.is_some_and(|cap| early.contains(&cap)));
+    let kept: Vec<_> =
+        kept.map(|row| (row.action, row.cap.unwrap(), row.served, row.scope.clone())).collect();
+    let expected = [
+        (Delegated, above, 0, shot()),
+        (Delegated, reads_later, 1, shot()),
+        (Delegated, used, 1, shot()),
+        (Revoked, above, 0, shot()),
+    ];
+    assert_eq!(kept, expected);
 }

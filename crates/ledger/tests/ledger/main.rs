@@ -7,6 +7,7 @@ mod devices;
 mod floods;
 mod histories;
 mod liars;
+mod owners;
 mod quotas;
 mod refills;
 mod routes;

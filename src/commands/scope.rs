@@ -1,0 +1,154 @@
+//! Compares the paths that a user asks for with what a share holds.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use countdown_client::{Capability, Client, Inventory};
+use countdown_content::{Catalog, Measure};
+use countdown_model::command::Issue;
+use countdown_model::{Name, Refusal, Scope, limits};
+
+use crate::context::Context;
+use crate::input::Selection;
+use crate::output::{Output, counted, number};
+
+/// Where to look names up.
+pub enum Contents {
+    /// This device has the version's catalog.
+    Local(Catalog),
+    /// Peers list it, at a unit a page. A name that does not exist costs nothing.
+    Listed(Capability),
+}
+
+/// For an owner of `share`: refuses paths that are ambiguous or match nothing in its newest version.
+pub async fn check(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    asked: &Selection,
+) -> Result<()> {
+    if asked.scope.is_none() {
+        return Ok(());
+    }
+    as_owner(context, client, share, async |contents| contents.check(asked, context.out).await)
+        .await
+}
+
+/// Like [`check`], and says how much the paths cover.
+pub async fn measure(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    asked: &Selection,
+) -> Result<Measure> {
+    as_owner(context, client, share, async |contents| {
+        contents.check(asked, context.out).await?;
+        contents.measure(&asked.scope.clone().unwrap_or_else(Scope::everything)).await
+    })
+    .await
+}
+
+/// An owner that has no copy of the share lists it, under a capability that lasts as long as `work`.
+async fn as_owner<T>(
+    context: &Context,
+    client: &Client,
+    name: &Name,
+    work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
+) -> Result<T> {
+    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+    if !share.owners.contains(&myself.name) {
+        bail!(not_an_owner(name));
+    }
+    if let Ok(catalog) = context.library()?.catalog(share.id, share.newest.root) {
+        return Ok(work(&Contents::Local(catalog)).await?);
+    }
+    let _listing = context.out.waiting("listing");
+    let issue = Issue { to: vec![myself.name], reads: limits::COUNT, scope: None, leaves: Some(1) };
+    let Some(&cap) = client.grant(name.clone(), issue).await?.first() else {
+        bail!(Refusal::Unavailable("no capability was issued; try again".into()));
+    };
+    let result = work(&Contents::Listed(client.capability(cap))).await;
+    let revoked = client.revoke(cap).await;
+    Ok(result.and_then(|found| revoked.map(|_| found))?)
+}
+
+pub fn not_an_owner(share: &Name) -> Refusal {
+    Refusal::Denied(format!(
+        "the share `{share}` belongs to other devices; `countdown owners {share}` lists them"
+    ))
+}
+
+impl Contents {
+    /// See [`Selection::require_unambiguous`].
+    pub async fn require_unambiguous(&self, asked: &Selection) -> Result<(), Refusal> {
+        asked
+            .require_unambiguous(async |item| Ok(self.first_unmatched(item).await?.is_none()))
+            .await
+    }
+
+    /// How much `scope` covers, and what one pass over it costs a holder of just that.
+    pub async fn measure(&self, scope: &Scope) -> Result<Measure, Refusal> {
+        match self {
+            Self::Local(catalog) => Ok(catalog.measure(scope)?),
+            Self::Listed(capability) => {
+                Ok(measure_alone(&capability.walk(Some(scope)).await?, scope))
+            }
+        }
+    }
+
+    /// Also notes frames that are missing.
+    async fn check(&self, asked: &Selection, out: Output) -> Result<(), Refusal> {
+        let Some(scope) = &asked.scope else { return Ok(()) };
+        self.require_unambiguous(asked).await?;
+        if let Some(item) = self.first_unmatched(scope).await? {
+            let why = format!("`{item}` matches nothing in the share; check its spelling");
+            return Err(Refusal::NoSuchName(why));
+        }
+        if let Some(frames) = only_frames(scope) {
+            let named = frames.frames().iter().map(|range| u64::from(range.last - range.first) + 1);
+            let (named, found) = (named.sum(), self.measure(&frames).await?.files);
+            if found < named {
+                out.note(format!(
+                    "only {} of the {} exist",
+                    number(found),
+                    counted(named, "frame")
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, Refusal> {
+        let capability = match self {
+            Self::Local(catalog) => return Ok(catalog.first_unmatched(scope)?),
+            Self::Listed(capability) => capability,
+        };
+        let looked_up = async {
+            for path in scope.paths() {
+                capability.stat(path).await?;
+            }
+            if let Some(frames) = only_frames(scope) {
+                capability.walk(Some(&frames)).await?;
+            }
+            Ok(())
+        };
+        match looked_up.await {
+            Err(Refusal::NoSuchPath(path)) => Ok(Some(path.to_string())),
+            other => other.map(|()| None),
+        }
+    }
+}
+
+fn only_frames(scope: &Scope) -> Option<Scope> {
+    Scope::new(Vec::new(), scope.frames().to_vec()).ok()
+}
+
+/// What a holder of just `scope` pays. It also lists the folders on the way, which show it so
+/// little that each is one page.
+fn measure_alone(inventory: &Inventory, scope: &Scope) -> Measure {
+    let tops = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
+    let on_the_way: BTreeSet<&str> =
+        tops.flat_map(|top| top.lineage().filter(|above| *above != top.as_str())).collect();
+    let (below, above) = (inventory.measure(), on_the_way.len() as u64);
+    Measure { folders: below.folders + above, reads: below.reads.saturating_add(above), ..below }
+}
