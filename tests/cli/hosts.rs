@@ -159,7 +159,9 @@ fn a_device_that_knows_no_present_grantor_locates_one() {
         admin.ok(&format!("grantor remove {}", host(&sandbox, n).ok("id")));
         old.kill();
     }
+    let running = countdown_client::Client::open(&idle.home).unwrap();
     idle.ok(&locate);
+    tokio::runtime::Runtime::new().unwrap().block_on(running.myself()).unwrap();
     assert_eq!(idle.json("status")["grantors"].as_array().unwrap().len(), 2);
 }
 

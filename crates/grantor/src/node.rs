@@ -9,7 +9,7 @@ use countdown_model::group::{FromGrantor, Hello, ReplicaStatus, Role, Roster};
 use countdown_model::{GroupId, Refusal, limits};
 use countdown_storage::{Condition, Disk};
 
-use countdown_wire::{Connection, Listener, Turns};
+use countdown_wire::{Connection, Listener, Throttle};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -38,7 +38,7 @@ pub struct Node {
     pub queries: Handle,
     pub counters: Arc<Counters>,
     /// For closing the connections of devices that have hung up.
-    pub departures: Turns,
+    pub departures: Throttle,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
@@ -80,7 +80,7 @@ impl Node {
             consensus,
             queries,
             counters: Arc::default(),
-            departures: Turns::default(),
+            departures: Throttle::default(),
             phase: watch::Sender::new(phase),
             joining: Default::default(),
         }

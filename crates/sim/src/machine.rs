@@ -12,7 +12,7 @@ use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_peer::{Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
-use countdown_wire::{Group, Memory, Network};
+use countdown_wire::{Group, GroupStore, Network};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -270,7 +270,7 @@ impl PeerJob {
 
 struct Kept(Arc<Home>);
 
-impl Memory for Kept {
+impl GroupStore for Kept {
     fn keep_roster(&self, roster: &Roster) -> io::Result<()> {
         *self.0.roster.lock() = Some(roster.clone());
         Ok(())

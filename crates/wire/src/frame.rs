@@ -13,12 +13,12 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 4;
 /// Small, because a process may hold thousands of quiet connections.
-const LEAST_READ_BYTES: usize = 2 << 10;
+const MIN_READ_BYTES: usize = 2 << 10;
 /// A busy connection reads ahead by up to this much.
-const MOST_READ_BYTES: usize = 64 << 10;
+const MAX_READ_BYTES: usize = 64 << 10;
 
 thread_local! {
-    /// Writers on one thread take turns with one buffer. It stays in the processor's cache, and a
+    /// Writers on one thread take throttle with one buffer. It stays in the processor's cache, and a
     /// quiet connection holds none.
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
@@ -64,7 +64,7 @@ impl FrameReader {
         Self {
             stream: Box::new(stream),
             buffer,
-            read_ahead: LEAST_READ_BYTES,
+            read_ahead: MIN_READ_BYTES,
             received: Arc::default(),
         }
     }
@@ -109,7 +109,7 @@ impl FrameReader {
     async fn fill(&mut self) -> io::Result<()> {
         let whole = HEADER_BYTES + self.next_length()?.unwrap_or(0);
         let missing = whole.saturating_sub(self.buffer.len());
-        if self.buffer.capacity() - self.buffer.len() < missing.max(LEAST_READ_BYTES / 2) {
+        if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 2) {
             self.buffer.reserve(missing.max(self.read_ahead));
         }
         let count = self.stream.read_buf(&mut self.buffer).await?;
@@ -117,7 +117,7 @@ impl FrameReader {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         self.received.fetch_add(count as u64, Ordering::Relaxed);
-        self.read_ahead = (4 * count).clamp(LEAST_READ_BYTES, MOST_READ_BYTES);
+        self.read_ahead = (4 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         Ok(())
     }
 

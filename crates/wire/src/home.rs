@@ -11,7 +11,7 @@ use countdown_model::{GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Identity, Memory, Network, files};
+use crate::{Group, GroupStore, Identity, Network, files};
 
 const FORMAT: u32 = 1;
 const KEY_FILE: &str = "device.key";
@@ -131,7 +131,7 @@ impl Home {
     }
 }
 
-impl Memory for Home {
+impl GroupStore for Home {
     fn kept_roster(&self) -> Option<Roster> {
         self.roster().ok().flatten()
     }

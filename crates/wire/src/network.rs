@@ -37,7 +37,7 @@ pub trait Network: Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     /// A grantor, or their founder.
-    Member,
+    Grantor,
     /// A serving peer that needs refills.
     Peer,
     Device,

@@ -132,7 +132,7 @@ pub async fn open(
     opening: Opening,
 ) -> io::Result<Connection> {
     let greet = async {
-        let mut connection = network.dial_as(to, Rank::Member).await?;
+        let mut connection = network.dial_as(to, Rank::Grantor).await?;
         connection.writer.push(&Hello::Replica)?;
         connection.writer.send(&(VERSION, opening)).await?;
         connection.reader.message::<Result<(), Refusal>>().await?.map_err(io::Error::other)?;

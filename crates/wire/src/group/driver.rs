@@ -274,8 +274,8 @@ impl Driver {
         let is_idle = !has_work && now >= self.last_work + IDLE_HEARTBEATS * HEARTBEAT;
         let rank = if has_work { Rank::Device } else { Rank::Spare };
         match self.grantors.open(self.current).map(|open| &open.health) {
-            _ if is_idle && self.shared.memory.is_none() => Want::Only(None),
-            None if !has_work && self.shared.memory.is_none() => Want::Only(None),
+            _ if is_idle && self.shared.store.is_none() => Want::Only(None),
+            None if !has_work && self.shared.store.is_none() => Want::Only(None),
             None => Want::Search(rank),
             Some(health) if health.silent && has_work => Want::Search(rank),
             Some(health) if !health.in_majority || self.progress.is_stalled() => {
@@ -290,7 +290,7 @@ impl Driver {
         if position >= self.roster_at && roster.group == known.group && !roster.members.is_empty() {
             self.roster_at = position;
             if roster != *known {
-                let kept = self.shared.memory.as_ref().map(|memory| memory.keep_roster(&roster));
+                let kept = self.shared.store.as_ref().map(|store| store.keep_roster(&roster));
                 if let Some(Err(error)) = kept {
                     tracing::warn!(%error, "cannot store the group's new members");
                 }
@@ -303,7 +303,7 @@ impl Driver {
     /// Another process in this home may know of grantors that this one never heard of.
     fn add_kept_members(&mut self) {
         let mut known = self.shared.roster.lock();
-        let kept = self.shared.memory.as_ref().and_then(|memory| memory.kept_roster());
+        let kept = self.shared.store.as_ref().and_then(|store| store.kept_roster());
         for member in
             kept.filter(|kept| kept.group == known.group).into_iter().flat_map(|it| it.members)
         {
@@ -316,9 +316,9 @@ impl Driver {
 
     fn saw(&mut self, position: Position, keep: bool, now: Instant) {
         self.seen = self.seen.max(position);
-        let Some(memory) = self.shared.memory.as_ref().filter(|_| keep) else { return };
+        let Some(store) = self.shared.store.as_ref().filter(|_| keep) else { return };
         self.seen_kept = now;
-        if let Err(error) = memory.keep_seen(self.shared.roster.lock().group, self.seen) {
+        if let Err(error) = store.keep_seen(self.shared.roster.lock().group, self.seen) {
             tracing::debug!(%error, "cannot store the group's position");
         }
     }

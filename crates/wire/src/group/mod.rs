@@ -35,7 +35,7 @@ const STATUS_LIMIT: Duration = Duration::from_secs(2);
 pub struct Group(Arc<Handle>);
 
 /// Where a [`Group`] keeps what it learns, for the next process.
-pub trait Memory: Send + Sync {
+pub trait GroupStore: Send + Sync {
     /// The members as last kept, perhaps by another process.
     fn kept_roster(&self) -> Option<Roster> {
         None
@@ -71,7 +71,7 @@ struct Shared {
     network: Arc<dyn Network>,
     roster: Mutex<Roster>,
     seen_at_start: Position,
-    memory: Option<Box<dyn Memory>>,
+    store: Option<Box<dyn GroupStore>>,
     /// Since when no grantor with a majority has answered.
     cut_off: Mutex<Option<Instant>>,
 }
@@ -88,9 +88,9 @@ impl Group {
         network: Arc<dyn Network>,
         roster: Roster,
         seen: Position,
-        memory: Box<dyn Memory>,
+        store: Box<dyn GroupStore>,
     ) -> Self {
-        Self::over(network, roster, seen, Some(memory))
+        Self::over(network, roster, seen, Some(store))
     }
 
     /// The network that this device uses.
@@ -153,10 +153,10 @@ impl Group {
         network: Arc<dyn Network>,
         roster: Roster,
         seen_at_start: Position,
-        memory: Option<Box<dyn Memory>>,
+        store: Option<Box<dyn GroupStore>>,
     ) -> Self {
         let (roster, cut_off) = (roster.into(), Mutex::default());
-        let shared = Shared { network, roster, seen_at_start, memory, cut_off };
+        let shared = Shared { network, roster, seen_at_start, store, cut_off };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }

@@ -15,7 +15,7 @@ use rustls::{
     SignatureScheme,
 };
 
-use super::door;
+use super::limiter;
 use crate::{Identity, Rank};
 
 /// The version of everything on the wire. Ends that differ fail in the handshake.
@@ -48,7 +48,7 @@ pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId, rank: Rank) -> Arc<Clie
         .with_custom_certificate_verifier(Arc::new(KeyVerifier { expected: Some(remote) }))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)));
     config.alpn_protocols = vec![PROTOCOL.to_vec()];
-    config.alpn_protocols.extend(door::word_for(rank).map(Vec::from));
+    config.alpn_protocols.extend(limiter::alpn_name(rank).map(Vec::from));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Arc::new(config)

@@ -1,8 +1,8 @@
 //! The real transport: mutual TLS over TCP.
 
-mod door;
-mod inlet;
+mod buffered;
 mod keys;
+mod limiter;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -21,15 +21,15 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Connection, Identity, Listener, Network, Rank};
-use door::Door;
-use inlet::Inlet;
+use buffered::BufferedStream;
+use limiter::HandshakeLimiter;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 4_096;
 /// A full backlog drops a connection's first packet, which the kernel repeats only after a second.
 /// Members are few, so they try again sooner, on further sockets.
-const KNOCK_EVERY: Duration = Duration::from_millis(40);
-const MEMBER_KNOCKS: u32 = 25;
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(40);
+const GRANTOR_CONNECTS: u32 = 25;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
 const UNSENT_BYTES: u32 = 128 << 10;
@@ -66,7 +66,7 @@ impl Tls {
         rank: Rank,
     ) -> io::Result<Connection> {
         let connector = TlsConnector::from(keys::dialing(self.credentials.clone(), remote, rank));
-        let (stream, received) = Inlet::new(stream);
+        let (stream, received) = BufferedStream::new(stream);
         // The key is the identity, so the name is neither sent nor checked.
         let name = IpAddr::from([0; 4]).into();
         let mut connection = Connection::new(
@@ -83,9 +83,9 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
     ) -> io::Result<Connection> {
-        let knock = async |turn: u32| {
+        let connect = async |turn: u32| {
             if turn > 0 {
-                sleep(KNOCK_EVERY * turn).await;
+                sleep(CONNECT_AGAIN_AFTER * turn).await;
             }
             let socket = socket_for(address)?;
             if let Some(source) = self.source {
@@ -93,9 +93,9 @@ impl Tls {
             }
             socket.connect(address).await
         };
-        let knocks = if rank == Rank::Member { MEMBER_KNOCKS } else { 1 };
-        let (tcp, ..) = select_all((0..knocks).map(|turn| Box::pin(knock(turn)))).await;
-        self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(door::explain)
+        let tries = if rank == Rank::Grantor { GRANTOR_CONNECTS } else { 1 };
+        let (tcp, ..) = select_all((0..tries).map(|turn| Box::pin(connect(turn)))).await;
+        self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(limiter::explain)
     }
 }
 
@@ -131,14 +131,15 @@ impl Network for Tls {
         let listener = socket.listen(BACKLOG)?;
         let bound = listener.local_addr()?.to_string();
         let acceptor = TlsAcceptor::from(keys::accepting(self.credentials.clone()));
-        let connections = Door::connections(listener, move |tcp| greet(acceptor.clone(), tcp));
+        let connections =
+            HandshakeLimiter::connections(listener, move |tcp| greet(acceptor.clone(), tcp));
         Ok(Listener::new(bound, connections))
     }
 }
 
 async fn greet(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Connection> {
     let stream = acceptor
-        .accept_with(Inlet::new(tuned(tcp)?).0, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD))
+        .accept_with(BufferedStream::new(tuned(tcp)?).0, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD))
         .await?;
     let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;

@@ -18,26 +18,26 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::HANDSHAKE_LIMIT;
-use crate::{Connection, Rank, Turns};
+use crate::{Connection, Rank, Throttle};
 
 /// Far below a handshake's limit, so that a busy listener never drops one that it held up.
 const TURN_LIMIT: Duration = Duration::from_millis(250);
 /// The callers in one queue, and how many of them shake hands at once.
-const PLACES: usize = 3_072;
-const SHAKING: usize = 1_024;
+const MAX_QUEUED: usize = 3_072;
+const MAX_HANDSHAKES: usize = 1_024;
 /// With this many devices in their queue, a further attempt by one of them would only add work.
 const CROWD: usize = 256;
 /// Several times what the members of a group open.
-const MEMBERS: usize = 128;
+const MAX_GRANTOR_HANDSHAKES: usize = 128;
 /// Those in the queues, and those that have not spoken yet.
-const CALLERS: usize = 2 * PLACES + 2_048;
+const MAX_CALLERS: usize = 2 * MAX_QUEUED + 2_048;
 /// Several times our own ClientHello.
 const HELLO_BYTES: usize = 4 << 10;
 /// The fatal alert `user_canceled`, which is for reasons that are no fault in the protocol.
 const BUSY: &[u8] = b"\x15\x03\x03\x00\x02\x02\x5a";
 
 /// One listener's queues.
-pub struct Door {
+pub struct HandshakeLimiter {
     members: Semaphore,
     peers: Queue,
     devices: Queue,
@@ -45,28 +45,28 @@ pub struct Door {
 
 struct Queue {
     places: Semaphore,
-    shaking: Semaphore,
-    turns: Turns,
+    handshakes: Semaphore,
+    throttle: Throttle,
 }
 
-impl Door {
+impl HandshakeLimiter {
     /// The callers of `listener` that get through `handshake`.
     pub fn connections<F: Future<Output = io::Result<Connection>> + Send + 'static>(
         listener: TcpListener,
         handshake: impl Fn(TcpStream) -> F + Clone + Send + 'static,
     ) -> impl Stream<Item = Connection> {
         let all = (Self::new(), listener, handshake, JoinSet::new());
-        stream::unfold(all, |(door, listener, handshake, mut callers)| async move {
+        stream::unfold(all, |(limiter, listener, handshake, mut callers)| async move {
             loop {
                 tokio::select! {
                     // Or a crowd's arrivals would use up every turn that this task gets.
                     biased;
                     Some(outcome) = callers.join_next() => if let Ok(Ok(Ok(connection))) = outcome {
-                        return Some((connection, (door, listener, handshake, callers)));
+                        return Some((connection, (limiter, listener, handshake, callers)));
                     },
-                    tcp = next_socket(&listener), if callers.len() < CALLERS => {
-                        let (door, handshake) = (door.clone(), handshake.clone());
-                        let admit = async move { door.admit(tcp, handshake).await };
+                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS => {
+                        let (limiter, handshake) = (limiter.clone(), handshake.clone());
+                        let admit = async move { limiter.admit(tcp, handshake).await };
                         callers.spawn(timeout(HANDSHAKE_LIMIT, admit));
                     }
                 }
@@ -76,11 +76,15 @@ impl Door {
 
     fn new() -> Arc<Self> {
         let queue = || Queue {
-            places: Semaphore::new(PLACES),
-            shaking: Semaphore::new(SHAKING),
-            turns: Turns::default(),
+            places: Semaphore::new(MAX_QUEUED),
+            handshakes: Semaphore::new(MAX_HANDSHAKES),
+            throttle: Throttle::default(),
         };
-        Arc::new(Self { members: Semaphore::new(MEMBERS), peers: queue(), devices: queue() })
+        Arc::new(Self {
+            members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
+            peers: queue(),
+            devices: queue(),
+        })
     }
 
     /// Runs `handshake` when the caller's turn comes, or tells the caller that there is no room.
@@ -90,13 +94,13 @@ impl Door {
         handshake: impl FnOnce(TcpStream) -> F,
     ) -> io::Result<T> {
         let rank = rank_of(&tcp).await?;
-        if rank == Rank::Member
+        if rank == Rank::Grantor
             && let Ok(_place) = self.members.try_acquire()
         {
             return handshake(tcp).await;
         }
         let queue = if rank <= Rank::Peer { &self.peers } else { &self.devices };
-        let crowded = rank == Rank::Spare && PLACES - queue.places.available_permits() >= CROWD;
+        let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
         let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
             tcp.try_read(&mut [0; HELLO_BYTES])?;
@@ -104,15 +108,15 @@ impl Door {
             tcp.try_write(BUSY)?;
             return Err(ErrorKind::ResourceBusy.into());
         };
-        let _shaking = queue.shaking.acquire().await;
-        queue.turns.clone().take_within(TURN_LIMIT, handshake(tcp)).await
+        let _slot = queue.handshakes.acquire().await;
+        queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp)).await
     }
 }
 
 /// What a caller of `rank` offers after the protocol. A listener never selects it.
-pub fn word_for(rank: Rank) -> Option<&'static [u8]> {
+pub fn alpn_name(rank: Rank) -> Option<&'static [u8]> {
     match rank {
-        Rank::Member => Some(b"rank/member"),
+        Rank::Grantor => Some(b"rank/member"),
         Rank::Peer => Some(b"rank/peer"),
         Rank::Device => None,
         Rank::Spare => Some(b"rank/spare"),
@@ -165,7 +169,8 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
         _ => return Ok(Rank::Device),
     };
     let last = accepted.client_hello().alpn().and_then(Iterator::last);
-    let named = [Rank::Member, Rank::Peer, Rank::Spare].into_iter().find(|r| word_for(*r) == last);
+    let named =
+        [Rank::Grantor, Rank::Peer, Rank::Spare].into_iter().find(|r| alpn_name(*r) == last);
     Ok(named.unwrap_or(Rank::Device))
 }
 
@@ -179,14 +184,14 @@ mod tests {
 
     /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
     async fn let_in(queued: usize, ranks: [Rank; 4]) -> Vec<bool> {
-        let (door, caller) = (Door::new(), Tls::new(&Identity::generate()));
-        let _crowd = door.devices.places.acquire_many(queued as u32).await.unwrap();
+        let (limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+        let _crowd = limiter.devices.places.acquire_many(queued as u32).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (endpoint, mut outcomes) = (Endpoint { address, ..Endpoint::default() }, Vec::new());
         for rank in ranks {
             let hang_up = async |_| Ok(());
-            let admit = async { door.admit(listener.accept().await?.0, hang_up).await };
+            let admit = async { limiter.admit(listener.accept().await?.0, hang_up).await };
             let (admitted, dialed) = tokio::join!(admit, caller.dial_as(&endpoint, rank));
             assert_eq!(dialed.err().unwrap().kind() == ErrorKind::ResourceBusy, admitted.is_err());
             outcomes.push(admitted.is_ok());
@@ -205,9 +210,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_crowd_of_devices_keeps_out_neither_members_nor_peers() {
-        let ranks = [Rank::Member, Rank::Peer, Rank::Device, Rank::Spare];
+        let ranks = [Rank::Grantor, Rank::Peer, Rank::Device, Rank::Spare];
         assert_eq!(let_in(CROWD - 1, ranks).await, [true, true, true, true]);
         assert_eq!(let_in(CROWD, ranks).await, [true, true, true, false]);
-        assert_eq!(let_in(PLACES, ranks).await, [true, true, false, false]);
+        assert_eq!(let_in(MAX_QUEUED, ranks).await, [true, true, false, false]);
     }
 }

@@ -16,10 +16,10 @@ const STEPS_FOR_EACH_THREAD: usize = 8;
 /// Lets only a few steps of costly work run in each round of the scheduler. Work that waits for the
 /// network holds up no other.
 #[derive(Clone)]
-pub struct Turns(Arc<Semaphore>);
+pub struct Throttle(Arc<Semaphore>);
 
 /// Sized for the current runtime.
-impl Default for Turns {
+impl Default for Throttle {
     fn default() -> Self {
         Self(Arc::new(Semaphore::new(
             STEPS_FOR_EACH_THREAD * Handle::current().metrics().num_workers(),
@@ -27,7 +27,7 @@ impl Default for Turns {
     }
 }
 
-impl Turns {
+impl Throttle {
     /// Runs `work`, each step in its turn.
     pub async fn take<T>(self, work: impl Future<Output = T>) -> T {
         self.take_within(Duration::MAX, work).await
@@ -60,20 +60,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_step_goes_ahead_once_it_has_waited_its_limit() {
-        let (turns, limit) = (Turns::default(), Duration::from_secs(1));
-        let _all = turns.0.acquire_many(STEPS_FOR_EACH_THREAD as u32).await;
-        assert!(timeout(2 * limit, turns.clone().take(async {})).await.is_err());
-        assert!(timeout(2 * limit, turns.clone().take_within(limit, async {})).await.is_ok());
+        let (throttle, limit) = (Throttle::default(), Duration::from_secs(1));
+        let _all = throttle.0.acquire_many(STEPS_FOR_EACH_THREAD as u32).await;
+        assert!(timeout(2 * limit, throttle.clone().take(async {})).await.is_err());
+        assert!(timeout(2 * limit, throttle.clone().take_within(limit, async {})).await.is_ok());
     }
 
     #[tokio::test]
     async fn other_tasks_run_between_a_crowds_steps_and_stalled_work_holds_no_turn() {
-        let (turns, done, mut crowd) =
-            (Turns::default(), Arc::new(AtomicUsize::new(0)), JoinSet::new());
+        let (throttle, done, mut crowd) =
+            (Throttle::default(), Arc::new(AtomicUsize::new(0)), JoinSet::new());
         for _ in 0..100 {
             let done = done.clone();
-            crowd.spawn(turns.clone().take(std::future::pending()));
-            crowd.spawn(turns.clone().take(async move { _ = done.fetch_add(1, Relaxed) }));
+            crowd.spawn(throttle.clone().take(std::future::pending()));
+            crowd.spawn(throttle.clone().take(async move { _ = done.fetch_add(1, Relaxed) }));
         }
         let bystander = tokio::spawn(async move {
             let mut seen = 0;

@@ -17,14 +17,14 @@ thread_local! {
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-pub struct Inlet<S> {
+pub struct BufferedStream<S> {
     stream: S,
     buffer: Vec<u8>,
     unread: std::ops::Range<usize>,
     received: Arc<AtomicU64>,
 }
 
-impl<S> Inlet<S> {
+impl<S> BufferedStream<S> {
     pub fn new(stream: S) -> (Self, Arc<AtomicU64>) {
         let received = Arc::new(AtomicU64::new(0));
         (Self { stream, buffer: Vec::new(), unread: 0..0, received: received.clone() }, received)
@@ -38,7 +38,7 @@ impl<S> Inlet<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Inlet<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for BufferedStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -66,7 +66,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Inlet<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Inlet<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for BufferedStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
