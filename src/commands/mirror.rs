@@ -130,6 +130,7 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     for share in shares {
         mirrors.extend(client.mirrors(share).await?);
     }
+    mirrors.sort_by(|a, b| (&a.share, &a.peer).cmp(&(&b.share, &b.peer)));
     let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
     let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
