@@ -19,7 +19,7 @@ use crate::failover::{Failover, Preference};
 use crate::listing::Listings;
 use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
-use crate::release::{Trail, Visit, Visits};
+use crate::release::{Trail, Visits};
 use crate::routes::{Route, RouteCache};
 use crate::status::StatusCache;
 use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
@@ -150,9 +150,9 @@ impl Capability {
         Self { preference, trail: Arc::default(), ..self.clone() }
     }
 
-    /// Records that a read goes to `peer`, which is not released while the result is held.
-    pub(crate) fn visit(&self, peer: &Arc<Peer>) -> Arc<Visit> {
-        self.trail.lock().on_read(peer, &self.shared.visits)
+    /// Records that a read goes to `peer`, and releases the peers that this handle has left.
+    pub(crate) fn on_read(&self, peer: &Arc<Peer>) {
+        self.trail.lock().on_read(peer, &self.shared.visits);
     }
 
     pub(crate) fn status_cache(&self) -> &StatusCache {

@@ -1,8 +1,8 @@
 //! Tells a peer when a capability's reads have left it, so that its units go back to the window
 //! before the next peer asks for them.
 //!
-//! Each unanswered request holds a [`Visit`] to its peer, and so does the reader's [`Trail`] until
-//! the reader moves on. The peer is told when the last holder lets go.
+//! A reader's [`Trail`] holds a [`Visit`] to the peer that it reads from. The lanes of a download are
+//! readers of their own, and a peer is told when the last reader lets go.
 
 use std::sync::{Arc, Weak};
 
@@ -16,9 +16,9 @@ use crate::peers::Peer;
 const INTERLEAVED_READS: u64 = 4;
 
 /// One capability's use of one peer. Dropping it sends the peer a release.
-pub(crate) struct Visit {
+struct Visit {
     cap: CapId,
-    pub peer: Arc<Peer>,
+    peer: Arc<Peer>,
 }
 
 /// The visits of one capability, so that all of its readers share the one to each peer.
@@ -62,7 +62,7 @@ impl Visits {
 
 impl Trail {
     /// Records a read at `peer`, and lets go of the peers that the reader has left.
-    pub fn on_read(&mut self, peer: &Arc<Peer>, visits: &Visits) -> Arc<Visit> {
+    pub fn on_read(&mut self, peer: &Arc<Peer>, visits: &Visits) {
         self.reads += 1;
         let read = self.reads;
         let known = self.recent.iter().position(|recent| Arc::ptr_eq(&recent.peer, peer));
@@ -75,12 +75,11 @@ impl Trail {
         let interleaved = (2..=INTERLEAVED_READS).contains(&(read - here.last_read));
         let keep_for = if interleaved { 2 * INTERLEAVED_READS } else { 0 };
         (here.last_read, here.keep_through) = (read, here.keep_through.max(read + keep_for));
-        let visit = here.visit.get_or_insert_with(|| visits.join(peer)).clone();
+        here.visit.get_or_insert_with(|| visits.join(peer));
         self.recent.retain_mut(|recent| {
             recent.visit.take_if(|_| read > recent.keep_through);
             recent.visit.is_some() || read - recent.last_read < INTERLEAVED_READS
         });
-        visit
     }
 }
 

@@ -12,8 +12,8 @@ pub enum ToPeer {
     Request { id: u64, cap: CapId, operation: Operation },
     /// The holder expects to send about this many reads here soon. Free and unanswered.
     Announce { cap: CapId, reads: u8 },
-    /// The holder's reads of `cap` have moved to another peer or ended, and none is unanswered
-    /// here, so the peer can give its units back. Free and unanswered.
+    /// The holder's reads of `cap` have moved to another peer or ended. The peer can give its units
+    /// back once it has served the requests that came before this. Free and unanswered.
     Release { cap: CapId },
     /// The holder no longer waits for this request. If it has no unit yet it is refused, for free.
     Cancel { id: u64 },

@@ -124,7 +124,7 @@ impl Failover<'_> {
     /// Whether `peer` has the request on a connection that works.
     fn is_asking(&self, peer: &Arc<Peer>) -> bool {
         self.current.iter().chain(&self.earlier).any(|attempt| {
-            Arc::ptr_eq(attempt.peer(), peer)
+            Arc::ptr_eq(&attempt.peer, peer)
                 && !matches!(attempt.ticket.phase(), Phase::Silent { .. })
         })
     }

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Capability;
 use crate::peers::{Event, Fault, Lateness, Peer, Phase, Request, Standing, Ticket};
-use crate::release::Visit;
 use crate::routes::Route;
 use crate::timing::{OVERDUE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
@@ -52,9 +51,8 @@ pub(crate) struct Failover<'a> {
 
 /// The request at one peer.
 struct Attempt {
-    /// Dropped before the visit, so that a cancellation precedes the release.
     ticket: Ticket,
-    visit: Arc<Visit>,
+    peer: Arc<Peer>,
     chosen_as: Standing,
     late: Option<Lateness>,
     /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
@@ -107,10 +105,10 @@ impl<'a> Failover<'a> {
                 Some((attempt, _, Event::Answered(Ok(body)))) => {
                     match verify(self.route.table.terms(), body) {
                         Some(verified) => {
-                            pool.on_served(attempt.peer(), attempt.chosen_as);
+                            pool.on_served(&attempt.peer, attempt.chosen_as);
                             return Ok(verified);
                         }
-                        None => self.on_bad_proof(attempt.peer()),
+                        None => self.on_bad_proof(&attempt.peer),
                     }
                 }
                 Some((attempt, true, event)) => self.on_event(attempt, event)?,
@@ -156,10 +154,10 @@ impl<'a> Failover<'a> {
     }
 
     fn send(&mut self, to: &Candidate, now: Instant) -> Result<(), Refusal> {
-        let visit = self.capability.visit(&to.peer);
         let ticket = self.capability.pool().submit(&to.peer, self.request.clone(), now)?;
-        let chosen_as = to.standing;
-        let attempt = Attempt { ticket, visit, chosen_as, late: None, withdrawn: false };
+        self.capability.on_read(&to.peer);
+        let (peer, chosen_as) = (to.peer.clone(), to.standing);
+        let attempt = Attempt { ticket, peer, chosen_as, late: None, withdrawn: false };
         if let Some(old) = self.current.replace(attempt) {
             old.ticket.cancel();
             self.earlier.push(old);
@@ -182,13 +180,13 @@ impl<'a> Failover<'a> {
         match event {
             Event::Answered(Ok(_)) => {}
             Event::Answered(Err(Refusal::Unavailable(_))) | Event::Lost if attempt.withdrawn => {
-                attempt.peer().avoid(Fault::Unable, Instant::now());
+                attempt.peer.avoid(Fault::Unable, Instant::now());
             }
-            Event::Answered(Err(refusal)) => return self.on_refusal(attempt.peer(), refusal),
+            Event::Answered(Err(refusal)) => return self.on_refusal(&attempt.peer, refusal),
             Event::Stalled => self.current = Some(attempt),
             Event::Late(lateness) => {
                 if lateness == Lateness::Overdue {
-                    attempt.peer().avoid(Fault::Broken, Instant::now());
+                    attempt.peer.avoid(Fault::Broken, Instant::now());
                 }
                 attempt.late = Some(lateness);
                 self.current = Some(attempt);
@@ -197,7 +195,7 @@ impl<'a> Failover<'a> {
                 self.deadline = attempt.extend(self.deadline);
                 self.losses += 1;
                 if self.losses >= MAX_LOSSES {
-                    self.record(attempt.peer(), Refusal::NoPeer, Instant::now());
+                    self.record(&attempt.peer, Refusal::NoPeer, Instant::now());
                 }
             }
         }
@@ -237,10 +235,6 @@ impl<'a> Failover<'a> {
 }
 
 impl Attempt {
-    fn peer(&self) -> &Arc<Peer> {
-        &self.visit.peer
-    }
-
     /// Time spent behind replies that are arriving does not count against a read.
     fn extend(&self, deadline: Instant) -> Instant {
         self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + OVERDUE))

@@ -106,6 +106,8 @@ struct State {
     unsent: VecDeque<u64>,
     /// Frames that get no reply.
     hints: Vec<ToPeer>,
+    /// Capabilities whose reads have left. These follow the requests that are queued.
+    releases: Vec<CapId>,
     on_wire: usize,
     /// When the latest ping or handshake that the peer has answered was sent.
     answered_send: Option<Instant>,
@@ -140,6 +142,7 @@ impl Link {
             pending: BTreeMap::new(),
             unsent: VecDeque::new(),
             hints: Vec::new(),
+            releases: Vec::new(),
             on_wire: 0,
             answered_send: None,
             probe: None,
@@ -163,7 +166,7 @@ impl Link {
         let id = state.next_id;
         state.next_id += 1;
         state.used_at = now;
-        state.hints.retain(|hint| *hint != ToPeer::Release { cap: request.cap });
+        state.releases.retain(|cap| *cap != request.cap);
         // On a link that has ended, dropping `reader` reports the request as lost.
         if !state.phase.has_ended() {
             let (cancelled, sent, lateness) = (false, false, None);
@@ -187,6 +190,15 @@ impl Link {
         let mut state = self.state.lock();
         if state.hints.len() < MAX_HINTS {
             state.hints.push(message);
+            self.work.notify_one();
+        }
+    }
+
+    /// Tells the peer that the reads of `cap` have left, unless another comes before that is sent.
+    pub fn release(&self, cap: CapId) {
+        let mut state = self.state.lock();
+        if state.releases.len() < MAX_HINTS {
+            state.releases.push(cap);
             self.work.notify_one();
         }
     }
@@ -261,6 +273,9 @@ impl Link {
             let Request { cap, operation, .. } = pending.request.clone();
             send(&ToPeer::Request { id, cap, operation });
         }
+        if state.unsent.is_empty() {
+            state.releases.drain(..).for_each(|cap| send(&ToPeer::Release { cap }));
+        }
     }
 
     /// Takes the request that a reply names, unless the peer made the id up.
@@ -334,7 +349,8 @@ impl Link {
     /// Whether the connection is of no more use.
     pub fn is_spent(&self) -> bool {
         let state = self.state.lock();
-        let drained = state.pending.is_empty() && state.hints.is_empty();
+        let drained =
+            state.pending.is_empty() && state.hints.is_empty() && state.releases.is_empty();
         state.phase == Phase::Closed || (state.retired && drained)
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_model::group::Endpoint;
-use countdown_model::read::ToPeer;
 use countdown_model::{Backoff, CapId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -101,7 +100,7 @@ impl Peer {
 
     /// Tells the peer that the reads of `cap` have left. It is never dialed for that.
     pub fn release(&self, cap: CapId) {
-        self.state.lock().link.iter().for_each(|link| link.hint(ToPeer::Release { cap }));
+        self.state.lock().link.iter().for_each(|link| link.release(cap));
     }
 
     pub(super) fn is_connected(&self) -> bool {

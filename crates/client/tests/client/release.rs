@@ -43,15 +43,17 @@ async fn a_peer_is_released_once_when_the_reads_move_on_and_when_the_handle_is_d
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_peer_is_not_released_before_it_has_answered() {
+async fn a_release_follows_the_last_request_in_its_write_and_waits_for_no_reply() {
     let (world, capability) = apart();
-    world.set(0, Mood::Slow(30 * MS));
+    read_in_turn(&capability, "0").await;
+    world.set(0, Mood::Slow(15 * MS));
     let next = async {
-        sleep(5 * MS).await;
         read_in_turn(&capability, "1").await;
+        assert_eq!(releases(&world), [vec![2], vec![]]);
+        let state = world.state();
+        assert_eq!((state.peers[0].served, state.peers[0].writes), (1, 2));
     };
-    tokio::join!(read_in_turn(&capability, "0"), next);
-    assert_eq!(releases(&world), [vec![1], vec![]]);
+    tokio::join!(biased; read_in_turn(&capability, "0"), next);
 }
 
 #[tokio::test(start_paused = true)]

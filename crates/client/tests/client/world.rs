@@ -69,7 +69,7 @@ pub struct Peer {
     pub served: u64,
     pub cancels: u64,
     pub announced: u64,
-    /// For each release, how many replies the peer had served by then.
+    /// For each release, how many requests had come before it.
     pub releases: Vec<u64>,
     /// How many writes the client has made to it.
     pub writes: u64,
@@ -247,7 +247,7 @@ impl World {
                 }
                 Some(ToPeer::Release { .. }) => {
                     let peer = &mut self.state().peers[peer];
-                    peer.releases.push(peer.served);
+                    peer.releases.push(peer.requests.len() as u64);
                 }
                 Some(ToPeer::Announce { .. }) => self.state().peers[peer].announced += 1,
                 _ => {}
