@@ -131,6 +131,13 @@ impl Cluster {
         self.members.iter().map(|member| member.endpoint.clone()).collect()
     }
 
+    /// A roster of only these members.
+    pub fn roster_of(&self, indexes: &[usize]) -> Roster {
+        let group = self.members[0].roster.lock().as_ref().unwrap().group;
+        let members = indexes.iter().map(|index| self.members[*index].endpoint.clone());
+        Roster { group, members: members.collect() }
+    }
+
     pub fn grantor(&self, index: usize) -> &Grantor {
         self.members[index].running.as_ref().unwrap()
     }

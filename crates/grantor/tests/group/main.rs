@@ -7,6 +7,7 @@ mod link;
 mod members;
 mod paused;
 mod recovery;
+mod replaced;
 mod serving;
 mod switch;
 mod timing;

@@ -21,7 +21,12 @@ pub struct Conditions {
     pub held: BTreeSet<DeviceId>,
     /// Only the frames that these send wait.
     pub muted: BTreeSet<DeviceId>,
+    /// A frame that passes this test is lost, with all that follow it on its connection.
+    pub lost: Option<FrameTest>,
 }
+
+/// Is given a frame's sender and receiver, and its bytes.
+pub type FrameTest = Arc<dyn Fn([DeviceId; 2], &[u8]) -> bool + Send + Sync>;
 
 pub struct Switched {
     tls: Arc<dyn Network>,
@@ -92,7 +97,10 @@ async fn relay(
             let free = |now: &Conditions| {
                 !now.muted.contains(&ends[0]) && ends.iter().all(|end| !now.held.contains(end))
             };
-            conditions.wait_for(free).await.ok()?;
+            let lost = conditions.wait_for(free).await.ok()?.lost.clone();
+            if lost.is_some_and(|test| test(ends, &frame)) {
+                return None;
+            }
             writer.push_with(&(), |out| io::Write::write_all(out, &frame)).ok()?.ok()?;
             writer.flush().await.ok()?;
         }

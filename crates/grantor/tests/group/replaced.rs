@@ -1,0 +1,261 @@
+//! Recovery after a change of members, and what becomes of a member that was removed.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use countdown_grantor::{add, remove};
+use countdown_model::command::Command;
+use countdown_model::group::{Call, FromGrantor, Role, Roster, ToGrantor};
+use countdown_model::{CapId, DeviceId, Outcome};
+use countdown_wire::Group;
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+/// The grantor that first tried to send a hidden entry.
+type Sender = Arc<OnceLock<DeviceId>>;
+
+/// Keeps the entry that contains `bytes` from the members `from`, and with it all later entries.
+fn hide_entry(cluster: &Cluster, from: &[usize], bytes: Vec<u8>) -> Sender {
+    let receivers: Vec<_> = from.iter().map(|index| key(cluster, *index)).collect();
+    let first = Sender::default();
+    let noted = first.clone();
+    let test = move |[sender, receiver]: [DeviceId; 2], frame: &[u8]| {
+        let lost =
+            receivers.contains(&receiver) && frame.windows(bytes.len()).any(|it| it == bytes);
+        lost.then(|| noted.get_or_init(|| sender)).is_some()
+    };
+    cluster.conditions.send_modify(|conditions| conditions.lost = Some(Arc::new(test)));
+    first
+}
+
+/// How an entry lists exactly these voters.
+fn voters(cluster: &Cluster, indexes: &[usize]) -> Vec<u8> {
+    let keys: BTreeSet<_> = indexes.iter().map(|index| key(cluster, *index)).collect();
+    postcard::to_stdvec(&keys).unwrap()
+}
+
+/// Asks to remove `member` until a leader tries to send the hidden entry, and returns that leader.
+/// Unlike [`remove`], it leaves no call behind that the next leader would take up.
+async fn begin_removal(cluster: &Cluster, member: usize, sender: Sender) -> usize {
+    let ask = async {
+        let mut connection = cluster.connect(&*cluster.admin, 0).await;
+        for id in 1.. {
+            let call = Call::RemoveGrantor(key(cluster, member));
+            connection.writer.send(&ToGrantor::Call { id, call }).await.unwrap();
+            while !matches!(next(&mut connection).await, FromGrantor::Reply { .. }) {}
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let sender = tokio::select! {
+        biased;
+        sender = eventually("the hidden entry", || sender.get().copied()) => sender,
+        () = ask => unreachable!(),
+    };
+    cluster.members.iter().position(|member| member.endpoint.device == sender).unwrap()
+}
+
+fn heal(cluster: &Cluster) {
+    cluster.conditions.send_modify(|conditions| *conditions = Default::default());
+}
+
+fn key(cluster: &Cluster, index: usize) -> DeviceId {
+    cluster.members[index].endpoint.device
+}
+
+async fn add_another(cluster: &mut Cluster, group: &Group) -> usize {
+    let new = cluster.another().await;
+    add(group, cluster.members[new].endpoint.clone()).await.unwrap();
+    new
+}
+
+/// A new link remembers no position, so only the grantors stand between it and an old ledger.
+async fn assert_revoked(cluster: &Cluster, group: &Group, cap: CapId) {
+    cluster.agree().await;
+    assert!(!is_live(&Group::new(cluster.admin.clone(), group.roster()), cap).await);
+}
+
+/// Waits until `index` says that it waits for `missing`. Fails if it goes to work instead.
+async fn assert_waits(cluster: &Cluster, index: usize, missing: usize) {
+    eventually("a wait for the missing member", || {
+        let status = cluster.grantor(index).status();
+        assert_eq!(status.role, Role::Recovering, "it recovered without the missing member");
+        status.trouble.filter(|it| it.contains(&cluster.members[missing].endpoint.address))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_lost_disk_cannot_undo_what_a_newcomer_helped_to_commit() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    let [a, b, c] = cluster.by_role().await;
+    cluster.kill(c).await;
+    remove(&group, key(&cluster, c)).await.unwrap();
+    let n = cluster.another().await;
+    // Either of the two may lead by now, and the follower is never told that the newcomer votes.
+    let [a, b] = if cluster.by_role().await == [a] { [a, b] } else { [b, a] };
+    hide_entry(&cluster, &[b], voters(&cluster, &[a, b, n]));
+    let via_a = Group::new(cluster.admin.clone(), cluster.roster_of(&[a]));
+    add(&via_a, cluster.members[n].endpoint.clone()).await.unwrap();
+    cluster.cut_power(b).await;
+    command(&via_a, Command::Revoke { cap }).await;
+
+    cluster.cut_power(n).await;
+    cluster.kill_and_empty(a).await;
+    heal(&cluster);
+    // Even a roster that was stored too late to name the newcomer does no harm.
+    *cluster.members[a].roster.lock() = Some(cluster.roster_of(&[a, b]));
+    cluster.start(a).await;
+    cluster.start(b).await;
+    assert_waits(&cluster, b, n).await;
+    assert_waits(&cluster, a, n).await;
+    cluster.start(n).await;
+    assert_revoked(&cluster, &via_a, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_that_never_committed_excuses_nobody() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    let b = 2;
+    let sender = hide_entry(&cluster, &[0, 1, 2], voters(&cluster, &[0, 1]));
+    let a = begin_removal(&cluster, b, sender).await;
+    let c = 1 - a;
+    // It notices that it is cut off long after its disk has stored the entry.
+    cluster.hold(&[a]);
+    cluster.trouble(a, "no majority").await;
+    cluster.cut_power(a).await;
+    heal(&cluster);
+    command(&group, Command::Revoke { cap }).await;
+
+    cluster.cut_power(b).await;
+    cluster.kill_and_empty(c).await;
+    cluster.start(a).await;
+    cluster.start(c).await;
+    assert_waits(&cluster, a, b).await;
+    assert_waits(&cluster, c, b).await;
+    cluster.start(b).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_members_and_an_old_home_form_no_second_group() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    let [a, b, c] = [0, 1, 2];
+    let backup = (cluster.members[a].drive.image(), cluster.members[a].roster.lock().clone());
+    cluster.cut_power(c).await;
+    remove(&group, key(&cluster, c)).await.unwrap();
+    let d = add_another(&mut cluster, &group).await;
+    let stored = || cluster.members[b].roster.lock().clone();
+    let with_d = |it: &Roster| it.members.contains(&cluster.members[d].endpoint);
+    eventually("the newcomer in a roster", || stored().filter(with_d)).await;
+    cluster.kill_and_empty(b).await;
+    remove(&group, key(&cluster, b)).await.unwrap();
+    let e = add_another(&mut cluster, &group).await;
+    command(&group, Command::Revoke { cap }).await;
+
+    cluster.cut_power(a).await;
+    cluster.members[a].drive.restore(backup.0);
+    *cluster.members[a].roster.lock() = backup.1;
+    // Nobody can tell the three of the change, but one roster names a newer member.
+    cluster.hold(&[d, e]);
+    for index in [a, b, c] {
+        cluster.start(index).await;
+    }
+    for index in [a, b, c] {
+        assert_waits(&cluster, index, d).await;
+    }
+    heal(&cluster);
+    for removed in [b, c] {
+        cluster.trouble(removed, "was removed from its group").await;
+        cluster.kill(removed).await;
+    }
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tombstone_excuses_a_dead_member_that_an_old_disk_names() {
+    for snapshot_bytes in [32 << 20, 1] {
+        let (mut cluster, group) = Cluster::waiting(3, snapshot_bytes).await.found().await;
+        let cap = grant(&group).await;
+        cluster.agree().await;
+        let old = cluster.members[0].drive.image();
+        cluster.kill(2).await;
+        remove(&group, key(&cluster, 2)).await.unwrap();
+        let new = add_another(&mut cluster, &group).await;
+        command(&group, Command::Revoke { cap }).await;
+        let taken = |index| cluster.grantor(index).stats().snapshots_taken_total;
+        let wanted = [1, new].map(|index| (index, taken(index) + 3));
+        while snapshot_bytes == 1 && wanted.iter().any(|(index, count)| taken(*index) < *count) {
+            grant(&group).await;
+        }
+        for index in [0, 1, new] {
+            cluster.cut_power(index).await;
+        }
+        cluster.members[0].drive.restore(old);
+        for index in [0, 1, new] {
+            cluster.start(index).await;
+        }
+        assert_revoked(&cluster, &group, cap).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_is_told_of_its_removal_never_takes_part_again() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    cluster.agree().await;
+    let old = cluster.members[2].drive.image();
+    remove(&group, key(&cluster, 2)).await.unwrap();
+    cluster.trouble(2, "was removed from its group").await;
+    let refusal = add(&group, cluster.members[2].endpoint.clone()).await.unwrap_err();
+    assert!(refusal.to_string().contains("never added again"), "{refusal}");
+
+    // Neither an older data folder nor an operator's word undoes that, with nobody left to ask.
+    for index in 0..3 {
+        cluster.cut_power(index).await;
+    }
+    cluster.members[2].drive.restore(old);
+    cluster.start_with(2, true).await;
+    cluster.trouble(2, "was removed from its group").await;
+    assert!(cluster.grantor(2).ledger().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removed_member_that_knows_no_current_address_is_told_too() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    cluster.kill_and_empty(2).await;
+    remove(&group, key(&cluster, 2)).await.unwrap();
+    let mut roster = cluster.roster_of(&[0, 1]);
+    roster.members.iter_mut().for_each(|member| member.address = "127.0.0.1:1".into());
+    *cluster.members[2].roster.lock() = Some(roster);
+    cluster.start(2).await;
+    cluster.trouble(2, "was removed from its group").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_is_no_member_can_be_removed_and_is_then_never_added() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let outsider = cluster.another().await;
+    remove(&group, key(&cluster, outsider)).await.unwrap();
+    let [leader] = cluster.by_role().await;
+    cluster.kill(leader).await;
+    let refusal = add(&group, cluster.members[outsider].endpoint.clone()).await.unwrap_err();
+    assert_eq!(refusal.outcome(), Outcome::Denied);
+    assert_eq!(group.roster().members.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_next_leader_logs_a_tombstone_that_was_lost() {
+    let (mut cluster, _group) = Cluster::founded(5).await;
+    let (leaving, tombstone) = (cluster.members[4].endpoint.clone(), 1_u8);
+    let record = postcard::to_stdvec(&(leaving.device, Some(leaving.address), tombstone)).unwrap();
+    let sender = hide_entry(&cluster, &[0, 1, 2, 3, 4], record);
+    let leader = begin_removal(&cluster, 4, sender).await;
+    cluster.kill(leader).await;
+    heal(&cluster);
+    cluster.trouble(4, "was removed from its group").await;
+}
