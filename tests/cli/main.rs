@@ -17,5 +17,6 @@ mod operating;
 mod owners;
 mod publishing;
 mod restore;
+mod rival_groups;
 mod slow_disk;
 mod usage;

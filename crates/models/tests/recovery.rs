@@ -1,18 +1,70 @@
 //! Searches of replica recovery. `--nocapture` shows their sizes.
 
+use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
+use countdown_models::recovery::Survey::{self, AtOnce, OneByOne};
 use countdown_models::recovery::{Bounds, NOTHING_LOST, Recovery, Shortcut};
 use countdown_models::{counterexample, verify};
 
-const ONE_OLD_DISK: Bounds = Bounds { writes: 1, elections: 1, old_disks: 1, reboots: 0 };
+const ONE_OLD_DISK: Bounds = Bounds {
+    writes: 1,
+    elections: 1,
+    old_disks: 1,
+    reboots: 0,
+    additions: 0,
+    removals: 0,
+    tombstones: 0,
+};
 const TWO_OLD_DISKS: Bounds = Bounds { old_disks: 2, ..ONE_OLD_DISK };
+/// The entries that change the members serve as the writes.
+const REMOVAL: Bounds = Bounds { writes: 0, removals: 1, ..ONE_OLD_DISK };
+const ADDITION: Bounds = Bounds { writes: 0, additions: 1, ..ONE_OLD_DISK };
+/// In either order.
+const REPLACEMENT: Bounds = Bounds { additions: 1, ..REMOVAL };
 
-fn plain(replicas: usize, bounds: Bounds) -> Recovery {
-    Recovery { replicas, bounds, trusts_old_disks: false, shortcut: Shortcut::Off }
+fn plain(founders: usize, bounds: Bounds) -> Recovery {
+    Recovery::new(founders, bounds, OneByOne)
 }
 
-fn holds(replicas: usize, bounds: Bounds) {
-    let states = verify(plain(replicas, bounds));
-    println!("{states} states of {replicas} replicas within {bounds:?}");
+fn holds(founders: usize, bounds: Bounds) {
+    holds_with(OneByOne, founders, bounds);
+}
+
+fn holds_with(survey: Survey, founders: usize, bounds: Bounds) {
+    let states = verify(Recovery::new(founders, bounds, survey));
+    println!("{states} states of {founders} founders, asked {survey:?}, within {bounds:?}");
+}
+
+/// With two old disks, and no election but the last.
+fn of_five(bounds: Bounds) -> Bounds {
+    Bounds { old_disks: 2, elections: 0, ..bounds }
+}
+
+/// The rule of the first release: only the voters of the newest log must answer.
+fn by_the_newest_log(earlier: Option<&Round>, round: &Round) -> Step {
+    let leaders = round.iter().filter(|(_, report)| report.leads);
+    if let Some((&leader, _)) = leaders.max_by_key(|(_, report)| report.term) {
+        return Step::Follow { leader };
+    }
+    let reports = || earlier.into_iter().flatten().chain(round);
+    let (&from, newest) = reports().max_by_key(|(_, report)| report.last).unwrap();
+    let answers: Vec<_> = newest.voters.iter().filter_map(|voter| round.get(voter)).collect();
+    let most = |test: fn(&Report) -> bool| {
+        answers.iter().filter(|report| test(report)).count() > newest.voters.len() / 2
+    };
+    if most(|report| report.trust != Trust::Recovering) {
+        return Step::Wait(Obstacle::NoLeader);
+    }
+    if answers.len() < newest.voters.len() {
+        return Step::Wait(Obstacle::Silent(Vec::new()));
+    }
+    let Some(last) = newest.last.filter(|_| !most(|report| report.last.is_none())) else {
+        return Step::Wait(Obstacle::TooManyEmpty);
+    };
+    if !earlier.is_some_and(|earlier| newest.voters.iter().all(|it| earlier.contains_key(it))) {
+        return Step::AskAgain;
+    }
+    let term = reports().map(|(_, report)| report.term).fold(last.term, u64::max);
+    Step::Adopt { term, from, last }
 }
 
 #[test]
@@ -65,4 +117,75 @@ fn the_late_word_of_a_leader_that_lost_its_disk_is_caught() {
     let model = Recovery { shortcut: Shortcut::WithoutTickets, ..plain(3, bounds) };
     let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
     println!("without tickets an entry is lost in {} steps: {steps:?}", steps.len());
+}
+
+#[test]
+fn three_replicas_lose_nothing_while_one_is_removed() {
+    holds(3, Bounds { writes: 1, tombstones: 1, ..REMOVAL });
+    holds_with(AtOnce, 3, Bounds { reboots: 1, ..REMOVAL });
+}
+
+#[test]
+fn two_replicas_lose_nothing_while_a_third_is_added() {
+    holds(2, Bounds { writes: 1, ..ADDITION });
+}
+
+#[test]
+fn three_replicas_lose_nothing_while_one_is_replaced() {
+    holds_with(AtOnce, 3, Bounds { tombstones: 1, ..REPLACEMENT });
+}
+
+#[test]
+fn five_replicas_lose_nothing_while_one_is_removed() {
+    holds_with(AtOnce, 5, of_five(Bounds { tombstones: 1, ..REMOVAL }));
+}
+
+#[test]
+fn four_replicas_lose_nothing_while_a_fifth_is_added() {
+    holds_with(AtOnce, 4, of_five(ADDITION));
+}
+
+#[test]
+#[ignore = "a long search"]
+fn three_replicas_lose_nothing_while_one_is_replaced_and_another_reboots() {
+    holds_with(AtOnce, 3, Bounds { reboots: 1, ..REPLACEMENT });
+}
+
+#[test]
+#[ignore = "a long search"]
+fn five_replicas_lose_nothing_to_a_change_with_an_election_or_a_reboot() {
+    holds_with(AtOnce, 5, Bounds { elections: 1, ..of_five(REMOVAL) });
+    holds_with(AtOnce, 5, Bounds { reboots: 1, ..of_five(REMOVAL) });
+    holds_with(AtOnce, 5, of_five(ADDITION));
+}
+
+#[test]
+fn waiting_only_for_the_voters_of_the_newest_log_is_caught() {
+    let by_the_first_rule = |founders, bounds| Recovery {
+        next_step: by_the_newest_log,
+        ..Recovery::new(founders, bounds, AtOnce)
+    };
+    for (what, founders, bounds) in [
+        (
+            "a newcomer that the newest log has as a learner",
+            3,
+            Bounds { elections: 0, ..REPLACEMENT },
+        ),
+        ("a removal that never committed", 3, REMOVAL),
+        ("a newcomer, with two old disks", 4, of_five(ADDITION)),
+        ("a removal, with two old disks", 5, Bounds { elections: 1, ..of_five(REMOVAL) }),
+    ] {
+        let steps = counterexample(by_the_first_rule(founders, bounds), NOTHING_LOST).expect(what);
+        println!("{what}: an entry is lost in {} steps: {steps:?}", steps.len());
+    }
+    // With fixed members that rule was sound.
+    verify(by_the_first_rule(3, Bounds { reboots: 1, ..ONE_OLD_DISK }));
+}
+
+#[test]
+fn a_tombstone_for_a_key_that_may_yet_be_added_is_caught() {
+    let bounds = Bounds { tombstones: 1, ..REPLACEMENT };
+    let model = Recovery { skips_barring: true, ..Recovery::new(3, bounds, AtOnce) };
+    let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+    println!("without barring an entry is lost in {} steps: {steps:?}", steps.len());
 }

@@ -103,7 +103,7 @@ fn advice(obstacle: &Obstacle, has_data: bool) -> String {
     match obstacle {
         Obstacle::NoLeader => "it waits for the others to elect a leader".into(),
         Obstacle::Silent(silent) => {
-            let silent: Vec<_> = silent.iter().map(|member| escape(&member.address)).collect();
+            let silent: Vec<_> = silent.iter().map(ToString::to_string).collect();
             let vouch = ". If that cannot be done and this folder is surely as the grantor left \
                          it, restart this grantor with `--vouch`";
             format!(

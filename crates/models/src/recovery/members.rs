@@ -1,0 +1,169 @@
+//! Changes of members, one entry each, as openraft makes them for one voter.
+//!
+//! The grantor bars a key before it removes it. Here the bar may come later or never, which also
+//! covers removals by the release that had no tombstones.
+
+use std::fmt;
+
+use countdown_grantor::recovery_rule as rule;
+
+use super::raft::{Entry, Kind, Role};
+use super::{Recovery, State, spend};
+
+/// A set of replicas.
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+pub struct Set(u8);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    AddLearner(usize),
+    Promote(usize),
+    Remove(usize),
+    Bar(usize),
+    Entomb(usize),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Membership {
+    pub voters: Set,
+    learners: Set,
+    /// The length of the log up to its entry.
+    end: usize,
+}
+
+impl Recovery {
+    /// What `leader` may log next. It must have committed in its term, and every earlier change.
+    pub(super) fn changes(&self, state: &State, leader: usize) -> impl Iterator<Item = Change> {
+        let (replica, left) = (&state.replicas[leader], state.left);
+        let (log, Membership { voters, learners, .. }) = (&replica.log, latest(&replica.log));
+        let only_writes = |rest: &[Entry]| rest.iter().all(|entry| entry.kind == Kind::Write);
+        let settled = replica.committed().is_some_and(|done| only_writes(&log[done.len()..]));
+        let changes_of = move |key: usize| {
+            let logged = |kind| log.iter().any(|entry| entry.kind == kind);
+            let (member, barred) =
+                (voters.or(learners).contains(key), logged(Kind::Barred(key as u8)));
+            let caught_up = matches!(&replica.role, Role::Leader(matched) if matched[key] > 0);
+            // The founders that do not lead at first are alike, so the last stands for them all.
+            let is_distinct = key == 0 || key + 1 >= self.founders;
+            let may_leave =
+                is_distinct && (learners.contains(key) || voters.len() > self.fewest_voters());
+            let unbarred = !member && !barred && !logged(Kind::Tombstone(key as u8));
+            let may_entomb = if self.skips_barring { !member } else { barred };
+            [
+                (Change::AddLearner(key), left.additions > 0 && unbarred),
+                (
+                    Change::Promote(key),
+                    learners.contains(key) && caught_up && voters.len() <= self.founders,
+                ),
+                (Change::Remove(key), left.removals > 0 && member && key != leader && may_leave),
+                (
+                    Change::Bar(key),
+                    left.tombstones > 0 && !member && !self.skips_barring && !has_bar(log),
+                ),
+                (Change::Entomb(key), left.tombstones > 0 && may_entomb),
+            ]
+        };
+        let keys = 0..if settled { state.replicas.len() } else { 0 };
+        keys.flat_map(changes_of).filter_map(|(change, allowed)| allowed.then_some(change))
+    }
+}
+
+impl State {
+    pub(super) fn change(&mut self, leader: usize, change: Change) -> Option<()> {
+        let Membership { voters, learners, .. } = latest(&self.replicas[leader].log);
+        let kind = match change {
+            Change::AddLearner(key) => {
+                spend(&mut self.left.additions)?;
+                Kind::Members { voters, learners: learners.with(key) }
+            }
+            Change::Promote(key) => {
+                Kind::Members { voters: voters.with(key), learners: learners.without(key) }
+            }
+            Change::Remove(key) => {
+                spend(&mut self.left.removals)?;
+                Kind::Members { voters: voters.without(key), learners: learners.without(key) }
+            }
+            Change::Bar(key) => Kind::Barred(key as u8),
+            Change::Entomb(key) => {
+                spend(&mut self.left.tombstones)?;
+                Kind::Tombstone(key as u8)
+            }
+        };
+        self.append(leader, kind)
+    }
+
+    /// The voters and learners that a replica's log names. It hears of each commit at once, and so
+    /// names as few as a grantor ever does.
+    pub(super) fn named_by(&self, replica: usize) -> Set {
+        let log = &self.replicas[replica].log;
+        let committed = self.acknowledged.starts_with(&log[..latest(log).end]);
+        let all: Vec<_> = memberships(log).collect();
+        let in_force = rule::memberships_in_force(&all, committed).iter();
+        in_force.fold(Set::default(), |named, it| named.or(it.voters).or(it.learners))
+    }
+}
+
+pub fn latest(log: &[Entry]) -> Membership {
+    memberships(log).next_back().unwrap_or_default()
+}
+
+pub fn tombstones(log: &[Entry]) -> Set {
+    log.iter().fold(Set::default(), |set, entry| match entry.kind {
+        Kind::Tombstone(key) => set.with(key.into()),
+        _ => set,
+    })
+}
+
+/// Whether a key is barred that has no tombstone yet.
+fn has_bar(log: &[Entry]) -> bool {
+    let bars = log.iter().filter(|entry| matches!(entry.kind, Kind::Barred(_)));
+    bars.count() > tombstones(log).len()
+}
+
+fn memberships(log: &[Entry]) -> impl DoubleEndedIterator<Item = Membership> {
+    log.iter().enumerate().filter_map(|(index, entry)| match entry.kind {
+        Kind::Members { voters, learners } => Some(Membership { voters, learners, end: index + 1 }),
+        _ => None,
+    })
+}
+
+impl Set {
+    pub(super) fn first(count: usize) -> Self {
+        (0..count).fold(Self::default(), Self::with)
+    }
+
+    /// Every set of the first `count` replicas.
+    pub(super) fn all(count: usize) -> impl Iterator<Item = Self> {
+        (0..=Self::first(count).0).map(Self)
+    }
+
+    pub(super) fn with(self, replica: usize) -> Self {
+        Self(self.0 | 1 << replica)
+    }
+
+    pub(super) fn without(self, replica: usize) -> Self {
+        Self(self.0 & !(1 << replica))
+    }
+
+    pub(super) fn or(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub(super) fn contains(self, replica: usize) -> bool {
+        self.0 & 1 << replica != 0
+    }
+
+    pub(super) fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub(super) fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..8).filter(move |replica| self.contains(*replica))
+    }
+}
+
+impl fmt::Debug for Set {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}

@@ -1,0 +1,199 @@
+//! Raft, small: a request and its reply are one step, a leader sends its whole log, and a candidate
+//! or leader goes on counting a vote or an acknowledgment that its sender has since forgotten.
+//!
+//! With the shortcut, one append and the leader's word that it has stored the same may arrive at
+//! any later time, and the follower then acknowledges by itself.
+
+use countdown_grantor::recovery_rule::LogEnd;
+
+use super::members::{self, Set};
+use super::survey::Answer;
+use super::{Shortcut, State, spend};
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Entry {
+    pub term: u8,
+    pub leader: u8,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Kind {
+    Write,
+    /// In force from the moment that it is logged.
+    Members {
+        voters: Set,
+        learners: Set,
+    },
+    Barred(u8),
+    Tombstone(u8),
+}
+
+/// A replica has voted in its `term`.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Replica {
+    pub term: u8,
+    pub log: Vec<Entry>,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum Role {
+    Follower,
+    /// With its votes.
+    Candidate(Set),
+    /// How much of its log each replica has acknowledged.
+    Leader(Vec<u8>),
+    /// Between two surveys.
+    Recovering,
+    /// Recovering, with the members that answer and their answers so far: those of an earlier
+    /// round, then those of this one.
+    Asking(Set, Vec<Answer>),
+    /// Recovering, until the log of `from` holds `last`, committed if `committed` says so.
+    Copying {
+        from: usize,
+        last: LogEnd,
+        committed: bool,
+    },
+}
+
+/// The one append that is delayed.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum Late {
+    Unsent,
+    Sent { to: usize, log: Vec<Entry>, ticket_holds: bool },
+    Arrived,
+}
+
+impl Replica {
+    pub fn last(&self) -> Option<LogEnd> {
+        let position = self.log.len() as u64;
+        self.log.last().map(|last| LogEnd { term: last.term.into(), position })
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        matches!(self.role, Role::Follower | Role::Candidate(_) | Role::Leader(_))
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    pub fn voters(&self) -> Set {
+        members::latest(&self.log).voters
+    }
+
+    /// An entry is dropped only for one that conflicts with it.
+    pub fn merge(&mut self, log: &[Entry]) {
+        if !self.log.starts_with(log) {
+            self.log = log.to_vec();
+        }
+    }
+
+    /// What a leader knows to be committed, if that ends in its own term.
+    pub fn committed(&self) -> Option<&[Entry]> {
+        let Role::Leader(matched) = &self.role else { return None };
+        let mut matched: Vec<_> = self.voters().iter().map(|voter| matched[voter]).collect();
+        matched.sort_unstable();
+        let committed = &self.log[..matched[(matched.len() - 1) / 2].into()];
+        (committed.last()?.term == self.term).then_some(committed)
+    }
+}
+
+impl State {
+    pub(super) fn append(&mut self, leader: usize, kind: Kind) -> Option<()> {
+        let Replica { term, log, role: Role::Leader(matched) } = &mut self.replicas[leader] else {
+            return None;
+        };
+        log.push(Entry { term: *term, leader: leader as u8, kind });
+        matched[leader] = log.len() as u8;
+        self.acknowledge_commit_of(leader);
+        Some(())
+    }
+
+    pub(super) fn replicate(&mut self, leader: usize, to: usize) -> Option<()> {
+        self.named_by(leader).contains(to).then_some(())?;
+        let [from, follower] = self.replicas.get_disjoint_mut([leader, to]).ok()?;
+        let Role::Leader(matched) = &mut from.role else { return None };
+        (follower.is_trusted() && follower.term <= from.term).then_some(())?;
+        (follower.term, follower.role) = (from.term, Role::Follower);
+        follower.merge(&from.log);
+        matched[to] = from.log.len() as u8;
+        self.acknowledge_commit_of(leader);
+        Some(())
+    }
+
+    pub(super) fn receive_late(&mut self, shortcut: Shortcut) -> Option<()> {
+        let Late::Sent { to, log, ticket_holds } = std::mem::replace(&mut self.late, Late::Arrived)
+        else {
+            return None;
+        };
+        // A leader's log ends in its own term.
+        let (follower, term) = (&mut self.replicas[to], log.last()?.term);
+        (follower.is_trusted() && follower.term <= term).then_some(())?;
+        (follower.term, follower.role) = (term, Role::Follower);
+        follower.merge(&log);
+        if ticket_holds || shortcut == Shortcut::WithoutTickets {
+            self.acknowledge(log);
+        }
+        Some(())
+    }
+
+    pub(super) fn change_ticket(&mut self, of: usize) {
+        if let Late::Sent { to, ticket_holds, .. } = &mut self.late {
+            *ticket_holds &= *to != of;
+        }
+    }
+
+    pub(super) fn campaign(&mut self, me: usize) -> Option<()> {
+        spend(&mut self.left.elections)?;
+        let replica = &mut self.replicas[me];
+        (replica.term, replica.role) = (replica.term + 1, Role::Candidate(Set::default().with(me)));
+        replica.voters().contains(me).then_some(())
+    }
+
+    pub(super) fn ask_for_vote(&mut self, candidate: usize, of: usize) -> Option<()> {
+        let size = self.replicas.len();
+        let [asker, voter] = self.replicas.get_disjoint_mut([candidate, of]).ok()?;
+        let Role::Candidate(votes) = asker.role else { return None };
+        (asker.voters().contains(of) && voter.is_trusted()).then_some(())?;
+        (voter.term < asker.term && voter.last() <= asker.last()).then_some(())?;
+        (voter.term, voter.role) = (asker.term, Role::Follower);
+        asker.role = Role::Candidate(votes.with(of));
+        if 2 * votes.with(of).len() > asker.voters().len() {
+            asker.role = Role::Leader(vec![0; size]);
+            let is_later = self.acknowledged.last().is_some_and(|last| asker.term >= last.term);
+            self.lost |= is_later && !asker.log.starts_with(&self.acknowledged);
+            self.append(candidate, Kind::Write)?;
+        }
+        Some(())
+    }
+
+    /// Whether a replica that lacks an acknowledged entry would win a term higher than any so far.
+    pub(super) fn could_elect_a_stale_log(&self) -> bool {
+        let stale = |(_, it): &(usize, &Replica)| !it.log.starts_with(&self.acknowledged);
+        self.replicas.iter().enumerate().filter(stale).any(|(me, candidate)| {
+            let (voters, last) = (candidate.voters(), candidate.last());
+            let grants = |voter: &usize| {
+                self.replicas[*voter].is_trusted() && self.replicas[*voter].last() <= last
+            };
+            voters.contains(me)
+                && grants(&me)
+                && 2 * voters.iter().filter(grants).count() > voters.len()
+        })
+    }
+
+    fn acknowledge_commit_of(&mut self, leader: usize) {
+        if let Some(committed) = self.replicas[leader].committed().map(<[Entry]>::to_vec) {
+            self.acknowledge(committed);
+        }
+    }
+
+    fn acknowledge(&mut self, committed: Vec<Entry>) {
+        if committed.starts_with(&self.acknowledged) {
+            self.acknowledged = committed;
+        } else {
+            self.lost |= !self.acknowledged.starts_with(&committed);
+        }
+    }
+}

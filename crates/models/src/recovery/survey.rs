@@ -1,0 +1,159 @@
+//! A recovering replica's questions, and what it does with the rule's step.
+//!
+//! Any set of replicas may answer, whether or not the asker has heard of them. A leader
+//! either says that it leads, and is followed, or has not heard from a majority lately, and answers
+//! like any other.
+
+use countdown_grantor::recovery_rule::{
+    self as rule, LogEnd, Obstacle, Report, Round, Step, Trust,
+};
+use countdown_model::DeviceId;
+use countdown_model::group::Endpoint;
+
+use super::members::{self, Set};
+use super::raft::{Kind, Role};
+use super::{Action, Recovery, State, Survey};
+
+/// A [`Report`], small.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Answer {
+    trusted: bool,
+    term: u8,
+    last: Option<LogEnd>,
+    voters: Set,
+    named: Set,
+    tombstones: Set,
+}
+
+impl Recovery {
+    /// A round with fewer answers than any membership has voters is of use only if a leader is in it.
+    pub(super) fn surveys(&self, state: &State, me: usize, actions: &mut Vec<Action>) {
+        let size = state.replicas.len();
+        let leaders = (0..size).filter(|other| state.replicas[*other].is_leader());
+        actions.extend(leaders.map(|leader| Action::HearLeader(me, leader)));
+        if !self.may_lack_majority() {
+            return;
+        }
+        for heard in Set::all(size).filter(|it| it.contains(me) && it.len() >= self.fewest_voters())
+        {
+            match self.survey {
+                Survey::OneByOne => actions.push(Action::BeginAsking(me, heard)),
+                Survey::AtOnce => actions.push(Action::HearAtOnce(me, heard)),
+            }
+        }
+    }
+
+    pub(super) fn hear_leader(&self, state: &mut State, me: usize, leader: usize) -> Option<()> {
+        state.change_ticket(leader);
+        let mut round = state.round_of(Set::default().with(me).with(leader));
+        round.get_mut(&device(leader))?.leads = true;
+        state.obey(me, (self.next_step)(None, &round))
+    }
+
+    pub(super) fn hear_at_once(&self, state: &mut State, me: usize, heard: Set) -> Option<()> {
+        heard.iter().for_each(|member| state.change_ticket(member));
+        let round = state.round_of(heard);
+        state.obey(me, (self.next_step)(Some(&round), &round))
+    }
+
+    pub(super) fn ask_next(&self, state: &mut State, me: usize) -> Option<()> {
+        let Role::Asking(heard, mut answers) = state.replicas[me].role.clone() else { return None };
+        let next = heard.iter().nth(answers.len() % heard.len())?;
+        state.change_ticket(next);
+        answers.push(state.answer(next));
+        if answers.len() % heard.len() == 0 {
+            let (earlier, latest) = answers.split_at(answers.len() - heard.len());
+            let round = |answers: &[Answer]| round(heard.iter().zip(answers.iter().copied()));
+            let earlier = (!earlier.is_empty()).then(|| round(earlier));
+            match (self.next_step)(earlier.as_ref(), &round(latest)) {
+                Step::AskAgain => answers = latest.to_vec(),
+                step => return state.obey(me, step),
+            }
+        }
+        state.replicas[me].role = Role::Asking(heard, answers);
+        Some(())
+    }
+}
+
+impl State {
+    pub(super) fn copy(&mut self, me: usize) -> Option<()> {
+        let Role::Copying { from, last, committed } = self.replicas[me].role else { return None };
+        let from = &self.replicas[from];
+        let source = if committed { from.committed()? } else { &from.log };
+        let copied = source.get(..last.position as usize)?.to_vec();
+        (u64::from(copied.last()?.term) == last.term).then_some(())?;
+        let replica = &mut self.replicas[me];
+        replica.merge(&copied);
+        (replica.term, replica.role) = (replica.term.max(last.term as u8), Role::Follower);
+        Some(())
+    }
+
+    /// Whether the rule would miss anyone if all answered but those with a committed tombstone.
+    pub(super) fn waits_for_tombstone(&self) -> bool {
+        let gone = members::tombstones(&self.acknowledged);
+        if gone == Set::default() {
+            return false;
+        }
+        let mut round =
+            self.round_of(gone.iter().fold(Set::first(self.replicas.len()), Set::without));
+        // As after a power cut.
+        round.values_mut().for_each(|it| it.trust = Trust::Recovering);
+        matches!(rule::next_step(None, &round), Step::Wait(Obstacle::Silent(_)))
+    }
+
+    fn answer(&self, of: usize) -> Answer {
+        let replica = &self.replicas[of];
+        Answer {
+            trusted: replica.is_trusted(),
+            term: replica.term,
+            last: replica.last(),
+            voters: replica.voters(),
+            named: self.named_by(of),
+            tombstones: members::tombstones(&replica.log),
+        }
+    }
+
+    fn round_of(&self, heard: Set) -> Round {
+        round(heard.iter().map(|member| (member, self.answer(member))))
+    }
+
+    /// Does what the grantor does with a step.
+    fn obey(&mut self, me: usize, step: Step) -> Option<()> {
+        self.replicas[me].role = match step {
+            Step::AskAgain | Step::Wait(_) => Role::Recovering,
+            Step::Follow { leader } => {
+                let from = leader.0[0].into();
+                let barrier =
+                    self.append(from, Kind::Write).and_then(|()| self.replicas[from].last());
+                barrier.map_or(Role::Recovering, |last| Role::Copying {
+                    from,
+                    last,
+                    committed: true,
+                })
+            }
+            Step::Adopt { term, from, last } => {
+                self.replicas[me].term = self.replicas[me].term.max(term as u8);
+                Role::Copying { from: from.0[0].into(), last, committed: false }
+            }
+        };
+        Some(())
+    }
+}
+
+fn device(replica: usize) -> DeviceId {
+    DeviceId([replica as u8; 32])
+}
+
+fn round(answers: impl Iterator<Item = (usize, Answer)>) -> Round {
+    let endpoint = |replica| Endpoint { device: device(replica), address: String::new() };
+    let report = |answer: Answer| Report {
+        trust: if answer.trusted { Trust::Proven } else { Trust::Recovering },
+        leads: false,
+        term: answer.term.into(),
+        last: answer.last,
+        voters: answer.voters.iter().map(device).collect(),
+        named: answer.named.iter().map(endpoint).collect(),
+        tombstones: answer.tombstones.iter().map(device).collect(),
+    };
+    answers.map(|(replica, answer)| (device(replica), report(answer))).collect()
+}
