@@ -35,7 +35,10 @@ to 500 ms later.
 
 **Which memberships does a log name?** All of them since the snapshot would be simplest. But a group that removed a
 member under 8d05549 has no tombstone for it, and would wait for it at the first power cut after the upgrade. So a
-log names its latest membership, and also the one before unless the latest is known to be committed.
+log names its latest membership, and also the one before unless the latest is known to be committed. I tried this with
+the 8d05549 binary: remove a dead member, stop all, reboot and upgrade. The group comes back after a clean stop, and after a
+kill if anything was logged since the removal. After a kill with the removal as the last entry, no disk records its commit, and
+the group waits for that member or `--vouch`. The roster could prove the commit, but one that lags could also fake it.
 
 **A key is barred before it gets its tombstone.** The starting rules had one entry, logged after the removal.
 Recovery must believe tombstones that it cannot tell are committed, because a power cut just after `grantor remove`

@@ -17,7 +17,7 @@ use stateright::{Model, Property};
 
 pub use members::Change;
 use members::Set;
-use raft::{Entry, Kind, Late, Replica, Role};
+use raft::{Entry, Kind, Replica, Role};
 
 pub const NOTHING_LOST: &str = "no acknowledged entry is lost";
 
@@ -43,7 +43,6 @@ pub struct Recovery {
     /// [`rule::next_step`], or a planted bug.
     pub next_step: fn(Option<&Round>, &Round) -> Step,
     pub survey: Survey,
-    pub shortcut: Shortcut,
     /// The planted bug: a disk is trusted without a witness, as in plain Raft.
     pub trusts_old_disks: bool,
     /// The planted bug: a tombstone is logged for a key that was not barred first.
@@ -59,22 +58,12 @@ pub enum Survey {
     AtOnce,
 }
 
-/// Whether a follower of three may see a commit for itself.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Shortcut {
-    Off,
-    On,
-    /// The planted bug: the leader's word holds whatever the follower has reported since.
-    WithoutTickets,
-}
-
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct State {
     replicas: Vec<Replica>,
     left: Bounds,
     acknowledged: Vec<Entry>,
     lost: bool,
-    late: Late,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,8 +79,6 @@ pub enum Action {
     Write(usize),
     Change(usize, Change),
     Replicate(usize, usize),
-    SendLate(usize, usize),
-    ReceiveLate,
     Campaign(usize),
     AskForVote(usize, usize),
     ComeBack(usize, Disk),
@@ -113,7 +100,6 @@ impl Recovery {
             bounds,
             next_step: rule::next_step,
             survey,
-            shortcut: Shortcut::Off,
             trusts_old_disks: false,
             skips_barring: false,
         }
@@ -129,7 +115,6 @@ impl Recovery {
     }
 
     fn come_back(&self, state: &mut State, me: usize, disk: Disk) -> Option<()> {
-        state.change_ticket(me);
         let (left, replica) = (&mut state.left, &mut state.replicas[me]);
         spend(if disk == Disk::Current { &mut left.reboots } else { &mut left.old_disks })?;
         if let Disk::Old(entries) = disk {
@@ -155,12 +140,10 @@ impl Model for Recovery {
         let spare = Replica { term: 0, log: Vec::new(), role: Role::Follower };
         replicas.resize(self.founders + usize::from(self.bounds.additions), spare);
         replicas[0].role = Role::Leader(replicas.iter().map(|it| it.log.len() as u8).collect());
-        let (left, late) = (self.bounds, Late::Unsent);
-        vec![State { replicas, left, acknowledged: log, lost: false, late }]
+        vec![State { replicas, left: self.bounds, acknowledged: log, lost: false }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend(matches!(state.late, Late::Sent { .. }).then_some(Action::ReceiveLate));
         for (me, replica) in state.replicas.iter().enumerate() {
             let others = (0..state.replicas.len()).filter(|other| *other != me);
             let campaign = (state.left.elections > 0).then_some(Action::Campaign(me));
@@ -173,9 +156,6 @@ impl Model for Recovery {
                 Role::Leader(_) => {
                     actions.push(Action::Write(me));
                     actions.extend(self.changes(state, me).map(|it| Action::Change(me, it)));
-                    if self.shortcut != Shortcut::Off && state.late == Late::Unsent {
-                        actions.extend(others.clone().map(|to| Action::SendLate(me, to)));
-                    }
                     actions.extend(others.map(|to| Action::Replicate(me, to)));
                 }
                 Role::Recovering => self.surveys(state, me, actions),
@@ -199,11 +179,6 @@ impl Model for Recovery {
             }
             Action::Change(me, change) => state.change(me, change)?,
             Action::Replicate(me, to) => state.replicate(me, to)?,
-            Action::SendLate(me, to) => {
-                let log = state.replicas[me].log.clone();
-                state.late = Late::Sent { to, log, ticket_holds: true };
-            }
-            Action::ReceiveLate => state.receive_late(self.shortcut)?,
             Action::Campaign(me) => state.campaign(me)?,
             Action::AskForVote(me, of) => state.ask_for_vote(me, of)?,
             Action::ComeBack(me, disk) => self.come_back(&mut state, me, disk)?,

@@ -2,7 +2,7 @@
 
 use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
 use countdown_models::recovery::Survey::{self, AtOnce, OneByOne};
-use countdown_models::recovery::{Bounds, NOTHING_LOST, Recovery, Shortcut};
+use countdown_models::recovery::{Bounds, NOTHING_LOST, Recovery};
 use countdown_models::{counterexample, verify};
 
 const ONE_OLD_DISK: Bounds = Bounds {
@@ -101,22 +101,6 @@ fn voting_with_an_old_disk_is_caught() {
         let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
         println!("{replicas} replicas lose an entry in {} steps", steps.len());
     }
-}
-
-#[test]
-fn a_follower_that_sees_a_commit_for_itself_loses_nothing() {
-    for bounds in [Bounds { elections: 2, ..ONE_OLD_DISK }, Bounds { reboots: 1, ..ONE_OLD_DISK }] {
-        let states = verify(Recovery { shortcut: Shortcut::On, ..plain(3, bounds) });
-        println!("{states} states with the shortcut within {bounds:?}");
-    }
-}
-
-#[test]
-fn the_late_word_of_a_leader_that_lost_its_disk_is_caught() {
-    let bounds = Bounds { reboots: 1, ..ONE_OLD_DISK };
-    let model = Recovery { shortcut: Shortcut::WithoutTickets, ..plain(3, bounds) };
-    let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
-    println!("without tickets an entry is lost in {} steps: {steps:?}", steps.len());
 }
 
 #[test]

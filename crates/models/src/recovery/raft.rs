@@ -1,14 +1,11 @@
 //! Raft, small: a request and its reply are one step, a leader sends its whole log, and a candidate
 //! or leader goes on counting a vote or an acknowledgment that its sender has since forgotten.
-//!
-//! With the shortcut, one append and the leader's word that it has stored the same may arrive at
-//! any later time, and the follower then acknowledges by itself.
 
 use countdown_grantor::recovery_rule::LogEnd;
 
 use super::members::{self, Set};
 use super::survey::Answer;
-use super::{Shortcut, State, spend};
+use super::{State, spend};
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Entry {
@@ -55,14 +52,6 @@ pub enum Role {
         last: LogEnd,
         committed: bool,
     },
-}
-
-/// The one append that is delayed.
-#[derive(Clone, Debug, PartialEq, Hash)]
-pub enum Late {
-    Unsent,
-    Sent { to: usize, log: Vec<Entry>, ticket_holds: bool },
-    Arrived,
 }
 
 impl Replica {
@@ -123,28 +112,6 @@ impl State {
         Some(())
     }
 
-    pub(super) fn receive_late(&mut self, shortcut: Shortcut) -> Option<()> {
-        let Late::Sent { to, log, ticket_holds } = std::mem::replace(&mut self.late, Late::Arrived)
-        else {
-            return None;
-        };
-        // A leader's log ends in its own term.
-        let (follower, term) = (&mut self.replicas[to], log.last()?.term);
-        (follower.is_trusted() && follower.term <= term).then_some(())?;
-        (follower.term, follower.role) = (term, Role::Follower);
-        follower.merge(&log);
-        if ticket_holds || shortcut == Shortcut::WithoutTickets {
-            self.acknowledge(log);
-        }
-        Some(())
-    }
-
-    pub(super) fn change_ticket(&mut self, of: usize) {
-        if let Late::Sent { to, ticket_holds, .. } = &mut self.late {
-            *ticket_holds &= *to != of;
-        }
-    }
-
     pub(super) fn campaign(&mut self, me: usize) -> Option<()> {
         spend(&mut self.left.elections)?;
         let replica = &mut self.replicas[me];
@@ -184,16 +151,11 @@ impl State {
     }
 
     fn acknowledge_commit_of(&mut self, leader: usize) {
-        if let Some(committed) = self.replicas[leader].committed().map(<[Entry]>::to_vec) {
-            self.acknowledge(committed);
-        }
-    }
-
-    fn acknowledge(&mut self, committed: Vec<Entry>) {
+        let Some(committed) = self.replicas[leader].committed() else { return };
         if committed.starts_with(&self.acknowledged) {
-            self.acknowledged = committed;
+            self.acknowledged = committed.to_vec();
         } else {
-            self.lost |= !self.acknowledged.starts_with(&committed);
+            self.lost |= !self.acknowledged.starts_with(committed);
         }
     }
 }

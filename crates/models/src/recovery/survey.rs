@@ -44,14 +44,12 @@ impl Recovery {
     }
 
     pub(super) fn hear_leader(&self, state: &mut State, me: usize, leader: usize) -> Option<()> {
-        state.change_ticket(leader);
         let mut round = state.round_of(Set::default().with(me).with(leader));
         round.get_mut(&device(leader))?.leads = true;
         state.obey(me, (self.next_step)(None, &round))
     }
 
     pub(super) fn hear_at_once(&self, state: &mut State, me: usize, heard: Set) -> Option<()> {
-        heard.iter().for_each(|member| state.change_ticket(member));
         let round = state.round_of(heard);
         state.obey(me, (self.next_step)(Some(&round), &round))
     }
@@ -59,7 +57,6 @@ impl Recovery {
     pub(super) fn ask_next(&self, state: &mut State, me: usize) -> Option<()> {
         let Role::Asking(heard, mut answers) = state.replicas[me].role.clone() else { return None };
         let next = heard.iter().nth(answers.len() % heard.len())?;
-        state.change_ticket(next);
         answers.push(state.answer(next));
         if answers.len() % heard.len() == 0 {
             let (earlier, latest) = answers.split_at(answers.len() - heard.len());
