@@ -101,6 +101,9 @@ allowed that.
 | 3 | Add and remove in either order, tombstone | 1 | 0 | 0 | 1 | At once | 2,047,321 |
 | 4 | Add | 2 | 0 | 0 | 0 | At once | 205,438 |
 | 5 | Remove, tombstone | 2 | 0 | 0 | 0 | At once | 575,509 |
+| 3, `--ignored` | Add and remove in either order | 1 | 1 | 0 | 1 | At once | 8,034,949 |
+| 5, `--ignored` | Remove | 2 | 0 | 0 | 1 | At once | 6,163,381 |
+| 5, `--ignored` | Remove | 2 | 1 | 0 | 0 | At once | 1,900,132 |
 | 5, `--ignored` | Add | 2 | 0 | 0 | 0 | At once | 1,301,738 |
 
 | Planted bug | Founders | Fewest steps |
