@@ -18,7 +18,7 @@ const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
 
 thread_local! {
-    /// Writers on one thread take throttle with one buffer. It stays in the processor's cache, and a
+    /// Writers on one thread take turns with one buffer. It stays in the processor's cache, and a
     /// quiet connection holds none.
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }

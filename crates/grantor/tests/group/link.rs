@@ -1,12 +1,14 @@
 //! A device's link while grantors fail, on a paused clock. Each hop takes a millisecond.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::command::Command;
-use countdown_model::group::{Role, Roster, ToGrantor};
-use countdown_wire::{Group, RefillEvent, RefillLink};
+use countdown_model::group::{Endpoint, Role, Roster, ToGrantor};
+use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink, async_trait};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
@@ -34,7 +36,7 @@ struct Peer {
 }
 
 impl Peer {
-    async fn new(bed: &Bed, port: &Port) -> Self {
+    async fn new(bed: &Bed, port: &(impl Network + Clone)) -> Self {
         let link = Group::new(Arc::new(port.clone()), bed.group.roster()).refills();
         let mut peer = Self { link, sequence: 0, moves: 0 };
         peer.longest_of(bed, 10).await;
@@ -67,6 +69,26 @@ impl Peer {
             }
             self.moves += 1;
         }
+    }
+}
+
+/// A network that can be cut. Connections that were open then stay stuck, as in TCP's back-off.
+#[derive(Clone)]
+struct Cuttable(watch::Sender<Option<Port>>);
+
+#[async_trait]
+impl Network for Cuttable {
+    fn device(&self) -> DeviceId {
+        self.0.borrow().as_ref().map(Port::device).unwrap_or_default()
+    }
+
+    async fn dial(&self, to: &Endpoint) -> io::Result<Connection> {
+        let port = self.0.subscribe().wait_for(Option::is_some).await.unwrap().clone();
+        port.unwrap().dial(to).await
+    }
+
+    async fn listen(&self, _: &str) -> io::Result<Listener> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 
@@ -146,6 +168,23 @@ async fn a_peer_that_cannot_reach_the_leader_uses_a_follower_until_it_can() {
     port.conditions.send_modify(|now| now.held.clear());
     peer.longest_of(&bed, 100).await;
     assert_eq!(attached(&bed), [key(&bed, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_refills_within_250_ms_of_the_end_of_a_cut_from_every_grantor() {
+    for cut in [300, 1_000, 2_000, 7_000].map(Duration::from_millis) {
+        let (bed, port) = bed().await;
+        let network = Cuttable(watch::Sender::new(Some(port.clone())));
+        let mut peer = Peer::new(&bed, &network).await;
+        port.conditions.send_modify(|now| now.held = (0..3).map(|at| key(&bed, at)).collect());
+        network.0.send_replace(None);
+        let heal = async {
+            sleep(cut).await;
+            network.0.send_replace(Some(bed.own_port()));
+        };
+        let (stall, ()) = tokio::join!(peer.longest_of(&bed, 1), heal);
+        assert!(stall <= cut + LONGEST_STALL, "{stall:?} for a cut of {cut:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -133,6 +133,7 @@ impl Driver {
         let (refusal, no_room) = match event {
             Event::Dialed(Ok(Ok(Welcomed { connection, roster, position, round_trip }))) => {
                 let health = Health::new(connection.remote, now, round_trip);
+                self.current.take_if(|current| *current == connection.remote);
                 self.grantors.on_welcome(at, connection, health);
                 self.turned_away = None;
                 return self.learn(roster, position);
@@ -149,8 +150,8 @@ impl Driver {
             }
         };
         self.grantors.on_failure(at, now, no_room, self.shared.network.random());
-        self.current.take_if(|current| *current == self.grantors.all[at].endpoint.device);
-        if self.current.is_none() {
+        if self.grantors.open(self.current).is_none() {
+            self.current = None;
             self.add_kept_members();
             match refusal {
                 Some(refusal) if refusal.outcome() != Outcome::Unavailable => {
@@ -165,9 +166,9 @@ impl Driver {
         let grantor = &mut self.grantors.all[at];
         let is_current = self.current == Some(grantor.endpoint.device);
         if !matches!(message, FromGrantor::Leader(_)) {
-            grantor.reset_redial();
+            grantor.on_answer();
         }
-        let Some(health) = grantor.open_mut().map(|open| &mut open.health) else { return };
+        let Some(health) = grantor.open.as_mut().map(|open| &mut open.health) else { return };
         match message {
             FromGrantor::Pong { in_majority, .. } => health.on_pong(now, in_majority),
             FromGrantor::Leader(leader) => {

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::pin::pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use countdown_model::group::{Endpoint, FromGrantor, ToGrantor};
 use countdown_model::{Backoff, DeviceId};
 use futures::future::BoxFuture;
@@ -30,15 +31,11 @@ pub struct Grantors {
 
 pub struct Grantor {
     pub endpoint: Endpoint,
-    state: State,
+    pub open: Option<Open>,
+    dial: Option<BoxFuture<'static, Dialed>>,
+    /// When it last failed, and how long to wait after that.
+    failure: Option<(Instant, Duration)>,
     redial: Backoff,
-}
-
-enum State {
-    /// With the time of the last failure, and the delay after it.
-    Closed(Option<(Instant, Duration)>),
-    Dialing(BoxFuture<'static, Dialed>),
-    Open(Box<Open>),
 }
 
 /// A connection that its grantor has welcomed.
@@ -71,25 +68,25 @@ pub enum Want {
 impl Grantors {
     /// Keeps the connections to those that are still `members`. `random` picks whom to try first.
     pub fn set(&mut self, members: &[Endpoint], random: u64) {
-        let same = |old: &Grantor, new: &Endpoint| match old.state {
-            State::Open(_) => old.endpoint.device == new.device,
-            _ => old.endpoint == *new,
-        };
         let mut old = std::mem::take(&mut self.all);
         for member in members {
-            let (state, redial) = match old.iter().position(|old| same(old, member)) {
-                Some(at) => {
-                    (std::mem::replace(&mut old[at].state, State::Closed(None)), old[at].redial)
-                }
-                None => (State::Closed(None), REDIAL),
-            };
-            self.all.push(Grantor { endpoint: member.clone(), state, redial });
+            let known = old.extract_if(.., |old| old.endpoint.device == member.device).next();
+            self.all.push(match known {
+                Some(known) if known.endpoint == *member => known,
+                moved => Grantor {
+                    endpoint: member.clone(),
+                    open: moved.and_then(|moved| moved.open),
+                    dial: None,
+                    failure: None,
+                    redial: REDIAL,
+                },
+            });
         }
         self.all.rotate_left(random as usize % members.len().max(1));
     }
 
     pub fn open(&mut self, device: Option<DeviceId>) -> Option<&mut Open> {
-        self.all.iter_mut().find(|grantor| Some(grantor.endpoint.device) == device)?.open_mut()
+        self.all.iter_mut().find(|grantor| Some(grantor.endpoint.device) == device)?.open.as_mut()
     }
 
     /// The best open connection. `current` wins a tie.
@@ -108,7 +105,7 @@ impl Grantors {
     pub fn check(&mut self, now: Instant, waiting: Option<(DeviceId, Instant)>) -> Option<Instant> {
         let check = |grantor: &mut Grantor| {
             let owes = waiting.filter(|(device, _)| *device == grantor.endpoint.device);
-            let open = grantor.open_mut()?;
+            let open = grantor.open.as_mut()?;
             let received = open.connection.reader.received();
             if std::mem::replace(&mut open.received, received) != received {
                 open.health.heard = now;
@@ -120,7 +117,7 @@ impl Grantors {
                     Step::Close => break,
                 }
             }
-            grantor.state = State::Closed(None);
+            grantor.open = None;
             None
         };
         self.all.iter_mut().filter_map(check).min()
@@ -134,15 +131,14 @@ impl Grantors {
         dial: impl Fn(Endpoint, Rank) -> BoxFuture<'static, Dialed>,
     ) -> Option<Instant> {
         if let Want::Only(kept) = want {
-            for other in self.all.iter_mut().filter(|it| Some(it.endpoint.device) != kept) {
-                if !matches!(other.state, State::Closed(_)) {
-                    other.state = State::Closed(None);
-                }
+            for grantor in &mut self.all {
+                grantor.dial = None;
+                grantor.open.take_if(|open| Some(open.connection.remote) != kept);
             }
             self.next_dial = None;
             return None;
         }
-        for open in self.all.iter_mut().filter_map(Grantor::open_mut) {
+        for open in self.all.iter_mut().filter_map(|grantor| grantor.open.as_mut()) {
             if !std::mem::replace(&mut open.watching, true) {
                 open.send(&ToGrantor::WatchLeader);
             }
@@ -152,22 +148,21 @@ impl Grantors {
             if now < due {
                 return Some(due);
             }
-            let dialing =
-                self.all.iter().filter(|it| matches!(it.state, State::Dialing(_))).count();
+            let dialing = self.all.iter().filter(|it| it.dial.is_some()).count();
             let rank = match want {
                 Want::Search(rank) if dialing == 0 => rank,
                 Want::Search(_) => Rank::Spare,
                 _ => Rank::Peer,
             };
             self.next_dial = Some(now + MIN_SILENCE * STAGGER_GROWTH.pow(dialing as u32));
-            self.all[at].state = State::Dialing(dial(self.all[at].endpoint.clone(), rank));
+            self.all[at].dial = Some(dial(self.all[at].endpoint.clone(), rank));
         }
     }
 
     /// Takes the connection that a dial to the grantor `at` made.
     pub fn on_welcome(&mut self, at: usize, connection: Connection, health: Health) {
         let open = Open { connection, health, watching: false, received: 0 };
-        (self.all[at].state, self.next_dial) = (State::Open(Box::new(open)), None);
+        (self.all[at].open, self.all[at].failure, self.next_dial) = (Some(open), None, None);
     }
 
     /// A dial or a connection has failed. If that grantor had no room, the crowd is at the others
@@ -176,22 +171,27 @@ impl Grantors {
         let grantor = &mut self.all[at];
         while no_room && grantor.redial.current() < grantor.redial.next_delay() {}
         let delay = grantor.redial.next_jittered(random);
-        grantor.state = State::Closed(Some((now, delay)));
+        grantor.failure = Some((now, delay));
         self.next_dial = no_room.then_some(now + delay);
     }
 
-    /// The closed grantor whose turn comes first, and when.
+    /// The grantor whose turn comes first, and when. After a cut, TCP can take seconds to try an old
+    /// connection again. So if every connection is silent, new ones are dialed beside them.
     fn next_to_dial(&self, now: Instant, want: Want) -> Option<(Instant, usize)> {
+        let all_silent = self.connections().all(|open| open.health.silent);
         let due = |(at, grantor): (usize, &Grantor)| {
-            let State::Closed(failure) = grantor.state else { return None };
+            if grantor.dial.is_some() || (grantor.open.is_some() && !all_silent) {
+                return None;
+            }
+            let failure = grantor.failure;
             let (failed, delay) = failure.unwrap_or((now, Duration::ZERO));
             let due = match want {
                 Want::All if self.is_needed(grantor) => failed + delay / URGENCY,
                 Want::All => failed + delay,
                 _ => (failed + delay).max(self.next_dial.unwrap_or(now)),
             };
-            // Those that have not failed go first.
-            Some((due.max(now), failure.is_some(), at))
+            // Those that are neither silent nor have failed go first.
+            Some((due.max(now), failure.is_some() || grantor.open.is_some(), at))
         };
         self.all.iter().enumerate().filter_map(due).min().map(|(due, _, at)| (due, at))
     }
@@ -204,47 +204,46 @@ impl Grantors {
     }
 
     fn connections(&self) -> impl Iterator<Item = &Open> {
-        self.all.iter().filter_map(|grantor| match &grantor.state {
-            State::Open(open) => Some(&**open),
-            _ => None,
-        })
+        self.all.iter().filter_map(|grantor| grantor.open.as_ref())
     }
 }
 
 impl Grantor {
-    pub fn open_mut(&mut self) -> Option<&mut Open> {
-        match &mut self.state {
-            State::Open(open) => Some(open),
-            _ => None,
-        }
-    }
-
-    /// The grantor has done more than give a welcome, so its next failure is a first one.
-    pub fn reset_redial(&mut self) {
+    /// The connection has brought more than a welcome, so it needs no replacement, and the next
+    /// failure is a first one.
+    pub fn on_answer(&mut self) {
+        self.dial = None;
         self.redial.reset();
     }
 
-    /// Moves the dial or the connection on. After any event but a message, the caller must report
-    /// a welcome or a failure before it polls again.
+    /// Moves the dial and the connection on. Whichever of them ends is dropped.
     pub fn poll(&mut self, context: &mut Context) -> Poll<Event> {
-        match &mut self.state {
-            State::Closed(_) => Poll::Pending,
-            State::Dialing(dial) => dial.as_mut().poll(context).map(Event::Dialed),
-            State::Open(open) => {
-                let Connection { reader, writer, .. } = &mut open.connection;
-                if writer.pending() > 0
-                    && let Poll::Ready(Err(error)) = pin!(writer.flush()).poll(context)
-                {
-                    return Poll::Ready(Event::Lost(error));
-                }
-                pin!(reader.frame()).poll(context).map(message_in)
-            }
+        if let Some(Poll::Ready(dialed)) = self.dial.as_mut().map(|it| it.as_mut().poll(context)) {
+            self.dial = None;
+            return Poll::Ready(Event::Dialed(dialed));
         }
+        let Some(open) = &mut self.open else { return Poll::Pending };
+        let Connection { reader, writer, .. } = &mut open.connection;
+        let flushed = (writer.pending() > 0).then(|| pin!(writer.flush()).poll(context));
+        let frame = match flushed {
+            Some(Poll::Ready(Err(error))) => Err(error),
+            _ => ready!(pin!(reader.frame()).poll(context)),
+        };
+        Poll::Ready(self.on_frame(frame))
     }
 
     /// The next message, if all of it has already arrived.
     pub fn buffered(&mut self) -> Option<Event> {
-        self.open_mut()?.connection.reader.buffered().transpose().map(message_in)
+        let frame = self.open.as_mut()?.connection.reader.buffered().transpose()?;
+        Some(self.on_frame(frame))
+    }
+
+    fn on_frame(&mut self, frame: io::Result<Bytes>) -> Event {
+        let message = frame.and_then(|frame| Ok(decode(&frame)?.0));
+        if matches!(message, Err(_) | Ok(FromGrantor::Closing(_))) {
+            self.open = None;
+        }
+        message.map_or_else(Event::Lost, Event::Message)
     }
 }
 
@@ -255,8 +254,4 @@ impl Open {
             tracing::error!(%error, "cannot send a message to a grantor");
         }
     }
-}
-
-fn message_in(frame: io::Result<bytes::Bytes>) -> Event {
-    frame.and_then(|frame| Ok(decode(&frame)?.0)).map_or_else(Event::Lost, Event::Message)
 }

@@ -26,10 +26,10 @@ use limiter::HandshakeLimiter;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 4_096;
-/// A full backlog drops a connection's first packet, which the kernel repeats only after a second.
-/// Members are few, so they try again sooner, on further sockets.
+/// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after a
+/// second. Grantors try again sooner, on further sockets. So do peers, which are many, but less often.
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(40);
-const GRANTOR_CONNECTS: u32 = 25;
+const MAX_CONNECTS: u32 = 25;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
 const UNSENT_BYTES: u32 = 128 << 10;
@@ -83,9 +83,14 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
     ) -> io::Result<Connection> {
+        let (tries, spacing) = match rank {
+            Rank::Grantor => (MAX_CONNECTS, CONNECT_AGAIN_AFTER),
+            Rank::Peer => (MAX_CONNECTS, 4 * CONNECT_AGAIN_AFTER),
+            Rank::Device | Rank::Spare => (1, Duration::ZERO),
+        };
         let connect = async |turn: u32| {
             if turn > 0 {
-                sleep(CONNECT_AGAIN_AFTER * turn).await;
+                sleep(spacing * turn).await;
             }
             let socket = socket_for(address)?;
             if let Some(source) = self.source {
@@ -93,7 +98,6 @@ impl Tls {
             }
             socket.connect(address).await
         };
-        let tries = if rank == Rank::Grantor { GRANTOR_CONNECTS } else { 1 };
         let (tcp, ..) = select_all((0..tries).map(|turn| Box::pin(connect(turn)))).await;
         self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(limiter::explain)
     }
