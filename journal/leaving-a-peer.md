@@ -1,5 +1,7 @@
 # When a reader leaves a peer
 
+This is the first design. [One read path](one-read-path.md) keeps its pings, and replaces `patient()` and most of its timers.
+
 Readers of a dead peer should be on a mirror within 100 ms. But a request sent to two peers can cost
 two units, and a reader with a count of 10 must get 10 reads. The usual cure for a tail, a hedged
 request after a fixed delay, charges twice whenever a peer waits for a refill. It was ruled out on
