@@ -41,7 +41,7 @@ fn a_grantor_exits_at_a_request_that_it_cannot_read() {
     let (mut grantor, _) = start_monitored(&cluster, "grantor-1", "grantor run");
     eventually("the grantor exits", || (!grantor.is_running()).then_some(()));
     let log = std::fs::read_to_string(cluster.path("grantor-1.log")).unwrap();
-    assert!(log.contains("cannot read a request in the log's entry"), "{log}");
+    assert!(log.contains("cannot read the log's entry"), "{log}");
     cluster.admin().once_available("grant reel --to agent-1 --reads 1");
 }
 

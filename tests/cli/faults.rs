@@ -102,10 +102,13 @@ fn units_on_a_dead_peer_stay_outstanding_until_it_is_declared_destroyed() {
     let held = eventually("the peer is paused while it holds units", || {
         let mut cat = agent.command(&format!("cat {cap} f"));
         let _reading = Process::spawn(cat.stdout(std::process::Stdio::null()));
-        let outstanding = || agent.json(&format!("show {cap}"))["outstanding"].as_u64().unwrap();
-        (0..20).find(|_| outstanding() > 0)?;
+        let show = || agent.json(&format!("show {cap}"));
+        let on_peer = || show()["held_by"][0]["units"].as_u64().unwrap_or(0);
+        (0..20).find(|_| on_peer() > 0)?;
         cluster.signal("peer-1", Signal::STOP);
-        let held = outstanding();
+        // A report that it had already sent commits before this does.
+        cluster.admin().ok("invite guest");
+        let held = on_peer();
         cluster.signal("peer-1", if held > 0 { Signal::KILL } else { Signal::CONT });
         (held > 0).then_some(held)
     });

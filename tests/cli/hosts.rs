@@ -159,7 +159,9 @@ fn a_device_that_knows_no_present_grantor_locates_one() {
         admin.ok(&format!("grantor remove {}", host(&sandbox, n).ok("id")));
         old.kill();
     }
+    let running = countdown_client::Client::open(&idle.home).unwrap();
     idle.ok(&locate);
+    tokio::runtime::Runtime::new().unwrap().block_on(running.myself()).unwrap();
     assert_eq!(idle.json("status")["grantors"].as_array().unwrap().len(), 2);
 }
 
@@ -211,7 +213,10 @@ fn assert_proven_dead(script: &str, meanwhile: fn(&std::path::Path)) {
     let cap = strand_units(&admin, &mut first);
     let _second = serve_after(&sandbox, &admin, script);
     let view = admin.json(&format!("show {cap}"));
-    assert!(view["outstanding"] == 0 && view["forfeited"] != 0, "{view}");
+    assert!(view["held_by"][0].is_null() && view["forfeited"] != 0, "{view}");
+    eventually("the leader gives its credit back", || {
+        (admin.json(&format!("show {cap}"))["outstanding"] == 0).then_some(())
+    });
 }
 
 #[test]
@@ -230,7 +235,7 @@ fn another_boot_id_in_a_container_proves_no_run_dead() {
     let cap = strand_units(&admin, &mut serve_after(&sandbox, &admin, &container("one")));
     let _second = serve_after(&sandbox, &admin, &container("two"));
     let view = admin.json(&format!("show {cap}"));
-    assert!(view["outstanding"] != 0 && view["forfeited"] == 0, "{view}");
+    assert!(!view["held_by"][0].is_null() && view["forfeited"] == 0, "{view}");
 }
 
 /// Serves with a host name and mounts of its own, which `script` first changes.
@@ -249,7 +254,7 @@ fn strand_units(admin: &Device, peer: &mut Process) -> String {
         kill_process(peer.pid(), Signal::STOP).unwrap();
         // A report that it had already sent commits before this does.
         admin.ok("grant reel --to admin --reads 1");
-        (admin.json(&format!("show {cap}"))["outstanding"] != 0).then_some(())
+        (admin.json(&format!("show {cap}"))["held_by"][0]["units"].as_u64() > Some(0)).then_some(())
     });
     peer.kill();
     cap

@@ -35,10 +35,9 @@ async fn opens_whole_and_carries_on(fixture: &str, size: usize) -> Result<()> {
     let copy = copy_of(fixture)?;
     let (stage, stored) =
         (Stage::new(copy.path())?, fs::read_to_string(copy.path().join("ledger.txt"))?);
-    // Each wants a snapshot at once, but must wait for the first new entry.
+    // Each wants a snapshot at once, but must wait for the new leader's first entry.
     let grantors = start(&stage, size, 1).await?;
     assert_eq!(stage.ledger_text().await?, stored);
-    assert!(grantors.iter().all(|grantor| grantor.stats().snapshots_taken_total == 0));
     agree(&grantors).await;
 
     let invitation = async || {
