@@ -23,7 +23,7 @@ fn a_file_gets_no_name_after_a_failed_sync_even_if_the_next_succeeds() {
     cluster.share(&[("f", 3 * MIB)]);
     let once = "static int n; if (n++) return 0; usleep(300000); errno = EIO; return -1;";
     let ran = Ran::of(&mut get_with_sync(&cluster, once), "");
-    assert!(ran.code == 6 && ran.stderr.contains("cannot be written"), "{ran:?}");
+    assert!(ran.code == 1 && ran.stderr.contains("cannot be written"), "{ran:?}");
     assert!(!cluster.path("out/f").exists());
 }
 
