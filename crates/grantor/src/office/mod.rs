@@ -124,6 +124,9 @@ impl Office {
                     Some(follower) => term.via.insert((batch.run, by), follower),
                     None => term.via.remove(&(batch.run, by)),
                 };
+            } else if let Some((_, notice)) = term.out.pop() {
+                // A stale batch says nothing about where its run is now.
+                self.send(via, by, term.position, notice);
             }
             let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
             self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
@@ -219,15 +222,9 @@ impl Office {
         let now = Instant::now();
         let was_due_at = term.due_at(now);
         let result = action(term);
-        let position = term.position;
         for (device, notice) in term.out.drain(..) {
-            match (term.via.get(&(notice.run, device)), notice.run) {
-                (None, _) => self.attached.deliver(device, position, notice),
-                (Some(follower), run) => {
-                    let frame = postcard::to_stdvec(&FromGrantor::Notice { position, notice });
-                    self.notices.push(*follower, device, run, frame.unwrap_or_default().into());
-                }
-            }
+            let via = term.via.get(&(notice.run, device)).copied();
+            self.send(via, device, term.position, notice);
         }
         // Timers are coarse, so an arrival also sends what has fallen due.
         let due_at = term.due_at(now);
@@ -235,6 +232,13 @@ impl Office {
             self.due.notify_one();
         }
         Some(result)
+    }
+
+    fn send(&self, via: Option<DeviceId>, to: DeviceId, position: Position, notice: Notice) {
+        let Some(follower) = via else { return self.attached.deliver(to, position, notice) };
+        let (run, message) = (notice.run, FromGrantor::Notice { position, notice });
+        let frame = postcard::to_stdvec(&message).expect("a notice is plain data");
+        self.notices.push(follower, to, run, frame.into());
     }
 
     fn hand_to(&self, holder: Holder) {

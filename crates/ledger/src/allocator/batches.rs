@@ -35,12 +35,12 @@ struct Reporter {
 
 impl Allocator {
     /// Takes in a batch that `by` sent, and appends the notices that can leave at once. Returns
-    /// `false` for a batch that is repeated or overtaken, which changes nothing and gets no answer.
+    /// `false` for a batch that is repeated, overtaken or for another epoch, which changes nothing.
     pub fn refill(&mut self, by: DeviceId, batch: &Batch, out: &mut Out) -> bool {
         let (id, epoch) = (batch.run, self.epoch());
         if batch.epoch != epoch {
             out.push((by, Notice { run: id, epoch, ..Notice::default() }));
-            return true;
+            return false;
         }
         let Some(run) = self.ledger.run_of(by, id) else {
             self.outbox.tell_ended(by, id);
