@@ -72,6 +72,8 @@ impl Ledger {
         self.record(self.row_about(call, AuditAction::Revoked, top, outstanding));
         let revoked = self.caps.revoke_tree(top);
         for &slot in &revoked {
+            // Credit of no units is not outstanding, so the search above passed it by.
+            self.return_credit(slot, call.effects);
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());

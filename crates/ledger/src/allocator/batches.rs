@@ -85,7 +85,7 @@ impl Allocator {
         let advance = advance.map(|lines| self.dispenser.seal(epoch, id, batch.sequence, lines));
         let answers = Some(batch.sequence);
         let answer = Notice { run: id, answers, follows, advance, updates, ..Notice::default() };
-        self.outbox.send(answer, out);
+        self.outbox.send(answer, 0, out);
         self.follow_up(out);
         true
     }
@@ -178,13 +178,16 @@ impl Allocator {
     /// Logs what the line has settled. Fails if its totals are impossible, or there is no room for it.
     fn book(&mut self, reporter: &Reporter, wish: &Wish) -> bool {
         let Wish { line, reported, .. } = *wish;
+        if reported.settled() > MAX_TOTAL {
+            return false;
+        }
         let Some(at) = self.ledger.find_line(line) else {
             let open = self.ledger.caps[line.leaf].lines().iter().map(|open| open.run);
             let parked = self.parking.lines_of(line.leaf).filter(|parked| parked.run == line.run);
             let lines = open.filter(|run| *run == line.run).count()
                 + parked.filter(|parked| self.ledger.find_line(*parked).is_none()).count();
             let has_room = reporter.may_open && lines < LINES_PER_RUN;
-            return reported.settled() <= MAX_TOTAL && (self.parking.renew(wish) || has_room);
+            return self.parking.renew(wish) || has_room;
         };
         let known = self.ledger.line(at).totals;
         let (served, returned) = (reported.served, reported.returned);

@@ -170,14 +170,14 @@ impl Allocator {
         for (run, share) in std::mem::take(&mut self.effects.dismissed) {
             let Found::At(slot) = self.ledger.runs.find(run) else { continue };
             let mut lines = BTreeSet::from_iter(self.ledger.lines_of(slot));
-            lines.extend(self.parking.lines_where(|parked| parked.run == run));
+            lines.extend(self.parking.lines_of_run(run));
             let cap = |line: &LineKey| &self.ledger.caps[line.leaf];
             lines.retain(|line| cap(line).share == share && !cap(line).is_revoked());
             self.turn_away(lines, Verdict::NotAppointed);
         }
         for run in std::mem::take(&mut self.effects.superseded) {
             self.outbox.after_commit(run).status = RunStatus::Superseded;
-            for line in self.parking.lines_where(|parked| parked.run == run) {
+            for line in self.parking.lines_of_run(run) {
                 self.parking.remove(line);
             }
         }

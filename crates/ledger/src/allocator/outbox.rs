@@ -8,6 +8,7 @@ use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
 use countdown_model::{DeviceId, RunId};
 use foldhash::fast::FixedState;
 
+use crate::query::{ANSWER_BYTES, encoded_size};
 use crate::steps::{Step, Steps};
 
 /// An entry is closed at this size, and a larger step travels alone.
@@ -104,7 +105,7 @@ impl Outbox {
 
     /// What `run` will be told once all that was decided so far is committed.
     pub fn after_commit(&mut self, run: RunId) -> &mut Word {
-        self.count(1);
+        self.count(size_of::<Update>());
         self.open().words.entry(run).or_default()
     }
 
@@ -122,22 +123,31 @@ impl Outbox {
         self.open().removals = Some(removals);
     }
 
-    /// Sends `notice`, with the fields filled in that every notice has.
-    pub fn send(&mut self, notice: Notice, out: &mut Out) {
-        let Some(to) = self.runs.get_mut(&notice.run) else { return };
-        to.serial += 1;
-        let (epoch, removals) = (self.epoch, self.removals);
-        let (serial, logged) = (to.serial, to.logged);
-        out.push((to.device, Notice { epoch, serial, logged, removals, ..notice }));
+    /// Sends `notice`, with the fields filled in that every notice has. Updates that do not fit it
+    /// follow in further notices. The last says that the run's batches up to `logged` are committed.
+    pub fn send(&mut self, mut notice: Notice, logged: u64, out: &mut Out) {
+        let (run, epoch, removals) = (notice.run, self.epoch, self.removals);
+        let Some(to) = self.runs.get_mut(&run) else { return };
+        loop {
+            let rest = notice.updates.split_off(fitting(&notice.updates));
+            to.serial += 1;
+            to.logged = if rest.is_empty() { to.logged.max(logged) } else { to.logged };
+            let (serial, logged) = (to.serial, to.logged);
+            out.push((to.device, Notice { epoch, serial, logged, removals, ..notice }));
+            if rest.is_empty() {
+                return;
+            }
+            notice = Notice { run, updates: rest, ..Notice::default() };
+        }
     }
 
     /// Sends the updates that need no commit.
     pub fn flush(&mut self, out: &mut Out) {
         let mut early = std::mem::take(&mut self.early);
         early.sort_by_key(|(run, _)| *run);
-        for of_run in early.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(BATCH_LINES)) {
+        for of_run in early.chunk_by(|a, b| a.0 == b.0) {
             let updates = of_run.iter().map(|(_, update)| update.clone()).collect();
-            self.send(Notice { run: of_run[0].0, updates, ..Notice::default() }, out);
+            self.send(Notice { run: of_run[0].0, updates, ..Notice::default() }, 0, out);
         }
     }
 
@@ -161,14 +171,11 @@ impl Outbox {
             self.removals = removals;
             self.runs.keys().for_each(|run| words.entry(*run).or_default().confirm = true);
         }
-        for (run, Word { logged, confirm, status, mut updates }) in words {
-            while updates.len() > BATCH_LINES {
-                let updates = updates.drain(..BATCH_LINES).collect();
-                self.send(Notice { run, updates, ..Notice::default() }, out);
-            }
-            self.runs.entry(run).and_modify(|to| to.logged = to.logged.max(logged));
+        for (run, Word { logged, confirm, status, updates }) in words {
             if confirm || status > RunStatus::Serving || !updates.is_empty() {
-                self.send(Notice { run, status, updates, ..Notice::default() }, out);
+                self.send(Notice { run, status, updates, ..Notice::default() }, logged, out);
+            } else {
+                self.runs.entry(run).and_modify(|to| to.logged = to.logged.max(logged));
             }
         }
         let status = RunStatus::Ended;
@@ -188,4 +195,14 @@ impl Outbox {
         self.open().bytes += bytes;
         self.uncommitted_bytes += bytes;
     }
+}
+
+/// How many of `updates` one notice can carry. Only terms are large, and one set always fits.
+fn fitting(updates: &[Update]) -> usize {
+    let mut bytes = 0;
+    let fits = |update: &&Update| {
+        bytes += update.terms.as_ref().map_or(0, encoded_size);
+        bytes <= ANSWER_BYTES
+    };
+    updates.iter().take(BATCH_LINES).take_while(fits).count().max(updates.len().min(1))
 }

@@ -75,11 +75,10 @@ impl Parking {
         self.queues == queued.collect() && self.by_run == by_run && self.count == self.all().count()
     }
 
-    /// Oldest first.
-    pub fn lines_where(&self, is_it: impl Fn(&Wish) -> bool) -> Vec<LineKey> {
-        let all = self.all().filter(|parked| is_it(&parked.wish));
-        let by_ticket: BTreeMap<_, _> = all.map(|it| (it.ticket, it.wish.line)).collect();
-        by_ticket.into_values().collect()
+    /// In no order. It searches only if the run has any.
+    pub fn lines_of_run(&self, run: RunId) -> Vec<LineKey> {
+        let lines = self.all().filter(|parked| parked.wish.run == run);
+        lines.take(self.count_of(run)).map(|parked| parked.wish.line).collect()
     }
 
     pub fn wish(&self, line: LineKey) -> Option<Wish> {

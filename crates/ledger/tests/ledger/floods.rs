@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, Issue};
 use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
 use countdown_model::refill::{Report, Verdict};
-use countdown_model::{CapId, Refusal, Scope};
+use countdown_model::{CapId, Refusal, Scope, limits};
 
 use crate::world::{World, bytes, grant, issue, key, name, report, scope};
 
@@ -145,4 +145,22 @@ fn a_flooders_rows_outlast_its_flood_if_reads_were_served_under_them() {
         (Revoked, above, 0, shot()),
     ];
     assert_eq!(kept, expected);
+}
+
+#[test]
+fn terms_that_would_overfill_a_frame_come_in_several_notices() {
+    let mut world = World { checked: false, ..World::new() };
+    let root = roomy_grant(&mut world, "bob");
+    let caps = world.issued("bob", delegation(root, &["bob"; 20], Some(large_scope(0))));
+    let reader = Some(Box::new(key("bob")));
+    let reports = caps.iter().map(|cap| Report { reader: reader.clone(), ..report(*cap, 0, 0, 1) });
+    let batch = world.next_batch(world.runs["p0"], reports.collect());
+    world.apply("p0", &batch);
+    let mut told = 0;
+    for (_, notice) in &world.out {
+        assert!(postcard::to_stdvec(notice).unwrap().len() < limits::FRAME_BYTES);
+        told += notice.updates.iter().filter(|update| update.terms.is_some()).count();
+        assert_eq!(notice.logged == batch.sequence, told == caps.len());
+    }
+    assert_eq!(told, caps.len());
 }

@@ -1,5 +1,6 @@
 //! Stories for each rule of the ledger, and random histories.
 
+mod advances;
 mod backlogs;
 mod capabilities;
 mod copies;
@@ -8,6 +9,8 @@ mod floods;
 mod histories;
 mod liars;
 mod owners;
+mod peer;
+mod policies;
 mod quotas;
 mod refills;
 mod routes;

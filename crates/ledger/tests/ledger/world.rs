@@ -62,10 +62,21 @@ pub fn remove(device: &str, destroyed: bool) -> Command {
     Command::RemoveDevice { name: name(device), destroyed, heir: None }
 }
 
+pub fn start(peer: &str, previous: Option<RunId>, location: RunLocation) -> Command {
+    Command::StartRun { previous, location, address: format!("{peer}:1") }
+}
+
 /// A report on line 1 that wants no spare units. It knows of no grant, so the leader names the total.
 pub fn report(cap: CapId, served: u64, returned: u64, need: u64) -> Report {
     let totals = LineTotals { granted: 0, served, returned };
     Report { cap, line: 1, totals, need, want: need, reader: None }
+}
+
+pub fn view(ledger: &Ledger, cap: CapId) -> CapView {
+    match ledger.query(key("admin"), &Query::Capability(cap)) {
+        Ok(Answer::Capability(view)) => *view,
+        other => panic!("{other:?}"),
+    }
 }
 
 pub fn bytes(ledger: &Ledger) -> Vec<u8> {
@@ -113,6 +124,19 @@ impl World {
         }
     }
 
+    /// Elects a new leader, and returns the deposed one. Its uncommitted entries reach the replica
+    /// too late to count.
+    pub fn elect(&mut self) -> Allocator {
+        self.propose();
+        self.position += 1;
+        self.ledger.begin_epoch(self.position, [self.position as u8; 32]);
+        let leader = Allocator::new(self.ledger.clone());
+        let deposed = std::mem::replace(&mut self.leader, leader);
+        self.uncommitted.drain(..).for_each(|steps| self.ledger.replay(&steps).unwrap());
+        self.check();
+        deposed
+    }
+
     pub fn admit(&mut self, device: &str) {
         self.ok("admin", invite(device));
         self.ok(device, Command::Join { secret: key(device).0 });
@@ -125,8 +149,7 @@ impl World {
     }
 
     pub fn start(&mut self, peer: &str, location: RunLocation) -> Result<RunId, Refusal> {
-        let (previous, address) = (self.runs.get(peer).copied(), format!("{peer}:1"));
-        let done = self.ask(peer, Command::StartRun { previous, location, address })?;
+        let done = self.ask(peer, start(peer, self.runs.get(peer).copied(), location))?;
         let Done::Started(run) = done else { panic!("{done:?}") };
         self.runs.insert(peer.into(), run);
         Ok(run)
@@ -193,10 +216,7 @@ impl World {
     }
 
     pub fn show(&self, cap: CapId) -> CapView {
-        match self.query("admin", Query::Capability(cap)) {
-            Ok(Answer::Capability(view)) => *view,
-            other => panic!("{other:?}"),
-        }
+        view(&self.ledger, cap)
     }
 
     /// Gives the leader a batch, and commits what it decides.

@@ -1,0 +1,94 @@
+//! The commands of a history, and what their issuers learn once those have committed.
+
+use countdown_model::command::{Command, Done, Issue};
+use countdown_model::{CapId, Scope};
+
+use super::History;
+use super::events::Order;
+use crate::world::*;
+
+/// What the issuers and the peers know of a capability.
+pub struct Known {
+    pub id: CapId,
+    pub parent: Option<usize>,
+    pub count: u64,
+    /// Under it and all derived from it.
+    pub served: u64,
+    /// The most that `served` may reach, by the receipt of its revocation.
+    pub bound: Option<u64>,
+}
+
+/// A command's result, which waits for the entry `serial`.
+pub struct Pending {
+    pub serial: u64,
+    order: Order,
+    /// The capability that the order names.
+    at: usize,
+    done: Done,
+}
+
+impl History {
+    pub(super) fn submit(&mut self, order: Order) {
+        let at = match order {
+            Order::Delegate { parent: cap, .. }
+            | Order::TopUp { cap, .. }
+            | Order::Renew { cap }
+            | Order::Revoke { cap } => cap % self.caps.len(),
+            Order::Grant { .. } | Order::Reappoint { .. } => 0,
+        };
+        let cap = self.caps.get(at).map(|known| known.id).unwrap_or_default();
+        let (by, command) = match order {
+            Order::Grant { reads } => {
+                ("owner", grant(Issue { leaves: Some(6), ..issue(&["ann"], reads) }))
+            }
+            Order::Delegate { reads, pooled, .. } => {
+                ("ann", Command::Delegate { parent: cap, issue: issue(&["ann"], reads), pooled })
+            }
+            Order::TopUp { reads, .. } => ("owner", Command::TopUp { cap, reads }),
+            Order::Renew { .. } => ("owner", Command::Renew { cap }),
+            Order::Revoke { .. } => ("owner", Command::Revoke { cap }),
+            Order::Reappoint { peer } => {
+                let (share, peer) = (name("reel"), name(PEERS[peer.index(PEERS.len())]));
+                let dismiss = Command::Dismiss { share: share.clone(), peer: peer.clone() };
+                self.world.submit("owner", self.world.next_request(), dismiss).1.unwrap();
+                ("owner", Command::Appoint { share, peer, scope: Scope::everything() })
+            }
+        };
+        let leak = (at < self.caps.len()).then(|| view(self.world.leader.ledger(), cap).worst_leak);
+        let (serial, result) = self.world.submit(by, self.world.next_request(), command);
+        let done = match (&order, result) {
+            (Order::Delegate { .. } | Order::TopUp { .. } | Order::Renew { .. }, Err(_)) => return,
+            (_, result) => result.unwrap(),
+        };
+        if let Done::Revoked(receipt) = &done {
+            assert!(Some(receipt.outstanding) <= leak);
+        }
+        self.pending.push_back(Pending { serial, order, at, done });
+    }
+
+    pub(super) fn acknowledge(&mut self, Pending { order, at, done, .. }: Pending) {
+        match (order, done) {
+            (Order::Grant { reads }, Done::Issued(ids)) => self.note(ids[0], None, reads),
+            (Order::Delegate { reads, .. }, Done::Issued(ids)) => {
+                self.note(ids[0], Some(at), reads)
+            }
+            (Order::TopUp { reads, .. }, _) => self.caps[at].count += reads,
+            (_, Done::Renewed { cap, receipt }) => {
+                let old = &mut self.caps[at];
+                old.bound = Some(old.served + receipt.outstanding);
+                let (parent, count) = (old.parent, self.world.show(cap).units.granted);
+                assert!(old.served + count <= old.count);
+                self.note(cap, parent, count);
+            }
+            (_, Done::Revoked(receipt)) => {
+                let known = &mut self.caps[at];
+                known.bound.get_or_insert(known.served + receipt.outstanding);
+            }
+            (_, done) => assert_eq!(done, Done::Ok),
+        }
+    }
+
+    fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {
+        self.caps.push(Known { id, parent, count, served: 0, bound: None });
+    }
+}

@@ -1,0 +1,79 @@
+//! A run that keeps the protocol's rules for totals and advances, and has no policy.
+
+use std::collections::BTreeMap;
+
+use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Notice, Report};
+use countdown_model::{CapId, LineId, RunId};
+
+/// It heeds no verdict, so it can spend all that it ever gets.
+pub struct Peer {
+    pub name: &'static str,
+    pub run: RunId,
+    pub epoch: Epoch,
+    pub sequence: u64,
+    /// One line for each capability.
+    pub lines: BTreeMap<CapId, LineTotals>,
+    /// Advances that are not known to be logged.
+    pub advances: Vec<(Epoch, Advance)>,
+    serial: u64,
+}
+
+const LINE: LineId = 1;
+
+impl Peer {
+    pub fn new(name: &'static str, run: RunId) -> Self {
+        let (epoch, sequence, serial, lines, advances) = Default::default();
+        Self { name, run, epoch, sequence, serial, lines, advances }
+    }
+
+    pub fn unspent(&self, cap: CapId) -> u64 {
+        self.lines.get(&cap).map_or(0, |line| line.held())
+    }
+
+    /// Returns how many of `reads` it had units for.
+    pub fn serve(&mut self, cap: CapId, reads: u64) -> u64 {
+        let line = self.lines.entry(cap).or_default();
+        let served = reads.min(line.held());
+        line.served += served;
+        served
+    }
+
+    pub fn give_back(&mut self, cap: CapId) {
+        let line = self.lines.entry(cap).or_default();
+        line.returned += line.held();
+    }
+
+    /// A report that needs `more` units, and would like `spare` ones on top.
+    pub fn report(&mut self, cap: CapId, more: u64, spare: u64) -> Report {
+        let totals = *self.lines.entry(cap).or_default();
+        let need = totals.granted + more;
+        Report { cap, line: LINE, totals, need, want: need + spare, reader: None }
+    }
+
+    pub fn batch(&mut self, reports: Vec<Report>) -> Batch {
+        self.sequence += 1;
+        let Self { run, epoch, sequence, .. } = *self;
+        let earlier = self.advances.iter().filter(|(of, _)| *of < epoch);
+        let claims = earlier.map(|(_, advance)| advance.clone()).collect();
+        Batch { run, epoch, sequence, near: true, confirm: false, claims, reports }
+    }
+
+    pub fn hear(&mut self, notice: &Notice) {
+        if notice.run != self.run || (notice.epoch, notice.serial) <= (self.epoch, self.serial) {
+            return;
+        }
+        (self.epoch, self.serial) = (notice.epoch, notice.serial);
+        self.advances.retain(|(_, advance)| advance.sequence > notice.logged);
+        self.advances.extend(notice.advance.clone().map(|advance| (notice.epoch, advance)));
+        for part in notice.advance.iter().flat_map(|advance| &advance.lines) {
+            let line = self.lines.get_mut(&part.cap).expect("a known line");
+            if line.granted == part.before.granted {
+                line.granted += u64::from(part.units);
+            }
+        }
+        for update in &notice.updates {
+            let line = self.lines.get_mut(&update.cap).expect("a known line");
+            line.granted = line.granted.max(update.granted);
+        }
+    }
+}
