@@ -233,7 +233,7 @@ fn an_upgrade_ends_the_access_that_format_2_left_alive_and_keeps_its_names() {
     let stored = include_bytes!("stored/removed-owner.ledger");
     let ledger = Upgradable::read_from(&stored[..]).unwrap().upgrade().clone();
     ledger.check().unwrap();
-    let mut world = World { ledger, position: 1_000, ..World::new() };
+    let mut world = World { position: 1_000, ..World::on(ledger) };
     let issued =
         [rows(&world, AuditAction::Granted), rows(&world, AuditAction::Delegated)].concat();
     let live = issued.iter().filter(|(_, cap)| world.show(cap.unwrap()).state == CapState::Live);
