@@ -12,6 +12,7 @@ use foldhash::fast::FixedState;
 use crate::account::Account;
 use crate::exchange::{Exchange, Heard, Urgency};
 use crate::line::Line;
+use crate::stats::Via;
 use crate::{BudgetStats, Time};
 
 const MAX_LINES: usize = 1 << 18;
@@ -270,15 +271,15 @@ impl<W> Budget<W> {
         let kept = self.exchange.keep(advance);
         for part in &advance.lines {
             let mut taken = false;
-            self.add_units(now, part.cap, part.line, |it| taken = kept && it.take_advance(part));
-            self.stats.advances += u64::from(taken);
+            let take = |account: &mut Account| taken = kept && account.take_advance(part);
+            self.add_units(now, part.cap, part.line, Via::Advance, take);
             self.change(now, part.line, |line| (!taken).then(|| line.on_missed_grant()));
         }
     }
 
     fn take_update(&mut self, now: Time, update: Update) {
         let (cap, id) = (update.cap, update.line);
-        let Some(line) = self.add_units(now, cap, id, |account| account.credit(update.granted))
+        let Some(line) = self.add_units(now, cap, id, Via::Log, |it| it.credit(update.granted))
         else {
             return;
         };
@@ -298,16 +299,16 @@ impl<W> Budget<W> {
         now: Time,
         cap: CapId,
         id: LineId,
+        via: Via,
         add: impl FnOnce(&mut Account),
     ) -> Option<&mut Line<W>> {
         let line = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap)?;
         let before = line.account.totals().granted;
         add(&mut line.account);
         if line.account.totals().granted > before {
-            self.stats.refills += 1;
-            if let Some((since, _)) = line.waiters.front() {
-                self.stats.refill_wait.record(now.saturating_sub(*since));
-            }
+            let reads = line.account.free().min(line.waiters.len() as u64);
+            let wait = line.waiters.front().map(|(since, _)| now.saturating_sub(*since));
+            self.stats.on_refill(via, reads, wait);
             if self.closed.is_none() && !self.revoked.iter().any(|set| set.contains(&cap)) {
                 line.on_units(now);
             }

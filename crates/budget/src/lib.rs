@@ -18,7 +18,9 @@ mod line;
 mod stats;
 mod stock;
 
+pub use account::Account;
 pub use cache::{Budget, Leaf, Taken, Unit};
+pub use exchange::{Exchange, Heard};
 pub use stats::{BudgetStats, Histogram};
 
 /// Time since any fixed instant.

@@ -22,6 +22,33 @@ pub struct BudgetStats {
     pub batches: u64,
     /// From need to usable budget, for each refill that a read waited for.
     pub refill_wait: Histogram,
+    /// Those of the waits that ended with an advance.
+    pub advance_wait: Histogram,
+    /// Reads that waited, and got their unit from an advance or from a logged refill.
+    pub waited_for_advance: u64,
+    pub waited_for_log: u64,
+}
+
+/// How units came from the leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Via {
+    Advance,
+    Log,
+}
+
+impl BudgetStats {
+    /// Counts a refill that ends the wait of `reads` reads, the oldest of which waited for `wait`.
+    pub(crate) fn on_refill(&mut self, via: Via, reads: u64, wait: Option<Duration>) {
+        self.refills += 1;
+        wait.inspect(|wait| self.refill_wait.record(*wait));
+        if via == Via::Advance {
+            self.advances += 1;
+            self.waited_for_advance += reads;
+            wait.inspect(|wait| self.advance_wait.record(*wait));
+        } else {
+            self.waited_for_log += reads;
+        }
+    }
 }
 
 /// Counts of durations. Each key is its bucket's upper bound in microseconds, at most 1/16 too high.
