@@ -1,7 +1,7 @@
 //! Committed refills a second on one hot pooled capability, and what disturbs them.
 //!
 //! Each of 200 registered peers keeps lines for its share of 5,000 leaves. A refill reports all of
-//! a line's units as served and asks for more; it counts once the answer grants at least one.
+//! a line's units as served and asks for more; it counts once those have come.
 
 mod asker;
 pub mod crowd;
@@ -52,6 +52,9 @@ pub struct Args {
     /// Batches that a peer may leave unanswered
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     in_flight: u8,
+    /// Let the peers take advances, and count those too
+    #[arg(long)]
+    advances: bool,
     /// Further live capabilities, which nobody reads
     #[arg(long, value_name = "N", default_value_t = 0)]
     capabilities: u32,
@@ -108,10 +111,10 @@ async fn measure(args: &Args) -> Result<()> {
         let stride = peers.len() / SPREAD;
         let own = hot.leaves.iter().skip(index % stride).step_by(stride).copied().collect();
         let link = bed.cast.link(name.as_str(), &bed.roster);
-        let mut asker = Asker::register(link, own, args.in_flight.into()).await?;
+        let mut asker = Asker::register(link, own, args.in_flight.into(), args.advances).await?;
         let held =
             doomed.iter().flat_map(|tree| tree.leaves.iter().skip(index).step_by(peers.len()));
-        asker.hold(&held.copied().collect::<Vec<_>>()).await;
+        asker.hold(&held.copied().collect::<Vec<_>>()).await?;
         Ok(asker)
     }))
     .await?;
@@ -149,7 +152,7 @@ async fn measure(args: &Args) -> Result<()> {
 }
 
 fn print_figures(outcome: &Outcome, span: Span, busy: &[f64], memory: &[u64]) {
-    let Outcome { waits, batches, empty, moves, .. } = outcome;
+    let Outcome { waits, advances, batches, empty, moves, .. } = outcome;
     let (grantors, load) = (&busy[..GRANTORS], busy[GRANTORS]);
     println!("cores busy: grantors {grantors:.2?}, load {load:.2}; peak MiB {memory:?}");
     let batches = *batches as f64 / span.seconds();
@@ -157,7 +160,8 @@ fn print_figures(outcome: &Outcome, span: Span, busy: &[f64], memory: &[u64]) {
     let longest = waits.longest_ms();
     println!("{batches:.0} batches/s cpu_us_each={cost:.1} moves={moves} longest_ms={longest:.1}");
     let rate = waits.count() as f64 / span.seconds();
-    println!("{rate:.0} refills/s {} granted_nothing={empty}", waits.percentiles());
+    let (waits, advances) = (waits.percentiles(), *advances as f64 / span.seconds());
+    println!("{rate:.0} refills/s {waits} granted_nothing={empty} advances_per_s={advances:.0}");
 }
 
 impl Lender {
