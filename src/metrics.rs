@@ -85,6 +85,10 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
     figures["is_leader"] = json!(stats.status.role == Role::Leader);
     figures["is_recovering"] = json!(stats.status.role == Role::Recovering);
     figures["ledger_differs"] = json!(stats.status.ledger_differs);
+    // Dashboards know this figure by its name among the ledger's, too.
+    if let Some(ledger) = figures["ledger"].as_object_mut() {
+        ledger.insert("parked".into(), json!(stats.parked));
+    }
     figures["term"] = json!(stats.status.term);
     figures["applied"] = json!(stats.status.applied);
     write_figures(&mut page, "countdown_grantor", &figures);
@@ -98,6 +102,9 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
         "waited_total": stats.budget.waited,
         "timed_out_total": stats.budget.timed_out,
         "refills_total": stats.budget.refills,
+        "advances_total": stats.budget.advances,
+        "waited_for_advance_total": stats.budget.waited_for_advance,
+        "waited_for_log_total": stats.budget.waited_for_log,
         "refill_batches_total": stats.budget.batches,
         "refused_total": stats.refused,
         "sent_bytes_total": stats.bytes_sent,
@@ -108,6 +115,7 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
     let mut page = String::new();
     write_figures(&mut page, "countdown_peer", &figures);
     write_histogram(&mut page, "countdown_peer_refill_wait_seconds", &stats.budget.refill_wait);
+    write_histogram(&mut page, "countdown_peer_advance_wait_seconds", &stats.budget.advance_wait);
     page
 }
 

@@ -98,6 +98,11 @@ fn metrics_count_reads_and_health_follows_the_majority() {
 
     assert!(get(&peer, "/metrics").contains("\ncountdown_peer_served_total 1\n"));
     assert!(get(&peer, "/metrics").contains("countdown_peer_refill_wait_seconds_count 1\n"));
+    assert!(get(&peer, "/metrics").contains("\ncountdown_peer_waited_for_log_total 1\n"));
+    assert!(get(&peer, "/metrics").contains("countdown_peer_advance_wait_seconds_count 0\n"));
+    for name in ["advances_total", "parked", "ledger_parked"] {
+        assert!(get(&grantor, "/metrics").contains(&format!("\ncountdown_grantor_{name} 0\n")));
+    }
     assert!(get(&grantor, "/metrics").contains("# TYPE countdown_grantor_commands_total counter"));
     let health_becomes = |status: &str| {
         for address in [&grantor, &peer] {
