@@ -37,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--out", type=Path, required=True, help="for summaries, logs and the report")
     add("--faults", help="cuts and crashes to apply, as the lab's --faults lists them")
     add("--seed", help="instead of the scenario's own")
+    add("--fsync-ms", help="instead of the scenario's own")
+    add("--control", action="store_true", help="also play against plain range servers")
     add("--packets", type=int, help="that a grantor's machine passes in a second [default: any]")
     add("--weight", type=int, default=1, help="how many of those a device's packet stands for")
     add("--delay-us", type=int, default=500, help="that each takes on top [default: 500]")
@@ -167,6 +169,7 @@ def steps_of(
 def play(args: argparse.Namespace, scratch: str) -> int:
     lab, story = str(args.programs / "countdown-lab"), [args.scenario, "--size", "full"]
     story += ["--seed", args.seed] if args.seed else []
+    story += ["--fsync-ms", args.fsync_ms] if args.fsync_ms else []
     story += ["--faults", args.faults] if args.faults else []
     plan = subprocess.run([lab, "plan", *story], stdout=subprocess.PIPE, text=True)
     if plan.returncode != 0:
@@ -181,6 +184,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     start = int(time.time()) + args.lead
     command = [lab, "run", *story, "--start", str(start), "--out", str(args.out)]
     command += ["--scratch", scratch, "--hosts", ",".join(host.address for host in hosts)]
+    command += ["--control"] if args.control else []
 
     faults = tomllib.loads(Path(args.faults).read_text())["faults"] if args.faults else []
     find = partial(find_hosts, hosts=hosts, groups=groups)

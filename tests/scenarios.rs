@@ -187,7 +187,20 @@ fn an_unknown_key_is_an_error_that_names_it() {
 }
 
 #[test]
-fn the_refill_benchmark_ends_with_its_figure() {
+fn a_run_measures_its_round_trip_its_syncs_and_the_plain_server() {
+    let bench = Bench::new();
+    let mut run = bench.lab("run", &short("studio"));
+    let output = run.args(["--fsync-ms=7", "--control", "--control-for=4"]).output().unwrap();
+    let report = bench.sound_report(&output);
+    assert!(report["round_trip_ms"]["count"].as_u64() > Some(0));
+    assert!(report["sync_ms"]["p50"].as_f64() >= Some(7.0));
+    assert!(report["refills"]["logged"]["wait_ms"]["p50"].as_f64() >= Some(7.0));
+    assert!(report["times_control"].is_object());
+}
+
+/// Returns the refills a second, and how many of them were advances. The benchmark itself fails
+/// unless every refill comes, and the ledger's count equals the peers'.
+fn bench_refills(options: &str) -> (u64, u64) {
     let bench = Bench::new();
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let cores =
@@ -195,12 +208,24 @@ fn the_refill_benchmark_ends_with_its_figure() {
     let mut command = Command::new(env!("CARGO_BIN_EXE_countdown-lab"));
     command.args(["bench", "refill", "--grantor-cores", cores, "--cores", cores]);
     command.args(["--rate", "2000", "--seconds", "3"]).env("TMPDIR", bench.path("scratch"));
-    let output = command.stderr(Stdio::inherit()).output().unwrap();
+    let output =
+        command.args(options.split_whitespace()).stderr(Stdio::inherit()).output().unwrap();
     assert!(output.status.success());
     let text = String::from_utf8(output.stdout).unwrap();
     let last = text.lines().last().unwrap();
-    assert!(
-        last.split(' ').next().unwrap().parse::<u64>().unwrap() > 0 && last.contains(" p99_ms=")
-    );
-    assert!(bench.is_clean());
+    assert!(last.contains(" p99_ms=") && bench.is_clean());
+    let advances = last.rsplit_once(" advances_per_s=").unwrap().1;
+    (last.split(' ').next().unwrap().parse().unwrap(), advances.parse().unwrap())
+}
+
+#[test]
+fn the_refill_benchmark_ends_with_its_figure() {
+    let (refills, advances) = bench_refills("");
+    assert!(refills > 0 && advances == 0);
+}
+
+#[test]
+fn the_refill_benchmark_accounts_for_advances_across_a_change_of_leader() {
+    let (refills, advances) = bench_refills("--advances --leaves 1250 --peers 40 --fault kill");
+    assert!(refills >= advances && advances > 0);
 }

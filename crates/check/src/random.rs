@@ -41,6 +41,11 @@ impl Random {
         self.below(length as u64) as usize
     }
 
+    /// Even in `low..=high`.
+    pub fn within(&mut self, [low, high]: [u32; 2]) -> u32 {
+        low + self.below(u64::from(high - low) + 1) as u32
+    }
+
     pub fn exponential(&mut self, mean: f64) -> f64 {
         -mean * (1.0 - self.unit()).ln()
     }

@@ -30,6 +30,10 @@ pub struct Record {
     pub cpu: Cpu,
     /// How late the generator took up each scheduled read after the warm-up.
     pub lateness: Histogram,
+    /// Pings from serving peers' places to the leader, after the warm-up.
+    pub round_trips: Histogram,
+    /// Small durable writes on the grantors' disks, after the warm-up.
+    pub syncs: Histogram,
     /// Waits for the same schedule against a plain range server, if that was run.
     pub control: Option<Histogram>,
     /// Whatever the runner could not honour, or only approximated, in a sentence each.
@@ -181,10 +185,21 @@ pub struct RefillSample {
     pub peer: DeviceIndex,
     pub from: Micros,
     pub to: Micros,
-    /// Refills that brought at least one unit.
-    pub refills: u64,
     /// Messages to the grantors.
     pub batches: u64,
+    /// Refills that the leader answered at once, from committed credit.
+    pub advances: Refilled,
+    /// Refills that waited for the log.
+    pub logged: Refilled,
+}
+
+/// The refills of one kind in a [`RefillSample`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refilled {
+    /// Refills that brought at least one unit.
+    pub count: u64,
+    /// Reads that had waited for them.
+    pub reads: u64,
     /// Each wait from need to usable budget, with how often it occurred.
     pub waits: Vec<(Micros, u64)>,
 }
@@ -209,6 +224,8 @@ impl Record {
         self.gaps.append(&mut other.gaps);
         self.cpu += other.cpu;
         self.lateness.merge(&other.lateness);
+        self.round_trips.merge(&other.round_trips);
+        self.syncs.merge(&other.syncs);
         self.clock_error = self.clock_error.max(other.clock_error);
         if let Some(control) = other.control {
             self.control.get_or_insert_default().merge(&control);

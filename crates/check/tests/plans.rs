@@ -149,6 +149,54 @@ fn bursts_keep_the_mean_rate_and_a_surge_multiplies_it() {
 }
 
 #[test]
+fn a_range_of_bursts_draws_every_length_and_keeps_the_rate() {
+    let plan = with_agents("burst = [4, 16]", "");
+    let reads = all_reads(&plan);
+    let lengths: BTreeSet<usize> = reads.chunk_by(|a, b| a.at == b.at).map(<[_]>::len).collect();
+    assert_eq!(lengths, (4..=16).collect());
+    let due: f64 = plan.agents.iter().map(|agent| agent.rate * 9.5).sum();
+    assert!((reads.len() as f64 / due - 1.0).abs() < 0.05, "{} of {due}", reads.len());
+}
+
+#[test]
+fn a_range_of_runs_draws_every_length() {
+    let edits = [("per_shot = 3", "per_shot = 2000"), ("skew = 1.0", "skew = 0")];
+    let plan = plan(&[edits[0], edits[1], ("read_kib", "run = [5, 20], read_kib")], "");
+    let reads: Vec<_> = plan.reads(0).collect();
+    let runs = reads.chunk_by(|a, b| a.file == b.file).rev().skip(1);
+    assert_eq!(runs.map(<[_]>::len).collect::<BTreeSet<_>>(), (5..=20).collect());
+}
+
+#[test]
+fn a_range_that_is_empty_or_not_two_whole_numbers_is_an_error() {
+    for keys in
+        ["burst = [9, 4]", "burst = [0, 4]", "burst = [4]", "run = [1.5, 3]", "run = [1, 2, 3]"]
+    {
+        let error =
+            try_plan(&[("read_kib", &format!("{keys}, read_kib"))], "", Size::Small).unwrap_err();
+        assert!(
+            error.contains(&format!("agents[0].{}", keys.split(' ').next().unwrap())),
+            "{error}"
+        );
+    }
+}
+
+/// Figures compare across releases only while a seed draws the same reads.
+#[test]
+fn a_seed_draws_what_it_drew_in_earlier_releases() {
+    let sum = |keys| {
+        let reads = all_reads(&with_agents(keys, ""));
+        reads.iter().map(|it| it.at ^ it.offset ^ u64::from(it.file * it.length)).sum::<u64>()
+    };
+    let keys = [
+        "burst = 4, run = 5",
+        "burst = 3, in_step_ms = 9, pattern = 'heads', run = 2.5",
+        "pattern = 'stream', run = 30",
+    ];
+    assert_eq!(keys.map(sum), [213_465_522_349, 223_489_430_170, 214_361_327_003]);
+}
+
+#[test]
 fn agents_in_step_start_together_and_share_their_arrivals() {
     let plan = with_agents("in_step_ms = 5", "");
     let hundredth = |agent: u32| {

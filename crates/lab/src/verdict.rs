@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use countdown_check::record::Fault;
 use countdown_check::{Plan, Record, Report, Scenario, Size, Summary};
 
-const RECORD_HEADER: &[u8] = b"countdown record 1\n";
+const RECORD_HEADER: &[u8] = b"countdown record 2\n";
 
 /// What was, or is to be, played.
 #[derive(Debug, clap::Args)]
@@ -21,6 +21,9 @@ pub struct Story {
     /// In place of the file's own seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// In place of the file's own `fsync_ms`: milliseconds added to each of the grantors' syncs
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    fsync_ms: Option<f64>,
     /// Faults applied from outside the lab; the same list for every machine and for `merge`
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
@@ -55,6 +58,7 @@ impl Story {
         let draw = || {
             let mut scenario = Scenario::parse(&fs::read_to_string(&self.file)?, self.size)?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);
+            scenario.grantors.fsync_ms = self.fsync_ms.unwrap_or(scenario.grantors.fsync_ms);
             anyhow::Ok(Plan::draw(scenario)?)
         };
         draw().with_context(|| self.file.display().to_string())
@@ -70,7 +74,11 @@ impl Story {
     pub fn arguments(&self) -> Vec<OsString> {
         let size = if self.size == Size::Full { "--size=full" } else { "--size=small" };
         let seed = self.seed.map(|seed| format!("--seed={seed}").into());
-        seed.into_iter().chain([size.into(), "--".into(), self.file.clone().into()]).collect()
+        let fsync = self.fsync_ms.map(|ms| format!("--fsync-ms={ms}").into());
+        seed.into_iter()
+            .chain(fsync)
+            .chain([size.into(), "--".into(), self.file.clone().into()])
+            .collect()
     }
 
     /// The faults that every machine of many can know.
@@ -140,6 +148,11 @@ pub fn publish(report: &Report, out: &Path) -> Result<bool> {
     write(&out.join("report.html"), report.html())?;
     println!("{report}");
     Ok(report.passed())
+}
+
+fn milliseconds(text: &str) -> Result<f64, &'static str> {
+    let within = text.parse().ok().filter(|ms| (0.0..=60_000.0).contains(ms));
+    within.ok_or("expected a number from 0 to 60000")
 }
 
 fn write(file: &Path, contents: impl AsRef<[u8]>) -> Result<()> {

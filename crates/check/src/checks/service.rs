@@ -62,6 +62,7 @@ impl Run<'_> {
         let marks = &self.plan.scenario.pass.targets;
         let slowest =
             figures.wait_ms_by_group.iter().map(|(_, waits)| waits.p99).fold(0.0, f64::max);
+        let first_second = figures.first_second_ms.map_or(f64::INFINITY, |waits| waits.p99);
         let floors = [
             ("reads a second", marks.reads_a_second, figures.reads_per_s),
             ("refills a second", marks.refills_a_second, figures.refills.per_s),
@@ -70,6 +71,7 @@ impl Run<'_> {
             ("ms at p99", marks.wait_p99_ms, figures.wait_ms_up_to_64_kib.p99),
             ("ms at p99.9", marks.wait_p999_ms, figures.wait_ms_up_to_64_kib.p999),
             ("ms at p99 in the slowest group", marks.group_p99_ms, slowest),
+            ("ms at p99 in the first second", marks.first_second_p99_ms, first_second),
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),
             ("ms for a revocation at p99", marks.revoke_p99_ms, figures.revoke_wait_ms.p99),
         ];

@@ -7,6 +7,7 @@ use countdown_model::limits::OPERATION_BYTES;
 
 use super::{Agent, CapIndex, Plan, Spell};
 use crate::random::{Random, Sizes};
+use crate::scenario::Length;
 use crate::{Micros, NEVER, micros};
 
 /// The time and the size, before clipping, of each read of one agent.
@@ -15,7 +16,7 @@ pub(super) struct Arrivals<'a> {
     agent: &'a Agent,
     offline: &'a [Spell],
     end: f64,
-    burst: u32,
+    burst: (Length<u32>, Random),
     gaps: Random,
     sizes: (Sizes, Random),
     /// The time of the current burst, and how many of its reads are still to come.
@@ -61,20 +62,26 @@ impl Plan {
     pub(super) fn arrivals(&self, index: u32) -> Arrivals<'_> {
         let (agent, group) = (&self.agents[index as usize], self.agent_group(index));
         let seed = self.scenario.seed;
-        Arrivals {
+        // Agents in step share one sequence of bursts.
+        let stream = |own, shared| match group.in_step_ms {
+            Some(_) => Random::new(seed, shared, agent.group as u64),
+            None => Random::new(seed, own, index.into()),
+        };
+        let mut arrivals = Arrivals {
             agent,
             offline: &self.devices[agent.device as usize].offline,
             end: self.duration as f64,
-            burst: group.burst,
-            gaps: match group.in_step_ms {
-                Some(_) => Random::new(seed, "steps", agent.group as u64),
-                None => Random::new(seed, "gaps", index.into()),
-            },
+            burst: (group.burst, stream("bursts", "bursts in step")),
+            gaps: stream("gaps", "steps"),
             sizes: (Sizes::new(&group.read_kib), Random::new(seed, "sizes", index.into())),
             now: agent.start as f64,
-            left: if agent.rate > 0.0 { group.burst } else { 0 },
+            left: 0,
             pace: (0.0, 0.0),
+        };
+        if agent.rate > 0.0 {
+            arrivals.begin_burst();
         }
+        arrivals
     }
 
     /// The time and the cost of each read of an agent. Clipping can only make the cost lower.
@@ -140,7 +147,7 @@ impl Arrivals<'_> {
         let mut due = self.gaps.exponential(1.0);
         while self.now < self.end {
             if self.now >= self.pace.1 {
-                self.pace = (self.agent.rate / f64::from(self.burst) / 1e6, self.end);
+                self.pace = (self.agent.rate / self.burst.0.mean() / 1e6, self.end);
                 for surge in self.agent.surges.iter().filter(|surge| self.now < surge.to as f64) {
                     let begun = surge.from as f64 <= self.now;
                     self.pace.0 *= if begun { surge.factor } else { 1.0 };
@@ -155,7 +162,14 @@ impl Arrivals<'_> {
             due -= rate * (until - self.now);
             self.now = until;
         }
-        self.left = self.burst;
+        self.begin_burst();
+    }
+
+    fn begin_burst(&mut self) {
+        self.left = match self.burst.0 {
+            Length::Single(reads) => reads,
+            Length::Range(range) => self.burst.1.within(range),
+        };
     }
 }
 

@@ -6,7 +6,7 @@ use super::arrivals::Arrivals;
 use super::{CapIndex, DeviceIndex, FileIndex, Plan, ShotIndex};
 use crate::Micros;
 use crate::random::{Random, Weights};
-use crate::scenario::{AgentGroup, Pattern, PeerChoice, Trick};
+use crate::scenario::{AgentGroup, Length, Pattern, PeerChoice, Trick};
 
 /// One read of the schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub struct Reads<'a> {
     sets: Vec<(&'a [ShotIndex], Weights, Weights)>,
     /// The file being read, and the offset at which the last read ended.
     place: Option<(FileIndex, u64)>,
+    /// If `run` is a range: the reads that remain of this run.
+    run_left: u32,
     /// For `rotate`: the last turn taken on each shot.
     turns: BTreeMap<ShotIndex, usize>,
 }
@@ -52,6 +54,7 @@ impl Plan {
             cap: None,
             sets: Vec::new(),
             place: None,
+            run_left: 0,
             turns: BTreeMap::new(),
         }
     }
@@ -106,9 +109,10 @@ impl Reads<'_> {
     /// The file and the offset of the next read, which would like `size` bytes.
     fn step(&mut self, size: u64) -> (FileIndex, u64) {
         let plan = self.plan;
-        let run_ends = self.random.unit() * self.group.run < 1.0;
+        let file_ends = self.place.is_some_and(|(file, at)| at >= plan.files[file as usize].size);
+        let leaves_file = file_ends && self.group.pattern == Pattern::Heads;
+        let run_ends = self.run_ends(self.place.is_none() || leaves_file);
         let Some((file, offset)) = self.place else { return self.choose_and_scatter(size) };
-        let file_ends = offset >= plan.files[file as usize].size;
         let files = &plan.shot_of(file).files;
         let next = Some(file + 1).filter(|next| files.contains(next));
         match self.group.pattern {
@@ -119,6 +123,18 @@ impl Reads<'_> {
             Pattern::Scatter => (file, self.scatter(file, size)),
             _ if file_ends => (next.unwrap_or(files.start), 0),
             _ => (file, offset),
+        }
+    }
+
+    /// Whether the next read begins a new run by chance or by count. It may have to, `anyway`.
+    fn run_ends(&mut self, anyway: bool) -> bool {
+        match self.group.run {
+            Length::Single(mean) => self.random.unit() * mean < 1.0,
+            Length::Range(range) => {
+                let ends = anyway || self.run_left == 0;
+                self.run_left = if ends { self.random.within(range) } else { self.run_left } - 1;
+                ends
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::checks::Run;
 use crate::plan::Node;
 use crate::record::FaultKind;
-use crate::summary::{Count, Gate, SIZE_CLASSES, Wait, bin_width};
+use crate::summary::{Count, Gate, SIZE_CLASSES, Via, Wait, bin_width};
 use crate::{Histogram, Micros, NEVER, SECOND};
 
 /// Every figure. Waits run from the scheduled instant to the last verified byte.
@@ -35,9 +35,17 @@ pub struct Figures {
     pub worst_second: Option<(u64, Quantiles)>,
     /// With the warm-up, and from when the read was sent.
     pub first_read_ms: Quantiles,
+    /// Reads in the first second of agents that start in step, warm-up or not.
+    pub first_second_ms: Option<Quantiles>,
     pub generator_late_ms: Quantiles,
+    /// From serving peers' places to the leader and back, under the load.
+    pub round_trip_ms: Quantiles,
+    /// A small durable write on the grantors' disks, with `fsync_ms`.
+    pub sync_ms: Quantiles,
     /// The same schedule against a plain range server, if that was run.
     pub control_wait_ms: Option<Quantiles>,
+    /// `wait_ms` divided by those waits.
+    pub times_control: Option<Ratios>,
     pub per_core: BTreeMap<&'static str, PerCore>,
     pub refills: Refills,
     pub revoke_wait_ms: Quantiles,
@@ -58,6 +66,14 @@ pub struct Quantiles {
     pub p99: f64,
     pub p999: f64,
     pub longest: f64,
+}
+
+/// One set of waits over another.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ratios {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
 }
 
 /// What one role did with its CPU time.
@@ -81,6 +97,20 @@ pub struct Refills {
     pub wait_ms: Quantiles,
     /// Peers over 100 ms from the majority, or behind 1% loss.
     pub far_wait_ms: Quantiles,
+    /// Those that the leader answered at once, from committed credit.
+    pub advances: RefillKind,
+    /// Those that waited for the log.
+    pub logged: RefillKind,
+}
+
+/// The refills that came one way.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct RefillKind {
+    pub per_s: f64,
+    /// The share of served reads that waited for one.
+    pub share_of_reads: f64,
+    /// Their part of [`Refills::wait_ms`].
+    pub wait_ms: Quantiles,
 }
 
 /// Reads sent after an acknowledgment and served, over the whole run.
@@ -147,9 +177,10 @@ impl Figures {
         let steady = seconds(plan.duration - plan.warmup);
         let (reads, bytes) =
             (totals.count(Count::SteadyReads) as f64, totals.count(Count::SteadyBytes) as f64);
-        let refills = totals.count(Count::SteadyRefills) as f64;
         let of = |kinds: &[Wait]| Quantiles::of(&totals.waits(|wait| kinds.contains(&wait)));
         let entitled = totals.waits(|wait| matches!(wait, Wait::Group(_) | Wait::GroupSettling(_)));
+        let wait_ms = Quantiles::of(&entitled);
+        let if_any = |kind| Some(of(&[kind])).filter(|waits| waits.count > 0);
         let groups = plan.scenario.agents.iter().enumerate();
         let groups = groups.map(|(at, group)| {
             (group.name.clone(), of(&[Wait::Group(at), Wait::GroupSettling(at)]))
@@ -193,7 +224,7 @@ impl Figures {
                 .map(|(_, e)| e.clone())
                 .collect(),
             jobs_with_a_miss: jobs_with_a_miss(run),
-            wait_ms: Quantiles::of(&entitled),
+            wait_ms,
             wait_ms_by_group: groups.filter(|(_, waits)| waits.count > 0).collect(),
             wait_ms_by_size: sizes.filter(|(_, waits)| waits.count > 0).collect(),
             wait_ms_up_to_64_kib: Quantiles::of(
@@ -202,16 +233,13 @@ impl Figures {
             worst_second: worst_second(run),
             first_read_ms: Quantiles::of(&totals.waits(|wait| matches!(wait, Wait::FirstRead(_)))),
             generator_late_ms: of(&[Wait::Lateness]),
-            control_wait_ms: Some(of(&[Wait::Control])).filter(|waits| waits.count > 0),
+            first_second_ms: if_any(Wait::FirstSecond),
+            round_trip_ms: of(&[Wait::RoundTrip]),
+            sync_ms: of(&[Wait::Sync]),
+            control_wait_ms: if_any(Wait::Control),
+            times_control: if_any(Wait::Control).map(|plain| wait_ms.over(plain)),
             per_core: per_core.collect(),
-            refills: Refills {
-                per_s: refills / steady,
-                p99_ms: of(&[Wait::Refill(Gate::Gated)]).p99,
-                reads_per_refill: reads / refills.max(1.0),
-                batches_per_read: totals.count(Count::SteadyBatches) as f64 / reads.max(1.0),
-                wait_ms: of(&[Wait::Refill(Gate::Gated), Wait::Refill(Gate::Settling)]),
-                far_wait_ms: of(&[Wait::Refill(Gate::Far)]),
-            },
+            refills: refills(run, steady),
             revoke_wait_ms,
             leak: leaks(run),
             revocations,
@@ -227,6 +255,36 @@ impl Quantiles {
         let [p50, p99, p999, longest] =
             [0.5, 0.99, 0.999, 1.0].map(|share| waits.quantile_ms(share));
         Self { count: waits.count(), p50, p99, p999, longest }
+    }
+
+    fn over(self, other: Self) -> Ratios {
+        Ratios {
+            p50: self.p50 / other.p50,
+            p99: self.p99 / other.p99,
+            p999: self.p999 / other.p999,
+        }
+    }
+}
+
+fn refills(run: &Run, seconds: f64) -> Refills {
+    let count = |what| run.totals.count(what) as f64;
+    let of = |kinds: &[Wait]| Quantiles::of(&run.totals.waits(|wait| kinds.contains(&wait)));
+    let reads = count(Count::SteadyReads);
+    let all = count(Count::SteadyRefills(Via::Advance)) + count(Count::SteadyRefills(Via::Log));
+    let kind = |via| RefillKind {
+        per_s: count(Count::SteadyRefills(via)) / seconds,
+        share_of_reads: count(Count::SteadyWaiters(via)) / reads.max(1.0),
+        wait_ms: of(&[Wait::RefillVia(via)]),
+    };
+    Refills {
+        per_s: all / seconds,
+        p99_ms: of(&[Wait::Refill(Gate::Gated)]).p99,
+        reads_per_refill: reads / all.max(1.0),
+        batches_per_read: count(Count::SteadyBatches) / reads.max(1.0),
+        wait_ms: of(&[Wait::Refill(Gate::Gated), Wait::Refill(Gate::Settling)]),
+        far_wait_ms: of(&[Wait::Refill(Gate::Far)]),
+        advances: kind(Via::Advance),
+        logged: kind(Via::Log),
     }
 }
 

@@ -141,11 +141,16 @@ fn waits(figures: &Figures) -> String {
         figures.worst_second.map(|(at, waits)| (format!("Worst second (from {at} s)"), waits)),
     );
     rows.extend(figures.control_wait_ms.map(|waits| ("Plain range server".into(), waits)));
+    rows.extend(figures.first_second_ms.map(|waits| ("First second in step".into(), waits)));
     let others = [
         ("First reads", figures.first_read_ms),
         ("Refills", figures.refills.wait_ms),
+        ("Refills: advances", figures.refills.advances.wait_ms),
+        ("Refills: logged", figures.refills.logged.wait_ms),
         ("Refills at far or lossy peers", figures.refills.far_wait_ms),
         ("Revocations", figures.revoke_wait_ms),
+        ("Round trip to the leader", figures.round_trip_ms),
+        ("Durable write", figures.sync_ms),
         ("Lateness of the load generator", figures.generator_late_ms),
     ];
     rows.extend(others.map(|(name, waits)| (name.into(), waits)));

@@ -3,11 +3,10 @@
 mod figures;
 mod html;
 mod plot;
+mod text;
 
 use std::collections::BTreeMap;
-use std::fmt;
 
-use countdown_model::escape;
 use serde::Serialize;
 
 pub use figures::*;
@@ -159,38 +158,4 @@ fn gaps(run: &Run) -> Vec<String> {
     let mut seen = std::collections::BTreeSet::new();
     gaps.retain(|gap| seen.insert(gap.clone()));
     gaps
-}
-
-impl fmt::Display for Verdict {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
-/// A few lines for a terminal.
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (check, verdict) in &self.checks {
-            let detail = &self.details[check];
-            let idle = if detail.exercised { "" } else { "(not exercised) " };
-            writeln!(f, "{verdict}  {check:<23}  {idle}{}", escape(&detail.evidence))?;
-            detail.wrongs.iter().try_for_each(|wrong| writeln!(f, "      ! {}", escape(wrong)))?;
-        }
-        self.caveats().try_for_each(|(label, text)| writeln!(f, "{label}: {}", escape(text)))?;
-        let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
-        writeln!(
-            f,
-            "{reads_per_s:.0} reads/s, {misses} misses; wait p50 {:.2} ms, p99 {:.2}, p99.9 {:.2}, \
-             longest {:.0}; {:.0} refills/s, p99 {:.2} ms; leak {}, at most {} to a leaf",
-            wait_ms.p50,
-            wait_ms.p99,
-            wait_ms.p999,
-            wait_ms.longest,
-            refills.per_s,
-            refills.p99_ms,
-            leak.total,
-            leak.max_per_leaf
-        )?;
-        write!(f, "{} (seed {}): {}", escape(&self.name), self.seed, self.verdict())
-    }
 }

@@ -144,12 +144,12 @@ pub struct AgentGroup {
     pub on: Names,
     pub caps: Names,
     pub rate: (f64, f64),
-    #[serde(default = "one")]
-    pub burst: u32,
+    #[serde(default = "one_read")]
+    pub burst: Length<u32>,
     #[serde(default)]
     pub pattern: Pattern,
-    #[serde(default = "one")]
-    pub run: f64,
+    #[serde(default = "one_read")]
+    pub run: Length<f64>,
     pub read_kib: Mix,
     #[serde(default)]
     pub peer: PeerChoice,
@@ -212,6 +212,8 @@ pub struct Marks {
     pub wait_p999_ms: Option<f64>,
     /// For each group of agents.
     pub group_p99_ms: Option<f64>,
+    /// For the first second of agents that start in step.
+    pub first_second_p99_ms: Option<f64>,
     pub refill_p99_ms: Option<f64>,
     pub revoke_p99_ms: Option<f64>,
 }
@@ -222,6 +224,14 @@ pub type Mix = Vec<(f64, f64)>;
 /// One group's name, or a list of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Names(pub Vec<String>);
+
+/// A number of reads, or `[low, high]` to draw from evenly, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(untagged, expecting = "expected a number of reads, or a range of whole ones: [4, 16]")]
+pub enum Length<T> {
+    Single(T),
+    Range([u32; 2]),
+}
 
 /// How many of a target an event takes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -295,6 +305,15 @@ impl Names {
     }
 }
 
+impl<T: Copy + Into<f64>> Length<T> {
+    pub fn mean(self) -> f64 {
+        match self {
+            Self::Single(reads) => reads.into(),
+            Self::Range([low, high]) => f64::from(low).midpoint(high.into()),
+        }
+    }
+}
+
 impl Pick {
     /// How many to take from a group of `all`.
     pub fn of(self, all: usize) -> usize {
@@ -307,6 +326,10 @@ impl Pick {
 
 fn one<T: From<u8>>() -> T {
     1.into()
+}
+
+fn one_read<T: From<u8>>() -> Length<T> {
+    Length::Single(one())
 }
 
 fn two_seconds() -> f64 {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_model::SharePath;
 
-use super::{EventRule, Mix, Names, Scenario, Trick, Verb};
+use super::{EventRule, Length, Mix, Names, Scenario, Trick, Verb};
 use crate::Error;
 
 /// Most devices, files, capabilities or agents in a scenario, and most repeats of an event.
@@ -27,6 +27,15 @@ impl Place {
             let problem = format!("`{name}` is not one of: {}", known.join(", "));
             self.needs(known.contains(&name.as_str()), key, &problem)
         })
+    }
+
+    fn length<T: Copy + Into<f64>>(&self, key: &str, length: Length<T>) -> Result<(), Error> {
+        match length {
+            Length::Single(_) => self.needs(length.mean() >= 1.0, key, "must be at least 1"),
+            Length::Range([low, high]) => {
+                self.needs((1..=high).contains(&low), key, "is [low, high], both at least 1")
+            }
+        }
     }
 
     fn mix(&self, key: &str, mix: &Mix) -> Result<(), Error> {
@@ -113,8 +122,8 @@ impl Scenario {
             place.mix("read_kib", &group.read_kib)?;
             place.needs(group.rate.0 <= group.rate.1, "rate", "is [low, high]")?;
             place.needs(group.rate.1 <= 1e7, "rate", "must be at most 10,000,000")?;
-            place.needs(group.burst > 0, "burst", "must be at least 1")?;
-            place.needs(group.run >= 1.0, "run", "must be at least 1")?;
+            place.length("burst", group.burst)?;
+            place.length("run", group.run)?;
             let splits = group.tricks.contains(&Trick::Split);
             place.needs(splits == (group.split > 0), "split", "goes with the trick `split`")?;
             if let Some(job) = group.job_s {

@@ -18,7 +18,7 @@ use crate::world::World;
 use crate::{Error, Histogram, Micros, Plan, SECOND, random};
 
 /// Magic and format version.
-const HEADER: &[u8] = b"countdown-summary\x00\x01";
+const HEADER: &[u8] = b"countdown-summary\x00\x02";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
 /// Upper ends of the classes of read sizes, in KiB.
@@ -133,7 +133,9 @@ pub(crate) enum Count {
     /// These and the rest leave out the warm-up.
     SteadyReads,
     SteadyBytes,
-    SteadyRefills,
+    SteadyRefills(Via),
+    /// Reads that waited for a refill.
+    SteadyWaiters(Via),
     SteadyBatches,
     Miss(Miss),
 }
@@ -159,10 +161,23 @@ pub(crate) enum Wait {
     /// Entitled reads, by position in [`SIZE_CLASSES`].
     Size(usize),
     Refill(Gate),
+    /// The refills of [`Gate::Gated`] and [`Gate::Settling`] again, by how they came.
+    RefillVia(Via),
     /// An agent's first read under a capability, from when it was sent.
     FirstRead(Gate),
+    /// Entitled reads in the first second of agents that start in step, warm-up or not.
+    FirstSecond,
     Lateness,
+    RoundTrip,
+    Sync,
     Control,
+}
+
+/// How a refill came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Via {
+    Advance,
+    Log,
 }
 
 /// Whether a wait counts toward `refill_wait`, or why not.

@@ -126,6 +126,8 @@ impl<'a> Reducer<'a> {
         self.totals.add(Count::Probes, self.record.probes.len() as u64);
         self.totals.cpu = self.record.cpu;
         self.totals.wait_mut(Wait::Lateness).merge(&self.record.lateness);
+        self.totals.wait_mut(Wait::RoundTrip).merge(&self.record.round_trips);
+        self.totals.wait_mut(Wait::Sync).merge(&self.record.syncs);
         if let Some(control) = &self.record.control {
             self.totals.wait_mut(Wait::Control).merge(control);
         }

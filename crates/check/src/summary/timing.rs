@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::reduce::{Fate, Reducer};
-use super::{Bin, Count, Gate, Leaf, Miss, SIZE_CLASSES, Wait, bin_width, is_accountable};
+use super::{Bin, Count, Gate, Leaf, Miss, SIZE_CLASSES, Via, Wait, bin_width, is_accountable};
 use crate::plan::DeviceIndex;
 use crate::record::{Answer, FaultKind, Read, RefillSample};
 use crate::world::Span;
-use crate::{Histogram, Micros};
+use crate::{Histogram, Micros, SECOND};
 
 /// A read that waits this long near a fault counts as disturbed by it.
 const DISTURBED: Micros = 100_000;
@@ -46,16 +46,21 @@ impl<'a> Reducer<'a> {
     }
 
     pub(super) fn time_refills(&mut self, sample: &RefillSample) {
-        if sample.from >= self.plan.warmup && sample.from < self.plan.duration {
-            self.totals.add(Count::SteadyRefills, sample.refills);
-            self.totals.add(Count::SteadyBatches, sample.batches);
-        }
-        self.bin(sample.from).refills += sample.refills;
-        for &(wait, count) in &sample.waits {
-            let span = self.span(sample.from.saturating_sub(wait), sample.to);
-            let gate = self.gate(sample.from, &[sample.peer], span);
-            self.totals.wait_mut(Wait::Refill(gate)).add(wait, count);
-            self.bin(sample.from).refill_waits.add(wait, count);
+        let steady = u64::from((self.plan.warmup..self.plan.duration).contains(&sample.from));
+        self.totals.add(Count::SteadyBatches, steady * sample.batches);
+        for (via, refills) in [(Via::Advance, &sample.advances), (Via::Log, &sample.logged)] {
+            self.totals.add(Count::SteadyRefills(via), steady * refills.count);
+            self.totals.add(Count::SteadyWaiters(via), steady * refills.reads);
+            self.bin(sample.from).refills += refills.count;
+            for &(wait, count) in &refills.waits {
+                let span = self.span(sample.from.saturating_sub(wait), sample.to);
+                let gate = self.gate(sample.from, &[sample.peer], span);
+                self.totals.wait_mut(Wait::Refill(gate)).add(wait, count);
+                if matches!(gate, Gate::Gated | Gate::Settling) {
+                    self.totals.wait_mut(Wait::RefillVia(via)).add(wait, count);
+                }
+                self.bin(sample.from).refill_waits.add(wait, count);
+            }
         }
     }
 
@@ -122,6 +127,10 @@ impl<'a> Reducer<'a> {
         if first {
             let gate = self.gate(read.scheduled, &[&[reader], self.answerers(read)].concat(), span);
             add(self.totals.wait_mut(Wait::FirstRead(gate)), read.sent);
+        }
+        let in_step = self.plan.agent_group(agent).in_step_ms.is_some();
+        if in_step && read.scheduled < self.plan.agents[agent as usize].start + SECOND {
+            add(self.totals.wait_mut(Wait::FirstSecond), read.scheduled);
         }
         if read.scheduled < self.plan.warmup {
             return;

@@ -247,7 +247,7 @@ fn units_that_stay_out_after_all_has_healed_are_stranded() {
 #[test]
 fn slow_refills_fail_unless_the_peer_had_no_majority_or_is_far() {
     let mut run = Run::perfect();
-    run.record.refills[7].waits.push((201_000, 10));
+    run.record.refills[7].logged.waits.push((201_000, 10));
     run.fails(&[RefillWait]);
     run.plan.scenario.sites[0].apart = true;
     run.plan.scenario.sites[0].rtt_ms = 51.0;
@@ -299,6 +299,6 @@ fn a_missed_target_fails() {
     run.plan.scenario.pass.targets.refills_a_second = Some(100.0);
     run.plan.scenario.pass.targets.revoke_p99_ms = Some(4.0);
     run.fails(&[]);
-    run.record.refills[3].refills -= 1;
+    run.record.refills[3].logged.count -= 1;
     run.fails(&[Targets]);
 }

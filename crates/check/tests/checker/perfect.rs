@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_check::plan::{Action, CapIndex, Node};
-use countdown_check::record::{Answer, Fault, FaultKind, Read, RefillSample, Revocation};
+use countdown_check::record::{Answer, Fault, FaultKind, Read, RefillSample, Refilled, Revocation};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
 use countdown_check::{Micros, Plan, Record, Report, SECOND, Scenario, Size, Summary};
@@ -16,7 +16,7 @@ pub const TIGHT: CapIndex = 5;
 pub const ACKNOWLEDGED: Micros = 5 * SECOND + 3_000;
 pub const MACHINES: u32 = 3;
 
-const SCENARIO: &str = r#"
+pub const SCENARIO: &str = r#"
 name = "<b>planted</b>"
 duration_s = 10
 warmup_s = 1
@@ -96,14 +96,9 @@ impl Run {
         }
         record.refills.extend((0..plan.duration / SECOND).map(|second| {
             let (from, to) = (second * SECOND, (second + 1) * SECOND);
-            RefillSample {
-                peer: 0,
-                from,
-                to,
-                refills: 100,
-                batches: 100,
-                waits: vec![(2_000, 100)],
-            }
+            let advances = Refilled { count: 80, reads: 160, waits: vec![(500, 80)] };
+            let logged = Refilled { count: 20, reads: 40, waits: vec![(2_000, 20)] };
+            RefillSample { peer: 0, from, to, batches: 100, advances, logged }
         }));
         Self { plan, record }
     }

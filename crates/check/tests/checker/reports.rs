@@ -4,7 +4,7 @@ use countdown_check::plan::Node;
 use countdown_check::record::{Answer, FaultKind};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Report, Size, Summary};
+use countdown_check::{Histogram, Report, SECOND, Size, Summary};
 
 use crate::perfect::*;
 
@@ -24,6 +24,35 @@ fn the_json_has_the_keys_that_tools_read_and_the_page_escapes_names() {
     assert!(
         page.contains("&lt;b&gt;planted") && !page.contains("<b>planted") && !page.contains("NaN")
     );
+}
+
+#[test]
+fn refills_are_told_apart_and_set_beside_the_gauges_and_the_plain_server() {
+    let mut run = Run::perfect();
+    run.record.round_trips.add(63, 1);
+    run.record.syncs.add(2_047, 1);
+    run.record.control.insert(Histogram::default()).add(511, 1);
+    let report = run.report_on(MACHINES);
+    let (figures, refills) = (&report.figures, report.figures.refills);
+    assert_eq!((figures.round_trip_ms.p50, figures.sync_ms.p99), (0.063, 2.047));
+    assert_eq!(figures.times_control.unwrap().p99, figures.wait_ms.p99 / 0.511);
+    assert_eq!((refills.advances.per_s, refills.logged.per_s), (80.0, 20.0));
+    assert_eq!((refills.advances.wait_ms.p99, refills.logged.wait_ms.p50), (0.503, 2.015));
+    assert!((refills.logged.share_of_reads * figures.reads_per_s - 40.0).abs() < 1e-6);
+    for line in ["round trip r: p50 0.06", "durable write f: p50 2.05", "plain server: p50 0.51"] {
+        assert!(report.to_string().contains(line), "{report}");
+    }
+}
+
+#[test]
+fn the_first_second_in_step_counts_though_it_is_warm_up() {
+    assert!(Run::perfect().report().figures.first_second_ms.is_none());
+    let in_step = SCENARIO.replace("peer = ", "in_step_ms = 0, peer = ");
+    let mut run = Run::of(&(in_step + "targets = { first_second_p99_ms = 200 }"), Size::Small);
+    run.reads(KEPT, SECOND + 50).for_each(|read| read.ended += 300_000);
+    run.fails(&[]);
+    run.reads(KEPT, 0).take(50).for_each(|read| read.ended += 300_000);
+    run.fails(&[Check::Targets]);
 }
 
 #[test]

@@ -67,7 +67,8 @@ impl SlowDisk {
         delays.iter().position(|it| *it == delay).map(|at| delays.swap_remove(at));
     }
 
-    fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+    /// Runs `job` on the disk's thread. The syncs of any thread that it starts are held too.
+    pub fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = mpsc::channel();
         let _ = self.jobs.send(Box::new(move || drop(done.send(job()))));
         result.recv().expect("the disk's thread lives as long as the disk")

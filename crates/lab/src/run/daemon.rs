@@ -1,21 +1,20 @@
 //! Starts, stops and watches a part's grantors and serving peers.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use countdown_check::Micros;
-use countdown_check::plan::DeviceIndex;
-use countdown_check::record::{FaultKind, RefillSample};
+use countdown_check::record::FaultKind;
 use countdown_content::{Source, Unserved, Wait};
 use countdown_model::command::RunLocation;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Hash, Refusal};
-use countdown_peer::{Peer, PeerConfig, PeerStats};
+use countdown_peer::{Peer, PeerConfig};
 use countdown_wire::Group;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -26,6 +25,7 @@ use tokio::task::JoinHandle;
 
 use super::layout::{self, Duty, listening_for};
 use super::part::Part;
+use super::samples::{Sampler, samples_in};
 use crate::cast;
 use crate::host::disk::SlowDisk;
 use crate::host::process::{Launch, Process};
@@ -74,13 +74,6 @@ enum Run {
 struct Fickle {
     honest: Arc<dyn Source>,
     lying: AtomicBool,
-}
-
-/// Turns one run's totals into the refills of each interval.
-struct Sampler {
-    peer: DeviceIndex,
-    at: Micros,
-    last: PeerStats,
 }
 
 impl Daemon {
@@ -331,40 +324,6 @@ impl Part {
                 self.record.lock().refills.push(sample);
             }
         }
-    }
-}
-
-fn samples_in(file: &Path, mut sampler: Sampler, origin: u64) -> Result<Vec<RefillSample>> {
-    #[derive(serde::Deserialize)]
-    struct Line {
-        unix_ms: u64,
-        stats: PeerStats,
-    }
-    // A run that is killed early has no file, and one that is killed later may end in half a line.
-    let text = std::fs::read_to_string(file).unwrap_or_default();
-    let mut samples = Vec::new();
-    for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
-        let Line { unix_ms, stats } = serde_json::from_str(line)?;
-        samples.extend(sampler.step((unix_ms * 1_000).saturating_sub(origin), stats));
-    }
-    Ok(samples)
-}
-
-impl Sampler {
-    fn new(peer: DeviceIndex, at: Micros) -> Self {
-        Self { peer, at, last: PeerStats::default() }
-    }
-
-    fn step(&mut self, to: Micros, stats: PeerStats) -> Option<RefillSample> {
-        let (from, last) = (std::mem::replace(&mut self.at, to), &self.last.budget);
-        let earlier = |bucket| last.refill_wait.0.get(bucket).copied().unwrap_or(0);
-        let waits = stats.budget.refill_wait.0.iter().map(|(wait, n)| (*wait, n - earlier(wait)));
-        let waits: Vec<_> = waits.filter(|(_, count)| *count > 0).collect();
-        let refills = stats.budget.refills - last.refills;
-        let batches = stats.budget.batches - last.batches;
-        self.last = stats;
-        let busy = refills + batches > 0 || !waits.is_empty();
-        busy.then_some(RefillSample { peer: self.peer, from, to, refills, batches, waits })
     }
 }
 

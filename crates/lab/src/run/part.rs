@@ -245,6 +245,7 @@ impl Part {
         self.clock.get_or_init(|| start);
         if !rejoin {
             self.play_events();
+            self.start_gauges()?;
             self.start_agents()?;
         }
         let findings = self.load().await?;

@@ -1,0 +1,67 @@
+//! The report as a few lines for a terminal.
+
+use std::fmt;
+
+use countdown_model::escape;
+use serde::Serialize;
+
+use super::{Figures, Quantiles, Ratios, Report, Verdict};
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (check, verdict) in &self.checks {
+            let detail = &self.details[check];
+            let idle = if detail.exercised { "" } else { "(not exercised) " };
+            writeln!(f, "{verdict}  {check:<23}  {idle}{}", escape(&detail.evidence))?;
+            detail.wrongs.iter().try_for_each(|wrong| writeln!(f, "      ! {}", escape(wrong)))?;
+        }
+        self.caveats().try_for_each(|(label, text)| writeln!(f, "{label}: {}", escape(text)))?;
+        write_waits(f, &self.figures)?;
+        let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
+        writeln!(
+            f,
+            "{reads_per_s:.0} reads/s, {misses} misses; wait p50 {:.2} ms, p99 {:.2}, p99.9 {:.2}, \
+             longest {:.0}; {:.0} refills/s, p99 {:.2} ms; leak {}, at most {} to a leaf",
+            wait_ms.p50,
+            wait_ms.p99,
+            wait_ms.p999,
+            wait_ms.longest,
+            refills.per_s,
+            refills.p99_ms,
+            leak.total,
+            leak.max_per_leaf
+        )?;
+        write!(f, "{} (seed {}): {}", escape(&self.name), self.seed, self.verdict())
+    }
+}
+
+impl fmt::Display for Quantiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.2} ms, p99 {:.2}, p99.9 {:.2}", self.p50, self.p99, self.p999)
+    }
+}
+
+/// What the reads' waits are made of, and what they are judged against.
+fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
+    let probes = [("round trip r", figures.round_trip_ms), ("durable write f", figures.sync_ms)];
+    let first_second = figures.first_second_ms.map(|waits| ("first second in step", waits));
+    for (name, waits) in probes.into_iter().chain(first_second).filter(|it| it.1.count > 0) {
+        writeln!(f, "{name}: {waits}")?;
+    }
+    let refills = &figures.refills;
+    for (name, kind) in [("advances", refills.advances), ("logged refills", refills.logged)] {
+        let (rate, percent) = (kind.per_s, kind.share_of_reads * 100.0);
+        writeln!(f, "{name}: {}; {rate:.0}/s, awaited by {percent:.2}% of reads", kind.wait_ms)?;
+    }
+    if let Some((plain, times)) = figures.control_wait_ms.zip(figures.times_control) {
+        let Ratios { p50, p99, p999 } = times;
+        writeln!(f, "plain server: {plain}; ours are {p50:.2}x, {p99:.2}x, {p999:.2}x")?;
+    }
+    Ok(())
+}
