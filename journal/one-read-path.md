@@ -73,6 +73,10 @@ peers and grantors and no vouchers. Two seeds, one run each, so only large diffe
 At its full rate the scenario overloaded the machine, and both runs were void. In that state the new client
 missed more (287,000 reads) than the previous release with its vouchers (176,000). That needs a quiet machine to judge.
 
+The simulation then found a read that took 10.06 s (seed 628 of 3,200). A reply on a connection gave the reads behind it
+five more seconds, and asking again made it likelier that a read came to such a connection late. Now a read gains only the time that it
+spent behind replies.
+
 ## What `--passes` must allow for
 
 I assumed that a failover costs the reads in flight at the failed peer, which is half of a download's lanes, and gave

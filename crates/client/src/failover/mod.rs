@@ -10,6 +10,7 @@ mod refusals;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::refill::Terms;
@@ -54,6 +55,8 @@ struct Attempt {
     ticket: Ticket,
     peer: Arc<Peer>,
     chosen_as: Standing,
+    /// How long the read had left when it came to this peer.
+    time_left: Duration,
     late: Option<Lateness>,
     /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
     withdrawn: bool,
@@ -157,7 +160,8 @@ impl<'a> Failover<'a> {
         let ticket = self.capability.pool().submit(&to.peer, self.request.clone(), now)?;
         self.capability.on_read(&to.peer);
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
-        let attempt = Attempt { ticket, peer, chosen_as, late: None, withdrawn: false };
+        let time_left = self.deadline - now;
+        let attempt = Attempt { ticket, peer, chosen_as, time_left, late: None, withdrawn: false };
         if let Some(old) = self.current.replace(attempt) {
             old.ticket.cancel();
             self.earlier.push(old);
@@ -235,8 +239,10 @@ impl<'a> Failover<'a> {
 }
 
 impl Attempt {
-    /// Time spent behind replies that are arriving does not count against a read.
+    /// Time spent behind replies that are arriving does not count against a read. It never gains
+    /// more than that, or each move to a busy peer would start its wait anew.
     fn extend(&self, deadline: Instant) -> Instant {
-        self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + OVERDUE))
+        let after_progress = self.time_left.min(OVERDUE);
+        self.ticket.progress_at().map_or(deadline, |at| deadline.max(at + after_progress))
     }
 }

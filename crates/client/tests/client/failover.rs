@@ -173,6 +173,20 @@ async fn a_read_is_not_refused_when_the_majority_is_back_before_its_peers_know()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_move_to_a_peer_that_has_just_served_does_not_put_off_the_refusal() {
+    let (world, capability, first, second) = warm().await;
+    world.set(first, Mood::Paused);
+    world.set(second, Mood::Refusing(Refusal::NoMajority));
+    let returns = async {
+        sleep(ms(7_000)).await;
+        world.set(second, Mood::Well);
+        capability.read_from(&endpoint(second), &path("f"), 0, 1).await.unwrap();
+        world.set(second, Mood::Slow(ms(99_000)));
+    };
+    assert!(tokio::join!(read(&capability), returns).0.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pause_costs_no_unit_if_no_mirror_answers_meanwhile() {
     let (world, capability, first, second) = warm().await;
     capability.read_from(&endpoint(second), &path("f"), 0, 1).await.unwrap();
