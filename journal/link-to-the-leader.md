@@ -24,7 +24,7 @@ With only the first, every commit on slow disks would look like a stall.
 
 | In `wire/src/group` | Before | After |
 |---|---|---|
-| Named durations | 20 | 8, and one back-off |
+| Named durations | 20 | 7, and the two ends of one back-off |
 | Reasons to move | Silent, no majority, stalled, its turn is over | A connection with more merit |
 | Estimators and back-offs of its own | 1 and 2 | None |
 
