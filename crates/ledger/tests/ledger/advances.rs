@@ -95,8 +95,8 @@ fn an_advance_needs_committed_credit_and_a_committed_enrolment() {
         assert_eq!(world.refill_near(&mut peer, cap, 1), 0);
     }
     assert_eq!(world.show(cap).units.outstanding, 1 + 47);
-    for _ in 0..2 {
-        world.ask_for(&mut peer, cap, 1);
+    for more in [1, 2] {
+        world.ask_for(&mut peer, cap, more);
         assert!(peer.advances.is_empty());
     }
     world.commit();
@@ -216,6 +216,35 @@ fn a_forged_repeated_or_stolen_claim_takes_no_credit() {
     world.tell(&mut liar, &batch);
     world.claim(&mut honest, cap);
     assert_eq!(holdings(&world.revoke(cap)), [("p0", 30), ("p1", 2)]);
+}
+
+#[test]
+fn an_advance_that_was_logged_cannot_be_claimed_again() {
+    let (mut world, cap, [mut honest, mut liar]) = busy();
+    assert_eq!(world.refill_near(&mut liar, cap, 20), 20);
+    let logged = liar.advances[0].1.clone();
+    liar.give_back(cap);
+    world.refill_near(&mut liar, cap, 0);
+    assert_eq!(world.ask_for(&mut honest, cap, 40), 40);
+    world.elect();
+    world.announce(&mut liar);
+    let batch = Batch { claims: vec![logged], ..liar.batch(Vec::new()) };
+    world.tell(&mut liar, &batch);
+    world.claim(&mut honest, cap);
+    assert_eq!(holdings(&world.revoke(cap)), [("p0", 40)]);
+}
+
+#[test]
+fn an_advance_that_followed_a_lost_grant_is_neither_taken_nor_booked() {
+    let (mut world, cap, [mut peer, mut other]) = busy();
+    let report = peer.report(cap, 4, 0);
+    let batch = Batch { near: false, ..peer.batch(vec![report]) };
+    world.tell(&mut peer, &batch);
+    assert_eq!((world.ask_for(&mut peer, cap, 9), peer.advances.len()), (0, 1));
+    world.elect();
+    world.claim(&mut peer, cap);
+    world.claim(&mut other, cap);
+    assert_eq!(world.units(cap), [1_000, 0, 0, 0]);
 }
 
 #[test]
@@ -371,6 +400,8 @@ fn a_line_that_waits_for_old_credit_is_woken_by_the_last_claim() {
     world.elect();
     world.claim(&mut first, cap);
     assert_eq!(world.refill("p2", report(cap, 0, 0, 40)), (12, Parked));
-    world.claim(&mut second, cap);
+    world.announce(&mut second);
+    let empty = second.batch(Vec::new());
+    world.apply("p1", &empty);
     assert_eq!(world.pushes(), [("p2", 40, Open)]);
 }

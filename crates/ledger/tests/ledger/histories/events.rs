@@ -94,7 +94,7 @@ pub fn event() -> impl Strategy<Value = Event> {
     let pace = || select(vec![Pace::Sent, Pace::Answered, Pace::Answered, Pace::Committed]);
     prop_oneof![
         10 => (order(), flag()).prop_map(|(order, late)| Event::Command { order, late }),
-        1 => (index(), flag()).prop_map(|(run, crashed)| Event::Restart { run, crashed }),
+        2 => (index(), flag()).prop_map(|(run, crashed)| Event::Restart { run, crashed }),
         60 => (index(), read(), pace()).prop_map(|(run, read, pace)| Event::Read { run, read, pace }),
         20 => (read(), lie(), pace()).prop_map(|(read, lie, pace)| Event::Lie { read, lie, pace }),
         30 => (index(), select(vec![0, 1, 1, 1, 2]))
@@ -102,7 +102,7 @@ pub fn event() -> impl Strategy<Value = Event> {
         8 => (0..3usize).prop_map(|entries| Event::Commit { entries }),
         4 => (0..3usize, flag())
             .prop_map(|(surviving, announced)| Event::Elect { surviving, announced }),
-        3 => Just(Event::ReleaseIdle),
+        2 => Just(Event::ReleaseIdle),
     ]
 }
 

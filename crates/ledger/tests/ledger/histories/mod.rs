@@ -12,7 +12,7 @@ use countdown_ledger::{Allocator, Ledger};
 use countdown_model::Scope;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::CapState;
-use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Notice};
+use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Notice, Report};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -51,7 +51,7 @@ proptest! {
         lies in any::<bool>(),
         events in prop::collection::vec(event(), 1..250),
     ) {
-        let mut history = History::new(count);
+        let mut history = History::new(count, lies);
         for event in events.into_iter().filter(|it| lies || !matches!(it, Event::Lie { .. })) {
             history.take(event);
             history.check_promises();
@@ -65,7 +65,7 @@ proptest! {
 }
 
 impl History {
-    fn new(count: u64) -> Self {
+    fn new(count: u64, lies: bool) -> Self {
         let mut world = World::new();
         world.add_peer(LIAR, Scope::everything());
         let runs = PEERS.map(|name| (Peer::new(name, world.runs[name]), 0)).into();
@@ -76,6 +76,16 @@ impl History {
         let child = Order::Delegate { parent: 0, reads: count, pooled: true };
         for order in [Order::Grant { reads: count }, child] {
             history.take(Event::Command { order, late: false });
+        }
+        // It begins with credit on both, and with every run enrolled.
+        for (cap, reads) in [(0, 1), (1, 1), (0, 1), (1, 1), (0, 0), (1, 0)] {
+            let read = Read { cap, reads, spare: 0, give_back: true, loyal: false };
+            if lies {
+                history.lie(read, Lie::None, Pace::Committed);
+            }
+            for run in 0..PEERS.len() {
+                history.read(run, read, Pace::Committed);
+            }
         }
         history
     }
@@ -220,8 +230,14 @@ impl History {
             Message::Up(by, to, batch) => {
                 let deposed = self.deposed.iter_mut().find(|leader| Some(leader.epoch()) == to);
                 let leader = deposed.unwrap_or(&mut self.world.leader);
-                leader.refill(key(by), &batch, &mut self.world.out);
+                let is_known = batch.epoch == leader.epoch() && leader.knows(key(by), batch.run);
+                let is_fresh = leader.refill(key(by), &batch, &mut self.world.out);
                 leader.check().unwrap();
+                if is_known && is_fresh && by != LIAR {
+                    for report in &batch.reports {
+                        check_booked(leader.ledger(), by, report);
+                    }
+                }
             }
             Message::Down(notice) => {
                 self.overheard.extend(notice.advance.clone());
@@ -248,6 +264,9 @@ impl History {
             assert!(known.bound.is_none_or(|bound| known.served + unspent <= bound), "promise 2");
             assert!(known.served + unspent <= known.count, "promise 3");
         }
+        let totals = self.world.ledger.totals();
+        let charged = totals.served + totals.forfeited + totals.outstanding;
+        assert!(self.served() <= charged, "units that were served have become free");
     }
 
     /// Once every honest run has settled and the liar is gone, no unit is out.
@@ -285,8 +304,19 @@ impl History {
             assert_ne!(self.world.show(self.caps[cap].id).state, CapState::Live);
         }
         let totals = self.world.ledger.totals();
-        let roots = self.caps.iter().filter(|known| known.parent.is_none());
-        let served: u64 = roots.map(|known| known.served).sum();
-        assert!((totals.served..=totals.served + totals.forfeited).contains(&served));
+        assert!((totals.served..=totals.served + totals.forfeited).contains(&self.served()));
+    }
+
+    fn served(&self) -> u64 {
+        self.caps.iter().filter(|known| known.parent.is_none()).map(|known| known.served).sum()
+    }
+}
+
+/// A leader that has taken in an honest report has all of the line's units down to that peer.
+fn check_booked(ledger: &Ledger, peer: &str, report: &Report) {
+    if report.totals.held() > 0 {
+        let held_by = view(ledger, report.cap).held_by;
+        let booked = held_by.iter().find(|held| held.device == key(peer));
+        assert!(booked.is_some_and(|it| it.units >= report.totals.held()), "a claim fell short");
     }
 }
