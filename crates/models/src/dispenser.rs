@@ -2,18 +2,26 @@
 //! finds out where they went.
 //!
 //! Unlike the other models this one runs no production code, so that a window of two units is
-//! enough. One leaf has two peers, the second of which may lie. The policy may ask for any amount.
-//! A deposed leader carries on for ever, and any notice may arrive late, twice or never.
+//! enough. One leaf has two peers, the second of which may lie. The policy may choose any amounts.
+//! A deposed leader carries on for ever, and any notice may arrive late or never.
+//!
+//! To keep the search small, a peer spends only as it reports, and the properties count what it
+//! holds as good as served. A notice that is repeated or overtaken is left out, since its serial
+//! makes a peer ignore it.
+
+mod leader;
+mod ledger;
 
 use stateright::{Model, Property};
+
+use leader::{Entry, Leader};
+use ledger::{Advance, COUNT, Ledger, Totals, WINDOW};
 
 pub const PROMISE_2: &str = "a revocation leaks no more than its receipt says";
 pub const PROMISE_3: &str = "no more is served than the count";
 pub const WINDOW_COVERS: &str = "whatever an honest peer can spend is in the window";
 pub const EXACT: &str = "the ledger charges no unit twice";
-
-const WINDOW: u8 = 2;
-const COUNT: u8 = 3;
+pub const PROVABLE: &str = "a leader believes every honest report";
 
 /// The most of each in one history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -23,7 +31,9 @@ pub struct Bounds {
     pub revocations: u8,
     /// Peers that are proven dead.
     pub deaths: u8,
-    /// The second peer keeps what it reports as returned, and withholds claims.
+    /// Times that a leader returns idle credit, or ends an idle run's enrolment.
+    pub idlings: u8,
+    /// The second peer tells any [`Lie`].
     pub liar: bool,
 }
 
@@ -40,10 +50,12 @@ pub enum Bug {
     ClaimTwice,
     /// A peer takes advances from a leader after it has reported to a later one.
     OldLeader,
-    /// A peer takes an advance although it missed the one before.
+    /// A peer takes an advance although it missed the grant before.
     Gap,
     /// Credit that a dead run may have spent goes back to the count.
     NoForfeit,
+    /// A revocation's receipt leaves out an earlier leader's credit.
+    ReceiptOfLines,
 }
 
 pub struct Dispenser {
@@ -51,63 +63,17 @@ pub struct Dispenser {
     pub bug: Option<Bug>,
 }
 
-/// A line's running totals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Totals {
-    granted: u8,
-    served: u8,
-    returned: u8,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Ledger {
-    epoch: u8,
-    free: u8,
-    charged: u8,
-    credit: u8,
-    credit_epoch: u8,
-    /// A run that was enrolled in `credit_epoch` has died.
-    lost: bool,
-    revoked: bool,
-    lines: [Option<Totals>; 2],
-    sequence: [u8; 2],
-    enrolled: [Option<u8>; 2],
-    dead: [bool; 2],
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Leader {
-    /// The ledger with all of its entries applied.
-    ahead: Ledger,
-    /// What it has yet to commit, oldest first.
-    entries: Vec<Entry>,
-    /// Committed credit that it has not used.
-    safe: u8,
-    may_advance: [bool; 2],
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Entry {
-    after: Ledger,
-    top_up: u8,
-    notice: Option<Notice>,
-}
-
-/// Raises a line from `totals.granted` by `units`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Advance {
-    sequence: u8,
-    totals: Totals,
-    units: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Notice {
-    to: usize,
-    epoch: u8,
-    logged: u8,
-    granted: u8,
-    advance: Option<Advance>,
+pub struct State {
+    committed: Ledger,
+    /// By epoch. Only the last can commit, and one that can affect no peer is forgotten.
+    leaders: Vec<Option<Leader>>,
+    peers: [Peer; 2],
+    left: Bounds,
+    /// The receipt's figure, and what honest peers had served by then.
+    revoked: Option<(u8, u8)>,
+    /// An honest peer's report was turned down.
+    disbelieved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -116,215 +82,218 @@ struct Peer {
     epoch: u8,
     sequence: u8,
     claims: Vec<Advance>,
+    /// Notices on their way, oldest first.
+    inbox: Vec<Notice>,
+    dead: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    committed: Ledger,
-    /// By epoch. Only the last can commit.
-    leaders: Vec<Leader>,
-    peers: [Peer; 2],
-    notices: Vec<Notice>,
-    left: Bounds,
-    /// The receipt's figure, and what honest peers had served by then.
-    revoked: Option<(u8, u8)>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Notice {
+    Advance(Advance),
+    Committed { logged: u8, granted: u8 },
 }
 
+/// Numbers are peers.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    /// The peer's batch reaches the leader of its epoch, whose policy asks for these amounts.
-    Batch {
-        peer: usize,
-        grant: u8,
-        credit: u8,
-        truthful: bool,
-    },
-    Hear(Notice),
-    Serve(usize),
-    GiveBack(usize),
-    LearnEpoch(usize),
+    Batch(Batch),
+    /// The notice at that place arrives, and those before it are lost.
+    Hear(usize, usize),
     Unenrol(usize),
     Die(usize),
+    ReturnCredit,
     Commit,
     Elect,
     Revoke,
 }
 
-impl Totals {
-    fn held(self) -> u8 {
-        self.granted - self.served - self.returned
-    }
+/// A peer settles units and reports to the leader of `epoch`, whose policy chooses the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Batch {
+    peer: usize,
+    epoch: u8,
+    lie: Option<Lie>,
+    serves: u8,
+    returns: u8,
+    from_credit: u8,
+    from_count: u8,
+    top_up: u8,
+    enrols: bool,
 }
 
-impl Ledger {
-    fn window(&self) -> u8 {
-        self.credit + self.lines.iter().flatten().map(|line| line.held()).sum::<u8>()
-    }
-
-    fn owns_credit(&self) -> bool {
-        self.credit == 0 || self.credit_epoch == self.epoch
-    }
-
-    fn line(&mut self, peer: usize, at: Totals) -> &mut Totals {
-        self.lines[peer].get_or_insert(Totals { granted: at.served + at.returned, ..at })
-    }
-
-    /// Frees an earlier leader's credit once nobody is left who could claim it.
-    fn release_orphan(&mut self, bug: Option<Bug>) {
-        if !self.owns_credit() && !self.enrolled.contains(&Some(self.credit_epoch)) {
-            let forfeits = std::mem::take(&mut self.lost) && bug != Some(Bug::NoForfeit);
-            *(if forfeits { &mut self.charged } else { &mut self.free }) += self.credit;
-            self.credit = 0;
-        }
-    }
-
-    fn claim(&mut self, peer: usize, advance: Advance) {
-        let is_witness = self.enrolled[peer] == Some(self.credit_epoch) && !self.owns_credit();
-        if is_witness && advance.units <= self.credit {
-            let line = self.line(peer, advance.totals);
-            if line.granted == advance.totals.granted {
-                line.granted += advance.units;
-                self.credit -= advance.units;
-            }
-        }
-    }
-
-    fn settle(&mut self, peer: usize, report: Totals) {
-        let line = *self.line(peer, report);
-        if report.served + report.returned <= line.granted
-            && (report.served, report.returned) >= (line.served, line.returned)
-        {
-            self.charged += report.served - line.served;
-            self.free += report.returned - line.returned;
-            self.lines[peer] = Some(Totals { granted: line.granted, ..report });
-        }
-    }
+/// A liar also reports as settled whatever it was granted, told of or not, and keeps every advance.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lie {
+    /// It leaves out its oldest claim.
+    Withhold,
+    /// It claims an advance that it never had.
+    Forge,
+    /// It starts its totals again from zero.
+    Rewind,
 }
 
 impl Dispenser {
-    fn batch(&self, state: &mut State, from: usize, asked: (u8, u8), truthful: bool) {
-        let peer = &mut state.peers[from];
+    /// Fails if the amounts are more than there is.
+    fn batch(&self, state: &mut State, batch: Batch) -> Option<()> {
+        let Batch { peer: run, epoch, from_credit, from_count, top_up, .. } = batch;
+        let (honest, peer) = (self.is_honest(run), &mut state.peers[run]);
+        let leader = state.leaders[usize::from(epoch)].as_mut()?;
+        if epoch > std::mem::replace(&mut peer.epoch, epoch) && self.bug != Some(Bug::OldLeader) {
+            peer.inbox.clear();
+        }
         peer.sequence += 1;
-        let leader = &mut state.leaders[usize::from(peer.epoch)];
-        let ledger = &mut leader.ahead;
-        let forged = Advance { sequence: peer.sequence, totals: peer.totals, units: 1 };
-        let claims = match (truthful, self.bug) {
-            (true, _) => peer.claims.clone(),
-            (false, Some(Bug::NoSeal)) => vec![forged],
-            (false, _) => peer.claims.iter().skip(1).copied().collect(),
-        };
-        for claim in claims {
-            if claim.sequence > ledger.sequence[from] || self.bug == Some(Bug::ClaimTwice) {
-                ledger.claim(from, claim);
+        self.book_claims(&mut leader.ahead, peer, batch);
+        leader.ahead.runs[run].sequence = peer.sequence;
+
+        if !honest {
+            let told = if batch.lie == Some(Lie::Rewind) { Totals::default() } else { peer.totals };
+            peer.totals = leader.ahead.totals(run, told);
+        }
+        peer.totals.held().checked_sub(batch.serves + batch.returns)?;
+        peer.totals.served += batch.serves;
+        peer.totals.returned += batch.returns;
+        state.disbelieved |= leader.ahead.settle(run, peer.totals).is_none();
+
+        let before = leader.ahead.totals(run, peer.totals);
+        let units = from_credit.min(leader.advanceable(run, self.bug));
+        leader.ahead.grant(run, before, from_credit, from_count)?;
+        if top_up > 0 {
+            leader.ahead.add_credit(top_up)?;
+        }
+        if batch.enrols && leader.ahead.runs[run].enrolled.replace(epoch).is_some() {
+            return None;
+        }
+
+        let granted = before.granted + from_credit + from_count;
+        let notice = honest.then_some((run, Notice::Committed { logged: peer.sequence, granted }));
+        let enrols = [0, 1].map(|other| batch.enrols && other == run);
+        leader.log(Entry { top_up, enrols, notice, ..Entry::default() });
+        let advance = Advance { epoch, sequence: peer.sequence, before, units };
+        match units {
+            0 => {}
+            _ if honest => peer.inbox.push(Notice::Advance(advance)),
+            _ => peer.claims.push(advance),
+        }
+        Some(())
+    }
+
+    fn book_claims(&self, ledger: &mut Ledger, peer: &Peer, batch: Batch) {
+        let Some(epoch) = ledger.owes_claims(batch.peer) else { return };
+        let before = ledger.totals(batch.peer, peer.totals);
+        let forged = Advance { epoch, sequence: peer.sequence, before, units: 1 };
+        let believed = batch.lie == Some(Lie::Forge) && self.bug == Some(Bug::NoSeal);
+        let shown = peer.claims.iter().skip(usize::from(batch.lie == Some(Lie::Withhold)));
+        for claim in shown.copied().chain(believed.then_some(forged)) {
+            let is_new = claim.sequence > ledger.runs[batch.peer].sequence;
+            if claim.epoch == epoch && (is_new || self.bug == Some(Bug::ClaimTwice)) {
+                ledger.claim(batch.peer, claim);
             }
         }
-        (ledger.sequence[from], ledger.enrolled[from]) = (peer.sequence, Some(ledger.epoch));
-        ledger.release_orphan(self.bug);
-        ledger.settle(from, peer.totals);
-
-        let before = *ledger.line(from, peer.totals);
-        let own = if ledger.owns_credit() { ledger.credit } else { 0 };
-        let room = if ledger.revoked { 0 } else { (WINDOW - ledger.window()).min(ledger.free) };
-        let grant = asked.0.min(own + room);
-        let credit = if ledger.owns_credit() { asked.1.min(own + room - grant) } else { 0 };
-        ledger.free = ledger.free + own - grant - credit;
-        if ledger.owns_credit() {
-            (ledger.credit, ledger.credit_epoch) = (credit, ledger.epoch);
-        }
-        let granted = before.granted + grant;
-        ledger.lines[from] = Some(Totals { granted, ..before }).filter(|line| line.held() > 0);
-
-        let may_advance = leader.may_advance[from] || self.bug == Some(Bug::UncommittedEnrolment);
-        let units = if may_advance { grant.min(leader.safe) } else { 0 };
-        let top_up = leader.set_credit(own - units, credit, units);
-        let notice = |logged, granted, advance| Notice {
-            to: from,
-            epoch: peer.epoch,
-            logged,
-            granted,
-            advance,
-        };
-        let advance = Advance { sequence: peer.sequence, totals: before, units };
-        let early = (units > 0).then(|| notice(0, 0, Some(advance)));
-        let top_up = if self.bug == Some(Bug::UncommittedCredit) {
-            leader.safe += top_up;
-            0
-        } else {
-            top_up
-        };
-        leader.log(top_up, Some(notice(peer.sequence, granted, None)));
-        early.into_iter().for_each(|notice| state.send(notice));
+        ledger.unenrol(batch.peer, false);
     }
 
     fn hear(&self, peer: &mut Peer, notice: Notice) {
-        if notice.epoch != peer.epoch && self.bug != Some(Bug::OldLeader) {
-            return;
+        match notice {
+            Notice::Committed { logged, granted } => {
+                peer.claims.retain(|claim| claim.sequence > logged);
+                peer.totals.granted = peer.totals.granted.max(granted);
+            }
+            Notice::Advance(advance @ Advance { before, units, .. }) => {
+                peer.claims.push(advance);
+                let skips = before.granted > peer.totals.granted && self.bug == Some(Bug::Gap);
+                if before.granted == peer.totals.granted || skips {
+                    peer.totals.granted = before.granted + units;
+                }
+            }
         }
-        peer.claims.retain(|claim| claim.sequence > notice.logged);
-        peer.totals.granted = peer.totals.granted.max(notice.granted);
-        let Some(advance) = notice.advance else { return };
-        let from = advance.totals.granted;
-        if from == peer.totals.granted || (from > peer.totals.granted && self.bug == Some(Bug::Gap))
-        {
-            peer.totals.granted = from + advance.units;
-            peer.claims.push(advance);
+    }
+
+    fn commit(&self, state: &mut State) -> Option<()> {
+        let Entry { after, notice, .. } = state.leader().commit()?;
+        if after.revoked {
+            let credit = after.credit.filter(|_| self.bug == Some(Bug::ReceiptOfLines));
+            let receipt = after.window() - credit.map_or(0, |credit| credit.units);
+            let served = self.sum(state, |totals| totals.served);
+            state.revoked.get_or_insert((receipt, served));
+        }
+        state.committed = after;
+        notice.into_iter().for_each(|(peer, notice)| state.peers[peer].inbox.push(notice));
+        Some(())
+    }
+
+    /// Drops what can have no more effect, so that states that differ only in that are one.
+    fn tidy(&self, state: &mut State) {
+        for Peer { totals, claims, inbox, dead, .. } in &mut state.peers {
+            let mut may_claim = !claims.is_empty();
+            inbox.retain(|notice| {
+                may_claim |= matches!(notice, Notice::Advance(_));
+                let news = matches!(notice, Notice::Committed { granted, .. } if *granted > totals.granted);
+                !*dead && (may_claim || news)
+            });
+        }
+        for epoch in 0..state.committed.epoch {
+            let slot = &mut state.leaders[usize::from(epoch)];
+            let Some(leader) = slot else { continue };
+            leader.forget_entries();
+            let reaches = |(run, peer): (usize, &Peer)| {
+                !peer.dead && peer.epoch <= epoch && leader.advanceable(run, self.bug) > 0
+            };
+            // A leader that advances what it has not committed can start again from nothing.
+            let is_reckless =
+                matches!(self.bug, Some(Bug::UncommittedCredit | Bug::UncommittedEnrolment));
+            if !is_reckless && !state.peers.iter().enumerate().any(reaches) {
+                *slot = None;
+            }
         }
     }
 
-    fn honest(&self) -> std::ops::Range<usize> {
-        0..if self.bounds.liar { 1 } else { 2 }
-    }
-
-    fn served(&self, state: &State) -> u8 {
-        self.honest().map(|peer| state.peers[peer].totals.served).sum()
-    }
-}
-
-impl Leader {
-    fn of(ledger: &Ledger) -> Self {
-        Self { ahead: ledger.clone(), entries: Vec::new(), safe: 0, may_advance: [false; 2] }
-    }
-
-    fn log(&mut self, top_up: u8, notice: Option<Notice>) {
-        self.entries.push(Entry { after: self.ahead.clone(), top_up, notice });
-    }
-
-    /// Takes `advanced` from the safe credit, and any other decrease from the newest top-ups first.
-    /// Returns the increase.
-    fn set_credit(&mut self, from: u8, to: u8, advanced: u8) -> u8 {
-        self.safe -= advanced;
-        let mut decrease = from.saturating_sub(to);
-        let top_ups = self.entries.iter_mut().rev().map(|entry| &mut entry.top_up);
-        for units in top_ups.chain([&mut self.safe]) {
-            let taken = decrease.min(*units);
-            (*units, decrease) = (*units - taken, decrease - taken);
+    /// Every batch that `run` might send, with every answer of the policy that fits a window.
+    fn batches(&self, state: &State, run: usize, actions: &mut Vec<Action>) {
+        let pairs = |most: u8| (0..=most).flat_map(move |a| (0..=most - a).map(move |b| (a, b)));
+        let (peer, honest) = (&state.peers[run], self.is_honest(run));
+        let lies = [None, Some(Lie::Withhold), Some(Lie::Forge), Some(Lie::Rewind)];
+        for epoch in peer.epoch..=state.committed.epoch {
+            for &lie in &lies[..if honest { 1 } else { lies.len() }] {
+                for (serves, returns) in pairs(if honest { peer.totals.held() } else { WINDOW }) {
+                    let report = Batch { peer: run, epoch, lie, serves, returns, ..<_>::default() };
+                    for (from_count, top_up) in pairs(WINDOW) {
+                        for from_credit in 0..=WINDOW - from_count - top_up {
+                            let batch = Batch { from_credit, from_count, top_up, ..report };
+                            let batches = [false, true].map(|enrols| Batch { enrols, ..batch });
+                            actions.extend(batches.map(Action::Batch));
+                        }
+                    }
+                }
+            }
         }
-        to.saturating_sub(from)
+    }
+
+    fn is_honest(&self, run: usize) -> bool {
+        run == 0 || !self.bounds.liar
+    }
+
+    /// Sums a figure over the honest peers.
+    fn sum(&self, state: &State, figure: impl Fn(Totals) -> u8) -> u8 {
+        (0..2).filter(|run| self.is_honest(*run)).map(|run| figure(state.peers[run].totals)).sum()
+    }
+
+    /// What honest peers have served, or could serve now.
+    fn spendable(&self, state: &State) -> u8 {
+        self.sum(state, |totals| totals.served + totals.held())
     }
 }
 
 impl State {
-    fn send(&mut self, notice: Notice) {
-        if let Err(place) = self.notices.binary_search(&notice) {
-            self.notices.insert(place, notice);
-        }
+    fn leader(&mut self) -> &mut Leader {
+        self.leaders.last_mut().and_then(Option::as_mut).expect("the present leader is kept")
     }
 
-    fn commit(&mut self, served: u8) -> Option<()> {
-        let leader = self.leaders.last_mut()?;
-        let entry = (!leader.entries.is_empty()).then(|| leader.entries.remove(0))?;
-        leader.safe += entry.top_up;
-        for peer in 0..2 {
-            let enrolled = |ledger: &Ledger| ledger.enrolled[peer] == Some(ledger.epoch);
-            let stays = leader.entries.iter().all(|later| enrolled(&later.after));
-            leader.may_advance[peer] = enrolled(&entry.after) && stays;
-        }
-        if entry.after.revoked {
-            self.revoked.get_or_insert((entry.after.window(), served));
-        }
-        self.committed = entry.after;
-        entry.notice.into_iter().for_each(|notice| self.send(notice));
-        Some(())
+    /// The present leader changes its ledger, and logs that.
+    fn decide(&mut self, change: impl FnOnce(&mut Ledger)) -> Option<()> {
+        let leader = self.leader();
+        let before = leader.ahead;
+        change(&mut leader.ahead);
+        (leader.ahead != before).then(|| leader.log(Entry::default()))
     }
 }
 
@@ -332,120 +301,100 @@ impl Model for Dispenser {
     type State = State;
     type Action = Action;
 
-    /// Either nothing has happened, or the first peer is enrolled and the window is all credit.
+    /// Either nothing has happened, or the window is all credit and one or both peers are enrolled.
     fn init_states(&self) -> Vec<State> {
         let committed = Ledger { free: COUNT, ..Ledger::default() };
-        let (leaders, left) = (vec![Leader::of(&committed)], self.bounds);
-        let (peers, notices, revoked) = Default::default();
-        let cold = State { committed, leaders, peers, notices, left, revoked };
-        let warm = [0, 1].map(|peers| {
-            let mut warm = cold.clone();
-            for peer in 0..=peers {
-                self.batch(&mut warm, peer, (0, WINDOW), true);
-                warm.commit(0);
-            }
-            State { notices: Vec::new(), ..warm }
-        });
-        [cold].into_iter().chain(warm).collect()
+        let (leaders, left) = (vec![Some(Leader::of(committed))], self.bounds);
+        let (peers, revoked, disbelieved) = Default::default();
+        let mut states = vec![State { committed, leaders, peers, left, revoked, disbelieved }];
+        for (peer, top_up) in [(0, WINDOW), (1, 0)] {
+            let mut state = states[peer].clone();
+            let batch = Batch { peer, top_up, enrols: true, ..Batch::default() };
+            self.batch(&mut state, batch).and(self.commit(&mut state)).expect("the setup fits");
+            self.tidy(&mut state);
+            states.push(state);
+        }
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        use Action::*;
-        for peer in (0..2).filter(|peer| !state.leaders.iter().any(|l| l.ahead.dead[*peer])) {
-            for (grant, credit) in [(0, 0), (1, 0), (2, 0), (0, 2), (1, 1)] {
-                actions.push(Batch { peer, grant, credit, truthful: true });
-                let lies = !self.honest().contains(&peer);
-                actions.extend(lies.then_some(Batch { peer, grant, credit, truthful: false }));
+        for (run, peer) in state.peers.iter().enumerate() {
+            if !peer.dead && state.left.batches > 0 {
+                self.batches(state, run, actions);
             }
-            actions.extend([Serve, GiveBack, LearnEpoch, Unenrol, Die].map(|action| action(peer)));
-            actions.extend(state.notices.iter().filter(|n| n.to == peer).copied().map(Hear));
+            actions.extend((0..peer.inbox.len()).map(|place| Action::Hear(run, place)));
+            actions.extend([Action::Unenrol(run), Action::Die(run)]);
         }
-        actions.extend([Commit, Elect, Revoke]);
+        actions.extend([Action::ReturnCredit, Action::Commit, Action::Elect, Action::Revoke]);
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
-        let mut state = last.clone();
-        let spend = |left: &mut u8| left.checked_sub(1).map(|rest| *left = rest);
+        let mut left = last.left;
+        let mut unbounded = 1;
+        let bound = match action {
+            Action::Batch(_) => &mut left.batches,
+            Action::Unenrol(_) | Action::ReturnCredit => &mut left.idlings,
+            Action::Die(_) => &mut left.deaths,
+            Action::Elect => &mut left.elections,
+            Action::Revoke => &mut left.revocations,
+            Action::Hear(..) | Action::Commit => &mut unbounded,
+        };
+        *bound = bound.checked_sub(1)?;
+        let mut state = State { left, ..last.clone() };
         match action {
-            Action::Batch { peer, grant, credit, truthful } => {
-                spend(&mut state.left.batches)?;
-                if !truthful && self.bug == Some(Bug::NoSeal) {
-                    self.batch(&mut state, peer, (grant, credit), false);
-                    state.peers[peer].totals.granted += 1;
-                } else {
-                    self.batch(&mut state, peer, (grant, credit), truthful);
+            Action::Batch(batch) => self.batch(&mut state, batch)?,
+            Action::Hear(run, place) => {
+                let notice = state.peers[run].inbox.drain(..=place).next_back()?;
+                self.hear(&mut state.peers[run], notice);
+            }
+            Action::Unenrol(run) => state.decide(|ledger| {
+                if ledger.owes_claims(run).is_none() {
+                    ledger.unenrol(run, false);
                 }
+            })?,
+            Action::Die(run) => {
+                // The worst that it can have done is to serve all that it held.
+                let Peer { totals, dead, .. } = &mut state.peers[run];
+                (totals.served, *dead) = (totals.served + totals.held(), true);
+                state.decide(|ledger| {
+                    ledger.forfeit(run);
+                    ledger.unenrol(run, self.bug != Some(Bug::NoForfeit));
+                })?;
             }
-            Action::Hear(notice) => self.hear(&mut state.peers[notice.to], notice),
-            Action::Serve(peer) | Action::GiveBack(peer) => {
-                let totals = &mut state.peers[peer].totals;
-                (totals.held() > 0).then_some(())?;
-                let serves = action == Action::Serve(peer);
-                *(if serves { &mut totals.served } else { &mut totals.returned }) += 1;
-            }
-            Action::LearnEpoch(peer) => state.peers[peer].epoch = last.committed.epoch,
-            Action::Unenrol(peer) => {
-                let leader = state.leaders.last_mut()?;
-                leader.ahead.enrolled[peer].take_if(|epoch| *epoch == last.committed.epoch)?;
-                leader.may_advance[peer] = false;
-                leader.log(0, None);
-            }
-            Action::Die(peer) => {
-                spend(&mut state.left.deaths)?;
-                let leader = state.leaders.last_mut()?;
-                let ledger = &mut leader.ahead;
-                ledger.dead[peer] = true;
-                ledger.charged += ledger.lines[peer].take().map_or(0, Totals::held);
-                let epoch = ledger.enrolled[peer].take();
-                ledger.lost |= !ledger.owns_credit() && epoch == Some(ledger.credit_epoch);
-                ledger.release_orphan(self.bug);
-                leader.log(0, None);
-            }
-            Action::Commit => state.commit(self.served(last))?,
+            Action::ReturnCredit => state.decide(Ledger::return_credit)?,
+            Action::Commit => self.commit(&mut state)?,
             Action::Elect => {
-                spend(&mut state.left.elections)?;
-                state.leaders.last_mut()?.entries.clear();
-                state.committed.epoch += 1;
-                state.committed.release_orphan(self.bug);
-                state.leaders.push(Leader::of(&state.committed));
+                state.committed.begin_epoch();
+                state.leaders.push(Some(Leader::of(state.committed)));
             }
-            Action::Revoke => {
-                spend(&mut state.left.revocations)?;
-                let leader = state.leaders.last_mut()?;
-                leader.ahead.revoked = true;
-                if leader.ahead.owns_credit() {
-                    let credit = std::mem::take(&mut leader.ahead.credit);
-                    leader.ahead.free += credit;
-                    leader.set_credit(credit, 0, 0);
-                }
-                leader.log(0, None);
-            }
+            Action::Revoke => state.decide(|ledger| {
+                ledger.revoked = true;
+                ledger.return_credit();
+            })?,
         }
-        (state != *last).then_some(state)
+        self.tidy(&mut state);
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(PROMISE_2, |model, state| {
-                state.revoked.is_none_or(|(receipt, then)| model.served(state) - then <= receipt)
+                state.revoked.is_none_or(|(receipt, then)| model.spendable(state) - then <= receipt)
             }),
             Property::<Self>::always(PROMISE_3, |model, state| {
-                model.served(state) + state.committed.free <= COUNT
+                model.spendable(state) + state.committed.free <= COUNT
             }),
             Property::<Self>::always(WINDOW_COVERS, |model, state| {
-                let living = model.honest().filter(|peer| !state.committed.dead[*peer]);
-                let held: u8 = living.map(|peer| state.peers[peer].totals.held()).sum();
-                held <= state.committed.window() && state.committed.window() <= WINDOW
+                (model.sum(state, Totals::held)..=WINDOW).contains(&state.committed.window())
             }),
             Property::<Self>::always(EXACT, |model, state| {
-                let faultless = !model.bounds.liar && state.committed.dead == [false; 2];
-                !faultless || state.committed.charged <= model.served(state)
+                let faultless = !model.bounds.liar && state.peers.iter().all(|peer| !peer.dead);
+                !faultless || state.committed.charged <= model.sum(state, |totals| totals.served)
             }),
-            Property::<Self>::sometimes("a successor books a claim", |_, state| {
-                let later = state.leaders.get(1).map(|leader| &leader.ahead);
-                later.is_some_and(|ledger| !ledger.owns_credit() && ledger.lines[0].is_some())
-                    && !state.peers[0].claims.is_empty()
-                    && state.committed.lines[0].is_none()
+            Property::<Self>::always(PROVABLE, |_, state| !state.disbelieved),
+            Property::<Self>::sometimes("a peer holds units that no line shows", |_, state| {
+                let (peer, ledger) = (&state.peers[0], &state.committed);
+                ledger.epoch > 0 && peer.totals.held() > 0 && ledger.runs[0].line.is_none()
             }),
         ]
     }

@@ -1,5 +1,5 @@
-//! Small models that are searched exhaustively. Each drives production code, and says at its top
-//! what it leaves out. The configurations and the planted bugs are in `tests/`.
+//! Small models that are searched exhaustively. Each says at its top what production code it
+//! drives, and what it leaves out. The configurations and the planted bugs are in `tests/`.
 
 pub mod dispenser;
 pub mod recovery;
@@ -10,7 +10,8 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-/// Visits every state of `model`, and returns how many there are.
+/// Visits every state of `model`, and returns how many there are. It uses one thread, or
+/// `COUNTDOWN_MODEL_THREADS`.
 ///
 /// # Panics
 /// If an `always` property fails, with the steps that lead there, or if no state has a `sometimes`
@@ -23,7 +24,10 @@ where
         >,
     M: Send + Sync + 'static,
 {
-    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let threads =
+        std::env::var("COUNTDOWN_MODEL_THREADS").map_or(1, |n| n.parse().expect("a number"));
+    let checker = model.checker().threads(threads);
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     for property in checker.model().properties() {
         let steps = checker.discovery(property.name).map(|path| path.into_actions());
         let expected = property.expectation == stateright::Expectation::Sometimes;

@@ -1,10 +1,12 @@
 //! Searches of the rules for advances. `--nocapture` shows their sizes.
 
-use countdown_models::dispenser::{Bounds, Bug, Dispenser, EXACT, PROMISE_3, WINDOW_COVERS};
+use countdown_models::dispenser::{
+    Bounds, Bug, Dispenser, EXACT, PROMISE_2, PROMISE_3, WINDOW_COVERS,
+};
 use countdown_models::{counterexample, verify};
 
 const FAILOVER: Bounds =
-    Bounds { batches: 2, elections: 1, revocations: 0, deaths: 0, liar: false };
+    Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, idlings: 0, liar: false };
 
 fn holds(bounds: Bounds) {
     println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));
@@ -21,6 +23,11 @@ fn a_dead_witness_costs_units_and_adds_none() {
 }
 
 #[test]
+fn idle_credit_and_enrolments_end_safely() {
+    holds(Bounds { idlings: 1, ..FAILOVER });
+}
+
+#[test]
 fn a_liar_frees_nothing_that_an_honest_peer_holds() {
     holds(Bounds { liar: true, ..FAILOVER });
 }
@@ -31,23 +38,30 @@ fn claims_outlast_a_second_change_of_leader() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "a long search"]
 fn longer_histories_hold_too() {
+    holds(Bounds { batches: 4, ..FAILOVER });
     holds(Bounds { batches: 4, elections: 2, liar: true, ..FAILOVER });
-    holds(Bounds { batches: 4, revocations: 1, deaths: 1, ..FAILOVER });
+    holds(Bounds { batches: 4, idlings: 1, ..FAILOVER });
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "a long search"]
+fn all_faults_together_hold_too() {
+    holds(Bounds { revocations: 1, deaths: 1, idlings: 1, ..FAILOVER });
+}
+
+#[test]
 fn each_rule_is_needed() {
     let cases = [
         (Bug::UncommittedCredit, FAILOVER, WINDOW_COVERS),
         (Bug::UncommittedEnrolment, FAILOVER, WINDOW_COVERS),
-        (Bug::NoSeal, Bounds { liar: true, batches: 4, ..FAILOVER }, WINDOW_COVERS),
-        (Bug::ClaimTwice, Bounds { batches: 4, ..FAILOVER }, EXACT),
+        (Bug::NoSeal, Bounds { liar: true, ..FAILOVER }, WINDOW_COVERS),
+        (Bug::ClaimTwice, FAILOVER, EXACT),
         (Bug::OldLeader, FAILOVER, WINDOW_COVERS),
         (Bug::Gap, FAILOVER, WINDOW_COVERS),
         (Bug::NoForfeit, Bounds { deaths: 1, ..FAILOVER }, PROMISE_3),
+        (Bug::ReceiptOfLines, Bounds { revocations: 1, ..FAILOVER }, PROMISE_2),
     ];
     for (bug, bounds, property) in cases {
         let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);
