@@ -54,6 +54,9 @@ struct Told {
     sequence: u64,
     /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
+    /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
+    /// the leader still has this one parked, so it must be withdrawn before the line is forgotten.
+    refused: bool,
     settled: u64,
     need: u64,
     want: u64,
@@ -105,6 +108,7 @@ impl<W> Line<W> {
     /// Stops all spending, and gives back whatever is or becomes free.
     pub fn bar(&mut self) {
         self.barred = true;
+        self.told.in_doubt |= self.told.refused;
         self.demand.end_stay();
     }
 
@@ -128,6 +132,8 @@ impl<W> Line<W> {
             Verdict::NotAppointed => Refusal::NotHere,
         };
         self.barred = matches!(update.verdict, Verdict::Revoked | Verdict::NotAppointed);
+        let may_change = matches!(update.verdict, Verdict::Exhausted | Verdict::NotAppointed);
+        self.told.refused |= may_change && self.told.need > self.account.totals().granted;
         (self.parked, self.told.need, self.told.want) = (false, 0, 0);
         self.refused = Some((refusal.clone(), now + self.backoff.next_delay()));
         self.demand.end_stay();
@@ -146,9 +152,9 @@ impl<W> Line<W> {
 
     /// Whether the ledger is known to have no record of the line, and the leader no request.
     pub fn is_settled(&self, logged: u64) -> bool {
-        let Told { sequence, in_doubt, settled, need, .. } = self.told;
+        let Told { sequence, in_doubt, refused, settled, need, .. } = self.told;
         let granted = self.account.totals().granted;
-        sequence <= logged && !in_doubt && settled == granted && need <= granted
+        sequence <= logged && !in_doubt && !refused && settled == granted && need <= granted
     }
 
     /// Gives back what the line should not keep.
@@ -175,7 +181,8 @@ impl<W> Line<W> {
         // A refusal is the answer to any number of reads, so one request is enough.
         let asked = self.told.need > totals.granted;
         let repeats = asked && self.refused.is_some();
-        let withdraws = asked && need <= totals.granted;
+        let withdraws =
+            (asked && need <= totals.granted) || (self.told.refused && self.is_disused(now));
         let unreported = totals.settled() - self.told.settled;
         // The window may have kept the leader from granting what the line last wanted. Then only
         // settled units make it worth asking again.
@@ -198,7 +205,7 @@ impl<W> Line<W> {
 
     pub fn report(&mut self, line: LineId, sequence: u64, path: Path) -> Report {
         let (totals, (need, want)) = (self.account.totals(), self.asks(path));
-        self.told = Told { sequence, in_doubt: false, settled: totals.settled(), need, want };
+        self.told = Told { sequence, settled: totals.settled(), need, want, ..Told::default() };
         let reader = self.terms.is_none().then(|| Box::new(self.leaf.reader));
         Report { cap: self.leaf.cap, line, totals, need, want, reader }
     }

@@ -3,8 +3,9 @@
 //! Every message that was ever sent may arrive at any later time, any number of times or never.
 //! A peer that takes no step is paused, cut off or crashed.
 //!
-//! Left out: Raft (a commit is atomic and stays), sockets and content. Reads come 36 at a time,
-//! their replies leave together, and time moves only in pauses that outlast every timer.
+//! Left out: Raft (a commit takes in all that the leader has decided, and stays), a leader that
+//! carries on after it is deposed, sockets and content. Reads come 36 at a time, their replies leave
+//! together, and time moves only in pauses that outlast every timer.
 
 mod group;
 mod known;
@@ -15,7 +16,7 @@ use std::mem::take;
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::limits::WINDOW;
-use countdown_model::refill::{Notice, Verdict};
+use countdown_model::refill::{Batch, Notice, Verdict};
 use countdown_model::{CapId, Hash, RunId};
 use stateright::{Model, Property};
 
@@ -44,6 +45,9 @@ pub struct Bounds {
     /// Restarts after a crash, and copies started beside a run that lives on.
     pub starts: u8,
     pub revocations: u8,
+    /// Changes of leader. With any, the search begins with credit for the leaf and both peers
+    /// enrolled, and a leader may answer a batch long before it commits.
+    pub elections: u8,
 }
 
 /// A mistake to plant around the production code.
@@ -57,6 +61,8 @@ pub enum Bug {
     WindowPerPeer,
     /// The group writes off what a silent peer holds.
     ReclaimOnTimeout,
+    /// A peer does not show its advances to the next leader.
+    NoClaims,
 }
 
 pub struct Refill {
@@ -101,6 +107,9 @@ pub enum Action {
     Copy(usize),
     Hear(usize, Known<Notice>),
     Commit(Known<Entry>),
+    /// The leader answers a batch, which commits with the next that does.
+    Answer(Known<Entry>),
+    Elect,
     Revoke,
     AnswerUncommitted(Known<Entry>),
     WriteOff(usize),
@@ -143,7 +152,10 @@ impl Refill {
         };
         let (peer, batch) = self.events.get(run.peer.print, input, || run.peer.after(&event));
         run.peer = peer;
-        if let Some(batch) = batch {
+        if let Some(mut batch) = batch {
+            if self.bug == Some(Bug::NoClaims) {
+                batch = Known::plain(Batch { claims: Vec::new(), ..Batch::clone(&batch) });
+            }
             let content = [batch.print, run.device as u128].map(u128::to_le_bytes).concat();
             send(&mut state.batches, Known::new(Entry::Refill(PEERS[run.device], batch), &content));
         }
@@ -171,6 +183,22 @@ impl Refill {
         self.deliver_all(state);
         (state.batches, state.notices) = in_flight;
         Some(())
+    }
+
+    /// Reads at both peers until the leaf has credit and they are enrolled. They end with no unit.
+    fn warm_up(&self, state: &mut State) {
+        for events in [
+            [Event::Burst, Event::Reply],
+            [Event::Burst, Event::Reply],
+            [Event::Pause, Event::Pause],
+        ] {
+            for run in 0..state.runs.len() {
+                for event in events.clone() {
+                    self.happen(state, run, event);
+                    self.deliver_all(state);
+                }
+            }
+        }
     }
 
     /// All that is in flight is lost, the peers reconnect, and from then on every message arrives.
@@ -205,7 +233,7 @@ impl Refill {
             if batches.is_empty() {
                 return;
             }
-            batches.sort_by_key(|entry| entry.sequence());
+            batches.sort_by_key(|entry| entry.batch().map(|batch| batch.sequence));
             batches.iter().for_each(|batch| drop(self.commit(state, batch)));
         }
     }
@@ -232,6 +260,9 @@ impl Model for Refill {
         for device in 0..PEERS.len() {
             self.start(&mut state, device, None, false).expect("a first run starts");
         }
+        if self.bounds.elections > 0 {
+            self.warm_up(&mut state);
+        }
         vec![state]
     }
 
@@ -249,7 +280,10 @@ impl Model for Refill {
         if self.bug == Some(Bug::GrantBeforeCommit) {
             actions.extend(state.batches.iter().cloned().map(Action::AnswerUncommitted));
         }
-        actions.push(Action::Revoke);
+        if state.left.elections > 0 {
+            actions.extend(state.batches.iter().cloned().map(Action::Answer));
+        }
+        actions.extend([Action::Elect, Action::Revoke]);
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -280,6 +314,16 @@ impl Model for Refill {
                 self.start(&mut state, old.device, Some(old.peer.run), true)?;
             }
             Action::Commit(entry) => drop(self.commit(&mut state, &entry)),
+            Action::Answer(entry) => drop(self.decide(&mut state, &entry, false)),
+            Action::Elect => {
+                spend(&mut state.left.elections)?;
+                self.commit(&mut state, &Known::plain(Entry::Elect));
+                // This is the new leader's answer to any batch of an earlier epoch.
+                let epoch = state.group.ledger.epoch();
+                for run in last.runs.iter().map(|run| run.peer.run) {
+                    send(&mut state.notices, Known::plain(Notice { run, epoch, ..<_>::default() }));
+                }
+            }
             Action::Revoke => {
                 spend(&mut state.left.revocations)?;
                 let entry = Known::plain(Entry::Command(OWNER, Command::Revoke { cap: self.cap }));
@@ -322,6 +366,10 @@ impl Model for Refill {
             }),
             Property::<Self>::sometimes("a line is parked", |_, s| s.has_said(Verdict::Parked)),
             Property::<Self>::sometimes("a line is recalled", |_, s| s.has_said(Verdict::Recall)),
+            Property::<Self>::sometimes("an advance is claimed", |model, state| {
+                let mut batches = state.batches.iter().filter_map(|entry| entry.batch());
+                model.bounds.elections == 0 || batches.any(|batch| !batch.claims.is_empty())
+            }),
             Property::<Self>::sometimes("all lines close after a read", |_, state| {
                 state.served > 0 && state.group.ledger.totals().lines == 0
             }),

@@ -11,6 +11,7 @@ const PLENTY: Bounds = Bounds {
     pauses: 0,
     starts: 0,
     revocations: 0,
+    elections: 0,
 };
 /// Fewer units than two bursts need.
 const SCARCE: Bounds = Bounds { count: 50, ..PLENTY };
@@ -55,6 +56,21 @@ fn a_revocation_binds_restarted_and_copied_peers() {
 }
 
 #[test]
+fn advances_outlast_a_change_of_leader() {
+    holds(Bounds { elections: 1, ..PLENTY });
+}
+
+#[test]
+fn a_revocation_covers_the_advances_of_a_fallen_leader() {
+    holds(Bounds { elections: 1, revocations: 1, batches: 3, ..PLENTY });
+}
+
+#[test]
+fn a_peer_that_dies_with_advances_adds_no_units() {
+    holds(Bounds { elections: 1, starts: 1, batches: 3, ..PLENTY });
+}
+
+#[test]
 #[ignore = "a long search"]
 fn longer_conversations_keep_the_promises() {
     holds(Bounds { bursts: 3, batches: 5, ..PLENTY });
@@ -84,6 +100,11 @@ fn a_window_for_each_peer_is_caught() {
 #[test]
 fn reclaiming_on_a_timeout_is_caught() {
     breaks(Bug::ReclaimOnTimeout, Bounds { revocations: 1, ..PLENTY }, PROMISE_2);
+}
+
+#[test]
+fn a_peer_that_makes_no_claims_is_caught() {
+    breaks(Bug::NoClaims, Bounds { elections: 1, ..PLENTY }, NOTHING_STRANDED);
 }
 
 #[test]

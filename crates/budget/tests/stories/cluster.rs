@@ -28,6 +28,8 @@ pub struct Cluster {
     pub network: VecDeque<Message>,
     /// The leader commits only when the test says so.
     pub lagging: bool,
+    /// Advances that were shown to a leader.
+    pub claims: usize,
     crashes: u64,
     machines: u8,
 }
@@ -47,6 +49,8 @@ pub struct Run {
     pub budget: Budget<usize>,
     /// Units whose replies have yet to leave.
     pub taken: Vec<(usize, Unit)>,
+    /// Reads that have had neither a unit nor a refusal.
+    pub waiting: usize,
     id: RunId,
     peer: u8,
     machine: u8,
@@ -80,6 +84,7 @@ impl Cluster {
             runs,
             network,
             lagging: false,
+            claims: 0,
             crashes: 0,
             machines: 0,
         }
@@ -87,6 +92,7 @@ impl Cluster {
 
     pub fn read(&mut self, run: usize, leaf: usize, reads: u64) {
         for _ in 0..reads {
+            self.runs[run].waiting += 1;
             let taken = self.runs[run].budget.take(self.now, self.leaves[leaf].leaf, || leaf);
             taken.into_iter().for_each(|taken| self.on_taken(run, leaf, taken));
         }
@@ -146,6 +152,8 @@ impl Cluster {
             while let Some((leaf, taken)) = self.runs[run].budget.poll_woken() {
                 self.on_taken(run, leaf, taken);
             }
+            let next = self.runs[run].budget.poll_timeout();
+            assert!(next.is_none_or(|at| at > self.now), "a peer would spin");
         }
         self.network.extend(self.grantor.notices().map(|(_, notice)| Message::Down(notice)));
         self.check_promises();
@@ -154,6 +162,7 @@ impl Cluster {
     pub fn deliver(&mut self, message: Message) {
         match message {
             Message::Up(peer, batch) => {
+                self.claims += batch.claims.len();
                 self.grantor.reload_ledger();
                 self.grantor.refill(peer.into(), &batch);
             }
@@ -191,6 +200,7 @@ impl Cluster {
     }
 
     fn on_taken(&mut self, run: usize, leaf: usize, taken: Taken) {
+        self.runs[run].waiting -= 1;
         match taken {
             Ok(unit) => self.runs[run].taken.push((leaf, unit)),
             Err(refusal) => self.leaves[leaf].refusals.push(refusal),
@@ -215,7 +225,7 @@ impl Cluster {
 
 impl Run {
     fn new(id: RunId, peer: u8, machine: u8, registering: Duration) -> Self {
-        Self { budget: Budget::new(id, registering), taken: vec![], id, peer, machine }
+        Self { budget: Budget::new(id, registering), taken: vec![], waiting: 0, id, peer, machine }
     }
 }
 

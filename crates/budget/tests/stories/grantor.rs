@@ -80,6 +80,11 @@ impl Grantor {
         self.command(OWNER, command)
     }
 
+    /// The leader applies a top-up, which has yet to commit.
+    pub fn begin_top_up(&mut self, cap: CapId, reads: u64) {
+        self.decide(OWNER, Command::TopUp { cap, reads });
+    }
+
     /// The leader decides on a batch and answers it. Nothing commits.
     pub fn refill(&mut self, peer: usize, batch: &Batch) {
         self.leader.refill(DeviceId([peer as u8; 32]), batch, &mut self.notices);
@@ -113,12 +118,21 @@ impl Grantor {
         while self.commit_one() {}
     }
 
+    /// A new leader takes over. What the old one had not committed is lost.
+    pub fn elect(&mut self) {
+        self.position += 1;
+        self.log.clear();
+        self.ledger.begin_epoch(self.position, [4; 32]);
+        self.leader = Allocator::new(self.ledger.clone());
+    }
+
     /// The replica carries on from its own snapshot, which must pass its check. Once everything is
     /// committed, its totals must be the leader's.
     pub fn reload_ledger(&mut self) {
         let mut stored = Vec::new();
         self.ledger.write_to(&mut stored).unwrap();
         self.ledger = Ledger::read_from(&stored[..]).unwrap();
+        self.leader.check().unwrap();
         if self.leader.uncommitted_bytes() == 0 {
             assert_eq!(self.ledger.totals(), self.leader.ledger().totals());
         }
@@ -148,13 +162,17 @@ impl Grantor {
 
     /// Commits the command, and so all that was decided before it.
     fn command(&mut self, by: DeviceId, command: Command) -> Done {
+        let done = self.decide(by, command);
+        self.commit();
+        done
+    }
+
+    fn decide(&mut self, by: DeviceId, command: Command) -> Done {
         self.position += 1;
         let (position, id) =
             (self.position, RequestId { floor: self.position, nonce: self.position });
         let request = Request { position, at_unix_ms: 0, by, id, command };
-        let (_, result) = self.leader.command(request, &mut self.notices);
-        self.commit();
-        result.unwrap()
+        self.leader.command(request, &mut self.notices).1.unwrap()
     }
 }
 

@@ -1,5 +1,5 @@
 //! Random histories of a reader that moves about, a network that loses, repeats and reorders, and
-//! peers that crash, are superseded and are dismissed.
+//! peers that crash, are superseded and are dismissed. In some, leaders also commit late and fall.
 
 use std::panic::catch_unwind;
 
@@ -25,17 +25,32 @@ struct History {
 
 #[test]
 fn no_history_breaks_a_promise_or_strands_a_unit() {
+    play_all(false);
+}
+
+#[test]
+fn nor_does_one_whose_leaders_lag_and_fall() {
+    let claims = play_all(true);
+    let with_claims = claims.iter().filter(|claims| **claims > 0).count();
+    println!("{with_claims} of {} histories have claims", claims.len());
+    assert!(with_claims >= claims.len() / 4);
+}
+
+/// Returns how many advances each history showed to a later leader.
+fn play_all(leaders_fall: bool) -> Vec<usize> {
     let seeds = std::env::var("COUNTDOWN_HISTORIES").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    let play =
-        |seed| catch_unwind(|| History::play(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
-    (0..seeds).for_each(play);
+    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall));
+    (0..seeds).map(|seed| play(seed).unwrap_or_else(|_| panic!("seed {seed}"))).collect()
 }
 
 impl History {
-    fn play(seed: u64) {
-        let mut history = Self::new(seed);
+    fn play(seed: u64, leaders_fall: bool) -> usize {
+        let mut history = Self::new(seed, leaders_fall);
         for _ in 0..history.pick(&[100, 300, 600]) {
             history.step();
+            if leaders_fall {
+                history.lead();
+            }
             if history.below(history.calm) > 0 {
                 history.cluster.exchange();
             }
@@ -47,13 +62,17 @@ impl History {
         }
         history.drain();
         history.idle();
+        history.cluster.claims
     }
 
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, leaders_fall: bool) -> Self {
         let mut dice = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let count = [150, 250, 400, 800][dice.random_range(..4usize)];
+        // Only a large count gets credit.
+        let counts = if leaders_fall { [250, 600, 800, 1_200] } else { [150, 250, 400, 800] };
+        let count = counts[dice.random_range(..4usize)];
         let pooled = &[600, 200][..dice.random_range(..3usize)];
-        let (cluster, calm) = (Cluster::new(count, pooled), dice.random_range(1..9));
+        let (mut cluster, calm) = (Cluster::new(count, pooled), dice.random_range(1..9));
+        cluster.lagging = leaders_fall;
         Self { cluster, dice, calm, favourite: 0, at: vec![0; 3] }
     }
 
@@ -99,6 +118,21 @@ impl History {
         }
     }
 
+    /// The leader gets on with its log or falls, or a reader leaves a peer.
+    fn lead(&mut self) {
+        let (run, kind) = (self.below(self.cluster.runs.len()), self.below(100));
+        let Cluster { grantor, runs, leaves, now, .. } = &mut self.cluster;
+        match kind {
+            0..20 => drop(grantor.propose()),
+            20..40 => drop(grantor.commit_one()),
+            40..55 => grantor.commit(),
+            55..57 => grantor.elect(),
+            57..62 => runs[run].budget.resynchronise(*now),
+            62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
+            _ => {}
+        }
+    }
+
     /// Loses, repeats or delivers any one message.
     fn meddle(&mut self) {
         let at = self.below(self.cluster.network.len().max(1));
@@ -114,12 +148,14 @@ impl History {
     /// A fence after a revocation must not have to wait for lines to time out.
     fn heal(&mut self) {
         let cluster = &mut self.cluster;
+        cluster.lagging = false;
         cluster.runs.iter_mut().for_each(|run| run.budget.resynchronise(cluster.now));
         cluster.pass(50 * MS);
         for leaf in (0..cluster.leaves.len()).filter(|leaf| cluster.leaves[*leaf].bound.is_some()) {
             assert_eq!(cluster.units(leaf).outstanding, 0, "a revoked leaf has units out");
         }
         cluster.pass(2_000 * MS);
+        assert!(cluster.runs.iter().all(|run| run.waiting == 0), "a read still waits");
     }
 
     fn idle(&mut self) {

@@ -1,9 +1,11 @@
 //! The budget cache against the real ledger, one rule at a time.
 
+mod advances;
 mod backlogs;
 mod cluster;
 mod grantor;
 mod histories;
+mod losses;
 mod world;
 
 use countdown_budget::Leaf;

@@ -63,6 +63,20 @@ impl World {
         done
     }
 
+    /// A new leader takes over. Its peers have yet to notice.
+    pub fn elect(&mut self) {
+        self.commits.clear();
+        self.grantor.elect();
+    }
+
+    /// The peer's link has a new connection, and what was on the old one is lost.
+    pub fn reconnect(&mut self, peer: usize) {
+        let Peer { budget, up, down, .. } = &mut self.peers[peer];
+        up.clear();
+        down.clear();
+        budget.resynchronise(self.now);
+    }
+
     pub fn read(&mut self, peer: usize) {
         let now = self.now;
         if let Some(taken) = self.peers[peer].budget.take(now, self.leaf, || now) {

@@ -28,7 +28,7 @@ pub enum Entry {
 pub struct Group {
     pub ledger: Ledger,
     leader: Allocator,
-    /// The ledger passes its own check.
+    /// Both pass their own checks.
     pub sound: bool,
 }
 
@@ -40,9 +40,8 @@ pub struct Applied {
 }
 
 impl Entry {
-    /// Orders the batches of one run.
-    pub fn sequence(&self) -> Option<u64> {
-        if let Self::Refill(_, batch) = self { Some(batch.sequence) } else { None }
+    pub fn batch(&self) -> Option<&Batch> {
+        if let Self::Refill(_, batch) = self { Some(batch) } else { None }
     }
 }
 
@@ -98,9 +97,9 @@ impl Group {
         }
         let notices = out.into_iter().map(|(_, notice)| Known::plain(notice)).collect();
         // Telling a run that it has ended takes an empty entry. Counting those would never end.
-        let is_repeatable =
+        let has_ended =
             matches!(&**entry, Entry::Refill(by, batch) if !self.leader.knows(*by, batch.run));
-        if is_repeatable {
+        if has_ended && (!commits || !self.leader.has_entry()) {
             (ledger, leader) = (self.ledger.clone(), self.leader.clone());
         }
         Applied { group: Self::seal(ledger, leader), done, notices }
@@ -118,7 +117,7 @@ impl Group {
         ledger.write_to(&mut snapshot).expect("memory takes a snapshot");
         // The leader's own ledger is this one, plus the entries that it shows.
         snapshot.extend(format!("{leader:?}").bytes());
-        let sound = ledger.check().is_ok() && leader.ledger().check().is_ok();
+        let sound = ledger.check().is_ok() && leader.ledger().check().and(leader.check()).is_ok();
         Known::new(Self { ledger, leader, sound }, &snapshot)
     }
 }
