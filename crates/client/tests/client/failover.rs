@@ -178,7 +178,7 @@ async fn a_late_move_to_a_peer_that_has_just_served_does_not_put_off_the_refusal
     world.set(first, Mood::Paused);
     world.set(second, Mood::Refusing(Refusal::NoMajority));
     let returns = async {
-        sleep(ms(7_000)).await;
+        sleep(ms(5_550)).await;
         world.set(second, Mood::Well);
         capability.read_from(&endpoint(second), &path("f"), 0, 1).await.unwrap();
         world.set(second, Mood::Slow(ms(99_000)));
