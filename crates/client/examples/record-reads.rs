@@ -1,0 +1,139 @@
+//! The reader of `scripts/fault-audit`: `record-reads HOME PATH BYTES PEER...`, with each peer as
+//! `KEY@ADDR`. It reads random ranges of one file, and prints a JSON line for every reply from a peer
+//! and for every finished read. Times are nanoseconds of `CLOCK_MONOTONIC`.
+//!
+//! A line `CAP TARGET BURST GAP_MS` on stdin sets the pace of one capability at one target, which is
+//! a peer's index or `any`. A burst of 0 stops it. The program ends once stdin is closed and all its
+//! reads have ended.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_client::{Capability, Client, Exchange, Options};
+use countdown_model::group::Endpoint;
+use countdown_model::{Refusal, SharePath};
+use countdown_wire::{Home, Tls};
+use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncBufReadExt, BufReader, stdin};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+/// Converts instants for other processes. Any error makes a read seem to have lasted longer.
+#[derive(Clone, Copy)]
+struct Clock {
+    origin: Instant,
+    earliest: Duration,
+    latest: Duration,
+}
+
+impl Clock {
+    fn new() -> Self {
+        let now = || Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("it is positive");
+        let (earliest, origin, latest) = (now(), Instant::now(), now());
+        Self { origin, earliest, latest }
+    }
+
+    fn span(self, start: Instant, end: Instant) -> String {
+        let start = (self.earliest + (start - self.origin)).as_nanos();
+        let end = (self.latest + (end - self.origin)).as_nanos();
+        format!(r#""start":{start},"end":{end}"#)
+    }
+}
+
+/// One capability's reads at one target.
+struct Lane {
+    capability: Capability,
+    peer: Option<Endpoint>,
+    path: SharePath,
+    size: u64,
+    clock: Clock,
+}
+
+impl Lane {
+    /// A refused lane slows down, but never gives up.
+    async fn run(self, burst: usize, gap: Duration, mut replaced: oneshot::Receiver<()>) {
+        let mut rest = gap;
+        loop {
+            let burst = if rest > gap + Duration::from_millis(200) { 1 } else { burst };
+            let served = join_all((0..burst).map(|_| self.read())).await.contains(&true);
+            let slower = (rest * 2).clamp(Duration::from_millis(20), Duration::from_secs(2));
+            rest = if served { gap } else { slower };
+            tokio::select! {
+                biased;
+                _ = &mut replaced => return,
+                () = tokio::time::sleep(rest) => {}
+            }
+        }
+    }
+
+    async fn read(&self) -> bool {
+        let length =
+            rand::random_range(1..if rand::random_ratio(1, 200) { 200_000 } else { 2_000 });
+        let (offset, start) = (rand::random_range(0..self.size - length), Instant::now());
+        let result = match &self.peer {
+            Some(peer) => self.capability.read_from(peer, &self.path, offset, length).await,
+            None => self.capability.read(&self.path, offset, length).await,
+        };
+        let (cap, span) = (self.capability.id(), self.clock.span(start, Instant::now()));
+        let (outcome, sum) = (outcome(result.as_ref().err()), result.as_deref().map_or(0, adler32));
+        let range = format!(r#""offset":{offset},"length":{length},"adler32":{sum}"#);
+        println!(r#"{{"kind":"read","cap":"{cap}",{span},{range},"outcome":"{outcome}"}}"#);
+        result.is_ok()
+    }
+}
+
+fn outcome(refusal: Option<&Refusal>) -> String {
+    let name =
+        |refusal| format!("{refusal:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+    refusal.map_or("Served".into(), name)
+}
+
+/// A checksum that Python has, and that the product does not use.
+fn adler32(bytes: &[u8]) -> u32 {
+    let add =
+        |(a, b), byte: &u8| ((a + u32::from(*byte)) % 65_521, (a + b + u32::from(*byte)) % 65_521);
+    let (a, b) = bytes.iter().fold((1, 0), add);
+    b << 16 | a
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let [home, path, size, peers @ ..] = &words[..] else {
+        return Err("usage: record-reads HOME PATH BYTES PEER...".into());
+    };
+    let (home, path, size) = (Home::new(home), path.parse::<SharePath>()?, size.parse()?);
+    let peers = peers.iter().map(|peer| peer.parse()).collect::<Result<Vec<Endpoint>, _>>()?;
+    let (clock, known) = (Clock::new(), peers.clone());
+    let observer = move |reply: &Exchange<'_>| {
+        let peer = known.iter().position(|peer| peer.device == reply.peer).expect("a known peer");
+        let (cap, span) = (reply.cap, clock.span(reply.sent_at, reply.answered_at));
+        let outcome = outcome(reply.result.err());
+        println!(r#"{{"kind":"reply","cap":"{cap}",{span},"peer":{peer},"outcome":"{outcome}"}}"#);
+    };
+    let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
+    let client = Client::with(home.group(Arc::new(Tls::new(&home.identity()?)))?, options);
+
+    let (mut lines, mut running, mut tasks) =
+        (BufReader::new(stdin()).lines(), HashMap::new(), JoinSet::new());
+    while let Some(line) = lines.next_line().await? {
+        let [cap, target, burst, gap] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return Err(format!("`{line}` is not CAP TARGET BURST GAP_MS").into());
+        };
+        let (replace, replaced) = oneshot::channel();
+        running.insert(format!("{cap} {target}"), replace);
+        let peer = target.parse().ok().map(|index: usize| peers[index].clone());
+        let capability = client.capability(cap.parse()?);
+        let lane = Lane { capability, peer, path: path.clone(), size, clock };
+        if burst != "0" {
+            tasks.spawn(lane.run(burst.parse()?, Duration::from_millis(gap.parse()?), replaced));
+        }
+    }
+    drop(running);
+    tasks.join_all().await;
+    Ok(())
+}

@@ -1,0 +1,100 @@
+"""Reads from real processes while they fail, and checks the record against the promises.
+
+Everything runs in network and process namespaces of its own, and ends with this program. It exits
+with 1 if a check failed, and with 2 if none did but the cluster stalled.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from random import Random
+
+from cluster import FILE_BYTES, Cluster, Stalled
+from doctored import check_the_judge
+from faults import ROUNDS, Round
+from judge import CHECKS, Record, figures
+from load import Load
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILT = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
+BUILD = "cargo build -q -p countdown -p countdown-client --bin countdown --example record-reads"
+NAMESPACES = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
+LIMIT_S = 1800
+
+
+def play(options):
+    random = Random(options.seed)
+    binary = (options.binary or BUILT / "countdown").resolve()
+    cluster = Cluster(options.inside, binary, BUILT / "examples/record-reads")
+    load = Load(cluster, random)
+    kinds = [kind for kind in ROUNDS if options.only in kind.__name__] * options.repeat
+    random.shuffle(kinds)
+    try:
+        cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
+        for kind in kinds:
+            print(f"  {kind.__name__}", file=sys.stderr)
+            cluster.note("round", name=kind.__name__)
+            faults = Round(cluster, load, random)
+            load.begin_round()
+            kind(faults)
+            cluster.heal()
+            load.end_round()
+        load.finish()
+    except Stalled as what:
+        cluster.note("stalled", what=str(what))
+    cluster.stop_readers()
+    cluster.note("finished")
+
+
+def judge(folder):
+    record = Record.read(folder)
+    print(json.dumps(figures(record)))
+    failed = False
+    for check in CHECKS:
+        wrongs = list(check(record))
+        failed |= bool(wrongs)
+        verdict = f"FAILED {len(wrongs)} times: {'; '.join(wrongs[:3])}" if wrongs else "pass"
+        print(f"{check.__name__}: {verdict}")
+    stalls = [line["what"] for line in record.lines["stalled"]]
+    stalls += ["the end of the run"] * (not record.lines["finished"])
+    stalls += ["a served read"] * (not record.served)
+    for what in stalls:
+        print(f"STALLED waiting for {what}")
+    return 1 if failed else 2 if stalls else 0
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="scripts/fault-audit", description=__doc__)
+    parser.add_argument("seed", type=int, nargs="?", default=1, help="multiples of 3: 5 grantors")
+    parser.add_argument("--only", default="", help="play the rounds with this in their names")
+    parser.add_argument("--repeat", type=int, default=1, help="how often to play each round")
+    parser.add_argument("--binary", type=Path, help="a `countdown` to test; nothing is built")
+    parser.add_argument("--keep", action="store_true", help="keep the record of a pass too")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check a kept record")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    check_the_judge()
+    if options.judge:
+        return judge(options.judge)
+    if options.inside:
+        return play(options)
+    if not options.binary:
+        subprocess.run(BUILD.split(), cwd=ROOT, check=True)
+    folder = Path(tempfile.mkdtemp(prefix=f"fault-audit-{options.seed}-"))
+    inside = [sys.executable, "-B", *sys.argv, "--inside", folder]
+    limit = ["timeout", "--foreground", "--signal=KILL", str(LIMIT_S * options.repeat)]
+    subprocess.run([*limit, *NAMESPACES.split(), *inside], check=False)
+    code = judge(folder)
+    if code or options.keep:
+        print(f"The record and the logs are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return code
+
+
+sys.exit(main())

@@ -1,0 +1,213 @@
+"""Real processes, each with an address of its own, and the record of what was done to them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from itertools import count, product
+
+PEERS = 4
+AGENTS = ["agent-1", "agent-2"]
+FILE_BYTES = 4 << 20
+PATIENCE_S = 90
+FIREWALL = """
+table ip audit {
+    set cuts { type ipv4_addr . ipv4_addr; }
+    chain input { type filter hook input priority 0; ip saddr . ip daddr @cuts drop; }
+}
+"""
+
+
+class Stalled(Exception):
+    """Something that should work in the end did not."""
+
+
+def until(what, attempt):
+    """Repeats `attempt` until it returns something, and returns that."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := attempt()):
+        if time.monotonic() > deadline:
+            raise Stalled(what)
+        time.sleep(0.1)
+    return result
+
+
+def nft(script):
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+class Node:
+    """A device, and its process if it is a grantor or a peer."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name, self.ip = cluster, name, cluster.new_ip()
+        self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
+        self.process, self.role = None, []
+        self.key = self.must("id")["key"]
+
+    @property
+    def endpoint(self):
+        return f"{self.key}@{self.ip}:7400"
+
+    def spawn(self, words, ip, **streams):
+        command = [self.cluster.binary, "--json", "--home", self.home, "--dial-from", ip, *words]
+        environment = os.environ | {"COUNTDOWN_RUNTIME_DIR": str(self.runtime)}
+        environment |= {"TOKIO_WORKER_THREADS": "2"}
+        return subprocess.Popen(list(map(str, command)), env=environment, text=True, **streams)
+
+    def call(self, *words):
+        """Runs a command. Returns its first line of output, if any, and when that came."""
+        with open(self.cluster.folder / "commands.log", "a") as log:
+            ip = self.cluster.console_ip
+            with self.spawn(words, ip, stdout=subprocess.PIPE, stderr=log) as process:
+                line, when = process.stdout.readline(), time.monotonic_ns()
+                process.stdout.read()
+        return json.loads(line) if line else None, when
+
+    def must(self, *words):
+        return until(f"{self.name}: {' '.join(map(str, words))}", lambda: self.call(*words)[0])
+
+    def start(self):
+        """Starts the process, or wakes it."""
+        if self.process:
+            return self.process.send_signal(signal.SIGCONT)
+        self.cluster.note("start", node=self.name)
+        with open(self.cluster.folder / f"{self.name}.log", "a") as log:
+            words = [*self.role, "--listen", f"{self.ip}:7400"]
+            self.process = self.spawn(words, self.ip, stdout=log, stderr=log)
+
+    def pause(self):
+        if self.process:
+            self.process.send_signal(signal.SIGSTOP)
+            self.cluster.note("pause", node=self.name)
+
+    def kill(self):
+        if self.process:
+            if (code := self.process.poll()) is not None:
+                self.cluster.note("crash", node=self.name, code=code)
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+            self.cluster.note("kill", node=self.name)
+
+    def power_off(self):
+        self.kill()
+        shutil.rmtree(self.runtime, ignore_errors=True)
+        self.cluster.note("power_off", node=self.name)
+
+    def back_up(self):
+        """Copies the home of a grantor, which stops meanwhile."""
+        self.kill()
+        copy = self.home.with_suffix(".old")
+        shutil.rmtree(copy, ignore_errors=True)
+        shutil.copytree(self.home, copy)
+        self.start()
+
+    def put_back_old_disk(self):
+        shutil.rmtree(self.home)
+        shutil.copytree(self.home.with_suffix(".old"), self.home)
+        self.cluster.note("old_disk", node=self.name)
+
+    def empty_disk(self):
+        shutil.rmtree(self.home / "grantor")
+        self.cluster.note("empty_disk", node=self.name)
+
+
+class Cluster:
+    def __init__(self, folder, binary, reader):
+        self.folder, self.binary, self.reader = folder, binary, reader
+        self.events = (folder / "events.jsonl").open("ab", buffering=0)
+        self.numbers, self.console_ip = count(10), "127.0.0.2"
+        self.grantors, self.peers, self.agents, self.readers = [], [], {}, {}
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        nft(FIREWALL)
+        self.admin = Node(self, "admin")
+
+    def note(self, kind, **fields):
+        line = json.dumps({"kind": kind, "at": time.monotonic_ns(), **fields})
+        self.events.write(f"{line}\n".encode())
+
+    def new_ip(self):
+        return "127.1.{}.{}".format(*divmod(next(self.numbers), 256))
+
+    def new_grantor(self):
+        node = Node(self, f"grantor-{next(self.numbers)}")
+        node.role = ["grantor", "run", "--founder", self.admin.key]
+        node.start()
+        return node
+
+    def admit(self, name):
+        node, invitation = Node(self, name), self.folder / "invitation"
+        invitation.write_text(self.admin.must("invite", name)["invitation"])
+        node.must("join", invitation)
+        return node
+
+    def found(self, size, content):
+        """Starts a group, peers that all have one file, and a reader for each agent."""
+        self.grantors = [self.new_grantor() for _ in range(size)]
+        self.admin.must("grantor", "init", *[node.endpoint for node in self.grantors])
+        self.peers = [self.admin] + [self.admit(f"peer-{n}") for n in range(1, PEERS)]
+        for peer in self.peers:
+            peer.role = ["serve"]
+            peer.start()
+        (self.folder / "reel").mkdir()
+        (self.folder / "reel/plate").write_bytes(content)
+        self.admin.must("share", self.folder / "reel", "--name", "reel")
+        self.heal()
+        self.admin.must("mirror", "add", "reel", "--to", *[peer.name for peer in self.peers[1:]])
+        for name in AGENTS:
+            agent = self.agents[name] = self.admit(name)
+            words = [agent.home, "plate", str(FILE_BYTES), *[peer.endpoint for peer in self.peers]]
+            with open(self.folder / f"{name}.jsonl", "w") as record:
+                self.readers[name] = subprocess.Popen(
+                    [self.reader, *words], stdin=subprocess.PIPE, stdout=record, bufsize=0
+                )
+
+    def cut(self, *pairs_of_sides, both_ways=True):
+        """For each pair of lists of addresses, drops what the first sends to the second."""
+        links = {link for one, other in pairs_of_sides for link in product(one, other)}
+        links |= {(b, a) for a, b in links if both_ways}
+        elements = ", ".join(f"{a} . {b}" for a, b in links if a != b)
+        nft(f"add element ip audit cuts {{ {elements} }}")
+        self.note("cut", links=sorted(links))
+
+    def reconnect(self):
+        nft("flush set ip audit cuts")
+        self.note("reconnect")
+
+    def leader(self):
+        def find():
+            status = self.admin.call("status")[0] or {}
+            return next((node for node in self.grantors if node.key == status.get("leader")), None)
+
+        return until("a leader", find)
+
+    def heal(self):
+        """Ends every fault, and waits until every grantor votes and every peer serves."""
+
+        def is_well():
+            for node in self.grantors + self.peers:
+                if node.process and node.process.poll() is not None:
+                    node.kill()
+                node.start()
+            status = self.admin.call("status")[0] or {"grantors": [], "peers": []}
+            states = [row["state"] for row in status["grantors"] + status["peers"]]
+            wanted = ["leader"] + ["follower"] * (len(self.grantors) - 1) + ["serving"] * PEERS
+            (self.folder / "status.json").write_text(json.dumps(status, indent=1))
+            return sorted(states) == sorted(wanted)
+
+        self.reconnect()
+        began = time.monotonic()
+        until("a whole group after the faults; see status.json", is_well)
+        self.note("healed", seconds=time.monotonic() - began)
+
+    def stop_readers(self):
+        for name, reader in self.readers.items():
+            reader.stdin.close()
+            try:
+                self.note("reader_ended", node=name, code=reader.wait(PATIENCE_S))
+            except subprocess.TimeoutExpired:
+                self.note("reader_ended", node=name, code="still reading")
+                reader.kill()

@@ -1,0 +1,316 @@
+"""One method for each kind of round. Each starts with a whole group under load."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from cluster import FILE_BYTES, Node
+
+ROUNDS = []
+
+
+def kind(method):
+    ROUNDS.append(method)
+    return method
+
+
+def ips(nodes):
+    return [node.ip for node in nodes]
+
+
+class Round:
+    def __init__(self, cluster, load, random):
+        self.cluster, self.load, self.random = cluster, load, random
+        self.peers = random.sample(cluster.peers, len(cluster.peers))
+        self.some_peers = self.peers[: random.randint(1, len(self.peers) - 1)]
+        self.find_leader()
+
+    def find_leader(self):
+        self.leader = self.cluster.leader()
+        self.followers = [node for node in self.cluster.grantors if node is not self.leader]
+        self.random.shuffle(self.followers)
+        self.minority = len(self.followers) // 2
+
+    def wait(self, longest=1.0):
+        time.sleep(self.random.uniform(0, longest))
+
+    def stop(self, nodes, ways=(Node.kill, Node.power_off, Node.pause)):
+        for node in nodes:
+            self.random.choice(ways)(node)
+
+    def isolate(self, nodes, both_ways=True):
+        """Cuts nodes off from the other grantors, and perhaps from the administrator's commands."""
+        others = ips(node for node in self.cluster.grantors if node not in nodes)
+        outside = ips(peer for peer in self.peers if peer not in nodes)
+        outside += [self.cluster.console_ip] * (self.random.random() < 0.7)
+        inside = ips(node for node in nodes if node in self.cluster.grantors)
+        self.cluster.cut((ips(nodes), others), (inside, outside), both_ways=both_ways)
+
+    @contextmanager
+    def without_majority(self, peers):
+        """Records that these peers cannot reach a majority while the block runs."""
+        start = time.monotonic_ns()
+        yield
+        numbers = [self.cluster.peers.index(peer) for peer in peers]
+        self.cluster.note("no_majority", start=start, end=time.monotonic_ns(), peers=numbers)
+
+    def island(self):
+        return [self.leader, *self.followers[: self.minority - 1], *self.some_peers]
+
+    def add(self):
+        newcomer = self.cluster.new_grantor()
+        self.cluster.admin.must("grantor", "add", newcomer.endpoint)
+        self.cluster.grantors.append(newcomer)
+        self.cluster.note("add", node=newcomer.name)
+        return newcomer
+
+    def remove(self, node):
+        self.cluster.admin.must("grantor", "remove", node.key)
+        self.cluster.grantors.remove(node)
+        self.cluster.note("remove", node=node.name)
+
+    def spoil_disk(self, node):
+        self.stop([node], [Node.kill, Node.power_off])
+        self.random.choice([Node.put_back_old_disk, Node.empty_disk])(node)
+
+    def meanwhile(self, change):
+        """Runs `change` while peers fail and capabilities are revoked."""
+        with ThreadPoolExecutor(1) as pool:
+            changing = pool.submit(change)
+            self.wait(0.1)
+            self.stop(self.some_peers[:2])
+            self.load.revoke()
+            return changing.result()
+
+    @kind
+    def leader_cut_off_with_peers(self):
+        self.isolate(self.island())
+        with self.without_majority(self.some_peers):
+            self.load.revoke()
+            self.wait(2)
+
+    @kind
+    def leader_cut_off_and_frozen_with_peers(self):
+        """They wake after the revocations, and still believe that the leader leads."""
+        island = self.island()
+        self.isolate(island)
+        with self.without_majority(self.some_peers):
+            self.stop(island, [Node.pause])
+            self.load.revoke()
+            for node in island:
+                node.start()
+            time.sleep(1.5)
+
+    @kind
+    def leader_advances_then_dies_with_peers(self):
+        """The cut keeps its last advances out of the log."""
+        self.load.rush(self.load.counted[:1] + self.load.doomed[-2:])
+        self.cluster.cut(([self.leader.ip], ips(self.followers)))
+        self.wait(0.1)
+        self.stop([self.leader], [Node.kill, Node.power_off])
+        self.stop(self.some_peers)
+        self.load.revoke(2)
+        for peer in self.some_peers:
+            peer.start()
+        self.load.revoke()
+
+    @kind
+    def leader_dies_with_every_peer(self):
+        self.stop([self.leader, *self.peers], [Node.kill])
+        for peer in self.peers:
+            peer.start()
+        self.wait(0.5)
+        self.load.revoke()
+
+    @kind
+    def leaders_fall_in_turn(self):
+        """Paused peers sleep through several leaders."""
+        self.cluster.cut(([self.leader.ip], ips(self.followers)))
+        self.stop(self.some_peers[:1], [Node.pause])
+        for _ in range(3):
+            self.stop([self.leader], [Node.kill, Node.pause])
+            self.cluster.reconnect()
+            self.load.revoke(2)
+            self.leader.start()
+            self.find_leader()
+
+    @kind
+    def one_way_cuts(self):
+        sides = [[self.leader.ip], ips(self.followers + self.some_peers)]
+        self.random.shuffle(sides)
+        self.cluster.cut(sides, both_ways=False)
+        self.load.revoke(3)
+        self.cluster.reconnect()
+        sides = [ips(self.cluster.grantors), ips(self.some_peers)]
+        self.random.shuffle(sides)
+        self.cluster.cut(sides, both_ways=False)
+        with self.without_majority(self.some_peers):
+            self.wait(0.5)
+            self.load.revoke()
+            self.wait()
+
+    @kind
+    def faults_overlap(self):
+        """Each step has little time to be recovered from, and a majority is often missing."""
+        nodes = self.cluster.grantors + self.peers
+        with ThreadPoolExecutor(1) as pool:
+            revoking = pool.submit(lambda: [(self.wait(), self.load.revoke(1)) for _ in range(6)])
+            for _ in range(12):
+                cut_off = self.random.sample(nodes, self.random.randint(1, 4))
+                rest = [node for node in nodes if node not in cut_off]
+                self.cluster.cut((ips(cut_off), ips(rest)), both_ways=self.random.random() < 0.5)
+                self.wait(0.15)
+                stopped = self.random.sample(nodes, self.random.randint(0, 2))
+                self.stop(stopped, [Node.kill, Node.pause])
+                self.wait(0.3)
+                self.cluster.reconnect()
+                for node in stopped:
+                    node.start()
+                self.wait(0.6)
+            self.cluster.heal()
+            revoking.result()
+
+    @kind
+    def no_majority(self):
+        everyone = ips(self.cluster.grantors)
+        self.cluster.cut((everyone, everyone))
+        with self.without_majority(self.peers):
+            self.load.rush(self.load.doomed)
+            self.stop(self.some_peers[:1], [Node.kill])
+            self.some_peers[0].start()
+            self.load.try_to_revoke(self.load.doomed[0])
+            self.wait()
+
+    @kind
+    def power_cut_with_bad_disks(self):
+        bad = self.random.sample(self.cluster.grantors, self.minority)
+        for node in bad:
+            node.back_up()
+        self.cluster.heal()
+        self.load.revoke()
+        self.stop(self.cluster.grantors + self.some_peers, [Node.power_off])
+        for node in bad:
+            self.spoil_disk(node)
+
+    def forgetful_majority(self, change):
+        """Only the leader keeps some revocations. The others meet without it first."""
+        for node in self.cluster.grantors:
+            node.back_up()
+            self.cluster.heal()
+        self.find_leader()
+        behind, bad = self.followers[: self.minority], self.followers[self.minority :]
+        self.stop(behind, [Node.kill, Node.power_off])
+        change()
+        self.load.revoke()
+        self.stop([node for node in self.cluster.grantors if node not in behind], [Node.kill])
+        for node in bad:
+            self.spoil_disk(node)
+        for node in bad + behind:
+            node.start()
+        time.sleep(1.5)
+        self.load.try_to_revoke(self.load.doomed[0])
+
+    @kind
+    def bad_disks_meet_those_left_behind(self):
+        self.forgetful_majority(lambda: None)
+
+    @kind
+    def bad_disks_never_heard_of_a_newcomer(self):
+        self.forgetful_majority(self.add)
+        self.cluster.heal()
+        self.remove(node := self.random.choice(self.cluster.grantors))
+        node.power_off()
+
+    @kind
+    def leader_replaced(self):
+        self.add()
+        self.meanwhile(lambda: self.remove(self.leader))
+        self.wait()
+        self.leader.power_off()
+
+    @kind
+    def dead_member_replaced(self):
+        dead = self.random.choice([self.leader, self.followers[0]])
+        dead.power_off()
+        self.meanwhile(lambda: (self.remove(dead), self.add()))
+
+    @kind
+    def leader_dies_during_a_change(self):
+        def interrupt(change):
+            self.find_leader()
+            with ThreadPoolExecutor(1) as pool:
+                changing = pool.submit(change)
+                self.wait(0.15)
+                self.stop([self.leader], [Node.kill, Node.pause])
+                self.wait(0.5)
+                self.leader.start()
+                self.load.revoke(3)
+                changing.result()
+
+        interrupt(self.add)
+        self.cluster.heal()
+        leaver = self.random.choice(self.cluster.grantors)
+        interrupt(lambda: self.remove(leaver))
+        leaver.power_off()
+
+    @kind
+    def leader_removed_while_cut_off(self):
+        self.isolate([self.leader, *self.some_peers])
+        with self.without_majority(self.some_peers):
+            self.load.revoke(2)
+            self.remove(self.leader)
+            self.add()
+            self.load.revoke()
+        self.cluster.heal()
+        self.leader.power_off()
+
+    @kind
+    def removed_member_returns_with_old_disk(self):
+        """It finds a member that missed the removal, and peers, while the rest are away."""
+        ghost, behind = self.leader, self.followers[0]
+        ghost.back_up()
+        self.cluster.heal()
+        self.add()
+        self.cluster.heal()
+        self.stop([behind], [Node.kill, Node.power_off])
+        self.remove(ghost)
+        self.load.revoke()
+        self.stop([ghost], [Node.kill, Node.power_off])
+        ghost.put_back_old_disk()
+        rest = [node for node in self.cluster.grantors if node is not behind]
+        self.cluster.cut((ips(rest), ips([ghost, behind, *self.some_peers])))
+        with self.without_majority(self.some_peers):
+            ghost.start()
+            behind.start()
+            time.sleep(2)
+        self.cluster.heal()
+        ghost.power_off()
+
+    @kind
+    def addresses_change(self):
+        def move(node):
+            self.stop([node], [Node.kill, Node.power_off])
+            node.ip = self.cluster.new_ip()
+            node.start()
+            self.cluster.admin.must("grantor", "add", node.endpoint)
+            self.cluster.note("move", node=node.name)
+
+        self.meanwhile(lambda: move(self.leader))
+        self.cluster.heal()
+        move(self.followers[0])
+
+    @kind
+    def peers_fail_and_a_copy_rots(self):
+        mirror = self.random.choice(self.cluster.peers[1:])
+        copies = [path for path in (mirror.home / "mirrors").rglob("*") if path.is_file()]
+        for path in (path for path in copies if path.stat().st_size == FILE_BYTES):
+            with open(path, "r+b") as copy:
+                copy.seek(self.random.randrange(FILE_BYTES // 2))
+                copy.write(self.random.randbytes(FILE_BYTES // 4))
+            self.cluster.note("rot", node=mirror.name)
+        for _ in range(3):
+            peer = self.random.choice([peer for peer in self.peers if peer is not mirror])
+            self.stop([peer])
+            self.load.revoke(2)
+            peer.start()
+            self.wait(0.5)

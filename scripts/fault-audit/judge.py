@@ -1,0 +1,199 @@
+"""Checks a record against the promises. It knows nothing of how the product keeps them.
+
+A reply counts against a moment only if its request was sent after that moment. So a slow machine
+can hide a broken promise, but cannot make one up.
+"""
+
+import json
+import zlib
+from collections import Counter, defaultdict
+
+WINDOW = 64
+
+
+class Record:
+    """The lines of a run, by their kind."""
+
+    @classmethod
+    def read(cls, folder):
+        texts = [path.read_text() for path in sorted(folder.glob("*.jsonl"))]
+        lines = [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
+        return cls((folder / "reel/plate").read_bytes(), lines)
+
+    def __init__(self, content, lines):
+        self.content, self.lines = content, defaultdict(list)
+        for line in lines:
+            self.lines[line["kind"]].append(line)
+        self.parents = {line["cap"]: line["parent"] for line in self.lines["issue"]}
+        self.served = [line for line in self.lines["reply"] if line["outcome"] == "Served"]
+        self.under = defaultdict(list)
+        for reply in self.served:
+            for cap in self.lineage(reply["cap"]):
+                self.under[cap].append(reply)
+
+    def lineage(self, cap):
+        return [cap, *self.lineage(self.parents[cap])] if cap else []
+
+    def served_after(self, revocation):
+        """Replies by leaf."""
+        replies = self.under[revocation["cap"]]
+        return Counter(reply["cap"] for reply in replies if reply["start"] > revocation["end"])
+
+    def served_during(self, outage):
+        """Replies by leaf."""
+        return Counter(
+            reply["cap"]
+            for reply in self.served
+            if outage["start"] < reply["start"]
+            and reply["end"] < outage["end"]
+            and reply["peer"] in outage["peers"]
+        )
+
+    def count(self, issue, when):
+        """A top-up counts from when it was asked for, whatever the answer."""
+        top_ups = (line for line in self.lines["top_up"] if line["cap"] == issue["cap"])
+        return issue["reads"] + sum(line["reads"] for line in top_ups if line["at"] < when)
+
+    def views(self):
+        return [(tree, view) for tree in self.lines["tree"] for view in tree["caps"]]
+
+
+def revocations_stay(record):
+    """Promise 1."""
+    acknowledged = {}
+    for line in sorted(record.lines["revoke"], key=lambda line: line["end"]):
+        acknowledged.setdefault(line["cap"], line["end"])
+
+    def was_revoked(cap, when):
+        return any(acknowledged.get(above, when) < when for above in record.lineage(cap))
+
+    for line in record.lines["revoke"]:
+        if line["receipt"]["revoked"] and was_revoked(line["cap"], line["start"]):
+            yield f"{line['cap']} could be revoked a second time"
+    for tree, view in record.views():
+        if view["state"] != "revoked" and was_revoked(view["id"], tree["start"]):
+            yield f"{view['id']} is {view['state']} after its revocation"
+
+
+def leaks_are_bounded(record):
+    """Promise 2, for every receipt, repeats included."""
+    for line in record.lines["revoke"]:
+        leaks, stated = record.served_after(line), line["receipt"]["outstanding"]
+        if leaks.total() > stated:
+            yield f"{line['cap']} was served {leaks.total()} times after a receipt for {stated}"
+        if max(leaks.values(), default=0) > WINDOW:
+            yield f"a leaf of {line['cap']} was served {max(leaks.values())} times after revocation"
+        leaves = sum(line["cap"] in record.lineage(cap) for cap in record.parents)
+        if stated > WINDOW * leaves:
+            yield f"the receipt of {line['cap']} has {stated} units out for {leaves} leaves"
+
+
+def counts_hold(record):
+    """Promise 3, for every subtree and at every moment."""
+    for issue in record.lines["issue"]:
+        ends = sorted(reply["end"] for reply in record.under[issue["cap"]])
+        for number, end in enumerate(ends[issue["reads"] :], issue["reads"] + 1):
+            if number > record.count(issue, end):
+                yield f"{issue['cap']} was served {number} times, over its count"
+                break
+
+
+def spent_units_are_charged(record):
+    """Promise 3 for counts that did not run out: no spent unit went back to be spent again."""
+    charged = Counter()
+    for _, view in record.views():
+        # What a pooled capability draws is also in the figures of the ancestor that it draws on.
+        for cap in [view["id"]] if view["pooled"] else record.lineage(view["id"]):
+            charged[cap] += view["served"] + view["forfeited"] + view["outstanding"]
+        parts = ["free", "delegated", "outstanding", "served", "forfeited", "returned"]
+        if view["granted"] != sum(view[part] for part in parts):
+            yield f"the units of {view['id']} do not add up"
+    for cap, units in charged.items():
+        if len(record.under[cap]) > units:
+            yield f"{cap} was served {len(record.under[cap])} times, and charged {units}"
+
+
+def refused_without_majority(record):
+    """Promise 4."""
+    for outage in record.lines["no_majority"]:
+        for cap, reads in record.served_during(outage).items():
+            if reads > WINDOW:
+                yield f"{cap} was served {reads} times without a majority"
+        if len(outage["peers"]) > max(reply["peer"] for reply in record.served):
+            for line in record.lines["revoke"]:
+                if outage["start"] < line["start"] and line["end"] < outage["end"]:
+                    yield f"revoking {line['cap']} was acknowledged without a majority"
+
+
+def bytes_match(record):
+    """Promise 5."""
+    for read in record.lines["read"]:
+        wanted = record.content[read["offset"] : read["offset"] + read["length"]]
+        if read["outcome"] == "Served" and read["adler32"] != zlib.adler32(wanted):
+            yield f"{read['cap']} got wrong bytes at {read['offset']}"
+
+
+def refusals_are_true(record):
+    """No fault may make a capability look revoked, used up or unknown, or its file look missing."""
+    asked = {}
+    for line in record.lines["ask_to_revoke"]:
+        asked.setdefault(line["cap"], line["at"])
+    for read in record.lines["read"]:
+        lineage, end = record.lineage(read["cap"]), read["end"]
+        if read["outcome"] in ("UnknownCapability", "NotYours", "NoSuchPath", "Denied") or (
+            read["outcome"] == "Revoked" and all(asked.get(cap, end) >= end for cap in lineage)
+        ):
+            yield f"{read['cap']} was refused as {read['outcome']}"
+    used_up = {read["cap"] for read in record.lines["read"] if read["outcome"] == "Exhausted"}
+    alone = {it["cap"]: it["reads"] for it in record.lines["issue"] if not it["parent"]}
+    for _, view in record.views():
+        spent = view["served"] + view["forfeited"]
+        is_alone = view["id"] in alone and view["id"] not in record.parents.values()
+        if is_alone and view["id"] in used_up and spent < alone[view["id"]]:
+            yield f"{view['id']} was refused as Exhausted, but only {spent} units were spent"
+
+
+def nothing_crashes(record):
+    for line in record.lines["crash"] + record.lines["reader_ended"]:
+        if line["code"] != 0:
+            yield f"{line['node']} ended with: {line['code']}"
+
+
+CHECKS = [
+    revocations_stay,
+    leaks_are_bounded,
+    counts_hold,
+    spent_units_are_charged,
+    refused_without_majority,
+    bytes_match,
+    refusals_are_true,
+    nothing_crashes,
+]
+
+
+def figures(record):
+    """What the run exercised, and its waits."""
+    lines = record.lines
+    leaks = [max(record.served_after(line).values(), default=0) for line in lines["revoke"]]
+    outages = [max(record.served_during(it).values(), default=0) for it in lines["no_majority"]]
+    met = [len(record.under[it["cap"]]) == record.count(it, float("inf")) for it in lines["issue"]]
+    waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
+    own_counts = [view for _, view in record.views() if not view["pooled"]]
+    faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
+    faults += ["add", "remove", "move", "rot"]
+    return {
+        "served": len(record.served),
+        "refused": dict(
+            Counter(it["outcome"] for it in lines["read"] if it["outcome"] != "Served")
+        ),
+        "faults": {kind: len(lines[kind]) for kind in faults},
+        "receipts": len(leaks),
+        "receipts_followed_by_reads": sum(map(bool, leaks)),
+        "worst_leak": max(leaks, default=0),
+        "worst_without_majority": max(outages, default=0),
+        "counts_met_exactly": sum(met),
+        "forfeited": sum(view["forfeited"] for view in own_counts),
+        "still_out": sum(view["outstanding"] for view in own_counts),
+        "read_ms_p50_p99_max": [round(waits[int((len(waits) - 1) * q)]) for q in (0.5, 0.99, 1)],
+        "longest_healing_s": round(max((it["seconds"] for it in lines["healed"]), default=0), 1),
+    }
