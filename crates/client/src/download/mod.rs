@@ -56,13 +56,12 @@ pub struct Progress {
 }
 
 /// What a count needs in addition to survive one mishap in a download of `blocks` blocks. A block is
-/// paid for when it is sent, so a kill loses all that are in flight, and a peer that fails loses its
-/// part of them, which is half if it has one mirror.
+/// paid for when it is sent, so a kill loses all that are in flight. A peer that fails takes about as
+/// many units with it, counting its stock.
 ///
-/// A download of under 32 blocks gets only the half, as more could pay for much of a second copy.
+/// It is half of the download at most, so that it does not pay for a second copy.
 pub fn spare_reads(blocks: u64) -> u64 {
-    let in_flight = lanes(blocks).min(blocks);
-    if 8 * in_flight <= blocks { in_flight } else { in_flight.div_ceil(2) }
+    lanes(blocks).min(blocks.div_ceil(2))
 }
 
 /// How many blocks are in flight.
