@@ -84,7 +84,7 @@ small downloads that much to spare. Then I paused or killed one of two mirrors a
 The peer took its stock with it: up to 13 units of a count of 27, and 24 of 145. The download ended with exit 6 in 5 of 12 runs, and
 in 7 of 12 with the previous release. A spare that covered this would pay for half of a second copy. The cure
 is for a peer to keep fewer units. With the peers' new stock rule, the failed peer held at most 4 of 27 and 23 of 145, and
-4 of 12 runs still failed. Small downloads now get 4 to spare. Large ones keep 16, which is sometimes too few.
+4 of 12 runs still failed. Small downloads now get 4 to spare, and 5 of 6 such runs finished. Large ones keep 16, which is sometimes too few.
 
 ## What is left
 
