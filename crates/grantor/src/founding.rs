@@ -12,7 +12,7 @@ use bytes::Bytes;
 use countdown_ledger::{Ledger, Powers, Standing};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
-use countdown_model::{DeviceId, GroupId, Name, Refusal, escape};
+use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
 use countdown_storage::Disk;
 use countdown_wire::{Connection, Group, Network};
 use futures::future::try_join_all;
@@ -70,8 +70,12 @@ pub async fn restore(
 /// Adds a grantor, moves one to a new address, or brings back one that has only its key left.
 /// Returns once it is a voting member. Safe to repeat.
 pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
-    // Brings the roster up to date.
-    group.query(Query::Myself).await?;
+    // Brings the roster up to date. The stored one must do if there is no majority, as this may be
+    // the very member that the majority lacks.
+    match group.query(Query::Myself).await {
+        Err(refusal) if refusal.outcome() != Outcome::Unavailable => return Err(refusal),
+        _ => {}
+    }
     let enlist = Opening::Enlist(group.roster());
     match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
         // One that has another founder may know the group already. The leader will find out.

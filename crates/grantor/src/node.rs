@@ -137,12 +137,8 @@ impl Node {
             if error.kind() == ErrorKind::Unsupported {
                 return error;
             }
-            if error.get_ref().is_some_and(|cause| cause.is::<Outvoted>()) {
-                tracing::error!("this grantor has stopped: {error}");
-                self.phase.send_modify(|phase| {
-                    (phase.outvoted, phase.trouble) = (true, error.to_string())
-                });
-                self.shut_down().await;
+            if let Some(&outvoted) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                self.stand_down(outvoted).await;
                 return std::future::pending().await;
             }
             self.counters.disk_failures.add(1);
@@ -154,6 +150,23 @@ impl Node {
             sleep(REOPEN_AFTER).await;
             disk = (self.config.open_disk)();
         }
+    }
+
+    /// Stops answering at once, and tries until the data folder records why.
+    async fn stand_down(&self, outvoted: Outvoted) {
+        tracing::error!("this grantor has stopped: {outvoted}");
+        self.phase.send_modify(|phase| phase.trouble = "it is stopping".into());
+        self.shut_down().await;
+        let record = async || {
+            let (log, _) = Log::open((self.config.open_disk)()?).await?;
+            log.save_outvoted(outvoted.0).await.and(log.store.close().await)
+        };
+        let say = |why| self.phase.send_modify(|it| (it.outvoted, it.trouble) = (true, why));
+        while let Err(error) = record().await {
+            say(format!("{outvoted} (it cannot record that: {error})"));
+            sleep(REOPEN_AFTER).await;
+        }
+        say(outvoted.to_string());
     }
 
     /// Stops Raft and closes the disk.
@@ -301,6 +314,10 @@ impl Node {
         let (mut log, condition) = Log::open(disk).await?;
         if let Condition::Damaged(how) = &condition {
             tracing::error!("the grantor's data is damaged, and was set aside: {how}");
+        }
+        if let Some(position) = log.outvoted_at()? {
+            let _ = log.store.close().await;
+            return Err(io::Error::other(Outvoted(position)));
         }
         let members = self.find_group(&log).await?;
         let trust = rule::at_start(log.last().is_none(), log.witnessed(), std::mem::take(vouched));

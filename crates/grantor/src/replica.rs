@@ -150,7 +150,8 @@ impl Replica {
         };
         let in_majority = self.in_majority();
         let trouble = "it hears no majority; start the other grantors or mend the network, \
-                       or stop this one if it was removed";
+                       or stop this one if it was removed; if all those that it knows were \
+                       replaced, name it in `countdown grantor add`";
         let voters = self.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
         let difference = self.core.digests.trouble();
         ReplicaStatus {

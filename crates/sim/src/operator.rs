@@ -32,6 +32,11 @@ pub struct Pending {
 }
 
 impl Pending {
+    fn subject(&self) -> usize {
+        let (Change::Add(index) | Change::Remove(index) | Change::Abandon(index)) = self.change;
+        index
+    }
+
     pub fn removes(&self, index: usize) -> bool {
         [Change::Remove(index), Change::Abandon(index)].contains(&self.change)
     }
@@ -47,13 +52,10 @@ impl World {
         self.dice.pick_from(choices.into_iter().flatten()).filter(|_| self.pending.is_none())
     }
 
-    /// A majority of the founders stays, so that every old roster names a member with a whole disk.
     pub fn removable_member(&self) -> Option<usize> {
         let members = self.grantors(Standing::Member);
-        let founders = members.clone().filter(|&index| index < self.size).count();
-        let may_go = |&index: &usize| index >= self.size || founders > self.size / 2 + 1;
         let enough = self.pending.is_none() && members.clone().count() >= self.size;
-        self.dice.pick_from(members.filter(may_go)).filter(|_| enough)
+        self.dice.pick_from(members).filter(|_| enough)
     }
 
     pub fn begin_change(&mut self, change: Change, group: &Group, interrupt_at: Option<u64>) {
@@ -80,8 +82,7 @@ impl World {
             self.interrupt(&mut pending);
         }
         if pending.call.is_none() && pending.call_at <= self.now {
-            let (Change::Add(index) | Change::Remove(index) | Change::Abandon(index)) =
-                pending.change;
+            let index = pending.subject();
             let (group, adding) = (pending.group.clone(), pending.change == Change::Add(index));
             let member = self.net.endpoint(self.machines[index].host);
             pending.call = Some(self.holders.runtime.spawn(async move {
@@ -92,6 +93,43 @@ impl World {
             }));
         }
         self.pending = Some(pending);
+    }
+
+    /// Adds again each member that is in trouble and cannot find the others by itself, as its status
+    /// advises. A member that could find them gets no help.
+    pub fn add_lost_members(&self, group: &Group) {
+        let changing = |index| self.pending.as_ref().is_some_and(|it| it.subject() == index);
+        let settled: Vec<_> = self.grantors(Standing::Member).filter(|it| !changing(*it)).collect();
+        for index in self.grantors(Standing::Member) {
+            let machine = &self.machines[index];
+            let in_trouble = machine.inspect(|it| it.status().trouble.is_some()) == Some(true);
+            let known = self.members_known_to(index);
+            if in_trouble && !settled.iter().all(|member| known.contains(member)) {
+                tracing::info!(host = machine.host, "a lost member is added again");
+                self.checker.lock().tally.count("lost members added again", 1);
+                let (group, member) = (group.clone(), self.net.endpoint(machine.host));
+                self.holders
+                    .runtime
+                    .spawn(async move { countdown_grantor::add(&group, member).await });
+            }
+        }
+    }
+
+    /// The members that a grantor's stored roster leads to, directly or through theirs.
+    fn members_known_to(&self, index: usize) -> Vec<usize> {
+        let names = |from: usize, to: usize| {
+            let endpoint = self.net.endpoint(self.machines[to].host);
+            let roster = self.machines[from].home.roster.lock();
+            roster.as_ref().is_some_and(|roster| roster.members.contains(&endpoint))
+        };
+        let mut known = vec![index];
+        while let Some(next) = self
+            .grantors(Standing::Member)
+            .find(|to| !known.contains(to) && known.iter().any(|from| names(*from, *to)))
+        {
+            known.push(next);
+        }
+        known
     }
 
     fn interrupt(&self, pending: &mut Pending) {

@@ -7,6 +7,7 @@ use countdown_content::MemorySource;
 use countdown_grantor::Grantor;
 use countdown_model::DeviceId;
 use countdown_storage::SimDrive;
+use countdown_wire::Group;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -24,6 +25,7 @@ use crate::{Verdict, ensure, traffic};
 const STORM_MS: u64 = 6_000;
 /// How long anything may take once nothing is wrong, in simulated time.
 const PATIENCE_MS: u64 = 60_000;
+const LOOK_EVERY_MS: u64 = 5_000;
 const HOLDERS: usize = 3;
 /// Grantors that wait to be added. A removed one is never added again.
 const SPARES: usize = 4;
@@ -42,6 +44,8 @@ pub struct World {
     pub holders: Process,
     pub pending: Option<Pending>,
     pub history: History,
+    /// After the storm: when the administrator next looks at the members, and through which link.
+    next_look: Option<(u64, Group)>,
     cast: Cast,
     /// Processes take turns of this many milliseconds, which is also the least delay between them.
     tick: u64,
@@ -64,8 +68,21 @@ impl World {
         };
         let machines = build_machines(&cast, size, &net, &dice);
         let (holders, tick) = (Process::new("holders", dice.any()), dice.pick(&[1, 2, 2]));
-        let (pending, history) = Default::default();
-        Self { now: 0, dice, net, checker, size, machines, holders, pending, history, cast, tick }
+        let (pending, history, next_look) = Default::default();
+        Self {
+            now: 0,
+            dice,
+            net,
+            checker,
+            size,
+            machines,
+            holders,
+            pending,
+            history,
+            next_look,
+            cast,
+            tick,
+        }
     }
 
     pub fn play(&mut self) -> Verdict {
@@ -79,6 +96,7 @@ impl World {
         }
         storm.mend(self);
         holders.calm_down();
+        self.next_look = Some((self.now + LOOK_EVERY_MS, holders.admin.group().clone()));
         self.wait_until("the traffic to end", |_| traffic.is_finished())?;
         self.wait_until("the last change of members", |world| world.pending.is_none())?;
         self.reckon(&holders)
@@ -144,6 +162,10 @@ impl World {
             }
         }
         self.operate();
+        if let Some((at, group)) = self.next_look.take_if(|(at, _)| *at <= self.now) {
+            self.add_lost_members(&group);
+            self.next_look = Some((at + LOOK_EVERY_MS, group));
+        }
         let awake = self.grantors(Standing::Member).filter(|&it| self.machines[it].is_awake());
         let awake = awake.count();
         self.checker.lock().set_outage(awake <= self.size / 2);

@@ -41,6 +41,8 @@ pub enum Register {
     Purged,
     /// Anything else, such as the group that the replica belongs to.
     Note,
+    /// Set once the contents are known to be wrong.
+    Condemned,
 }
 
 /// One change. An `Entry` is followed by its bytes.

@@ -39,12 +39,12 @@ pub struct Digests {
 }
 
 /// Why a replica has stopped: a majority holds another ledger at this position.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "its ledger differs from the majority's at position {0}, so it answers nobody; stop it, keep a \
      copy of `grantor/` in its home for a bug report, delete that folder, and start it again"
 )]
-pub struct Outvoted(Position);
+pub struct Outvoted(pub Position);
 
 impl Digests {
     /// Call before `entry` is applied to `state`. A mark does not change the ledger.

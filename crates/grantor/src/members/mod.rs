@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub use link::Link;
-use protocol::{Request, Response};
+use protocol::{Opening, Request, Response};
 
 use crate::recovery::rule::{self, LogEnd, Report};
 
@@ -102,15 +102,7 @@ impl Members {
     /// `own` names.
     pub async fn survey(&self, own: Option<LogEnd>) -> BTreeMap<DeviceId, Report> {
         let others = self.others().into_iter().map(|device| async move {
-            match timeout(SURVEY_LIMIT, self.call(device, Channel::Control, Request::Report)).await
-            {
-                Ok(Some(Response::Report(report))) => Some((device, report)),
-                Ok(Some(Response::Removed)) => {
-                    self.removed.send_replace(true);
-                    None
-                }
-                _ => None,
-            }
+            Some((device, timeout(SURVEY_LIMIT, self.report_of(device)).await.ok()??))
         });
         let reports: BTreeMap<_, _> = join_all(others).await.into_iter().flatten().collect();
         let newer = reports.values().filter(|report| report.last > own);
@@ -118,6 +110,23 @@ impl Members {
             self.learn(rule::awaited([newest]));
         }
         reports
+    }
+
+    async fn report_of(&self, device: DeviceId) -> Option<Report> {
+        match self.call(device, Channel::Control, Request::Report).await {
+            Some(Response::Report(report)) => Some(report),
+            Some(Response::Removed) => {
+                self.removed.send_replace(true);
+                None
+            }
+            Some(_) => None,
+            // It may not know that this grantor is a member.
+            None => {
+                let (to, opening) = (self.endpoint(device)?, Opening::Report(self.group));
+                let mut connection = protocol::open(&*self.network, &to, opening).await.ok()?;
+                protocol::answer(&mut connection).await.ok()
+            }
+        }
     }
 
     pub fn others(&self) -> Vec<DeviceId> {

@@ -48,6 +48,8 @@ pub enum Opening {
     Enlist(Roster),
     /// From a member: the receiver has a tombstone. Nothing follows.
     Removed(GroupId),
+    /// From a grantor whose calls the receiver refuses: a [`Report`] comes back.
+    Report(GroupId),
 }
 
 /// The group that a grantor belongs to.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, interval, timeout};
 use super::protocol::{self, Opening, Request, Response, VERSION};
 use crate::node::{Node, REMOVED};
 use crate::raft::{Vote, machine};
+use crate::recovery::rule::{Report, Trust};
 use crate::replica::Replica;
 use crate::{founding, recovery};
 
@@ -55,6 +56,14 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
             node.members().inspect(|members| _ = members.removed.send_replace(true));
             Ok(())
         }
+        Opening::Report(_) => {
+            // It would give the asker's side no vote, so that side must not wait for an election.
+            let report = recovery::report(node, &node.log().ok_or_else(held_back)?)?;
+            connection
+                .writer
+                .send(&Report { trust: Trust::Recovering, leads: false, ..report })
+                .await
+        }
         Opening::Inquire => connection.writer.send(&founding::belonging(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
@@ -68,12 +77,16 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         _ if node.was_removed() => Err(Refusal::Denied(REMOVED.into())),
         // It is let in to be told so.
         Opening::Calls(group) if is_of(node, *group) && has_tombstone(node, from) => Ok(()),
+        // An old home may name none of the present members, who wait for its report all the same.
+        // That changes nothing here, and shows no more than a status does.
+        Opening::Report(group) if is_of(node, *group) => Ok(()),
         Opening::InstallSnapshot(..) if node.replica().is_none() => {
             Err(Refusal::Unavailable(held_back().to_string()))
         }
         Opening::Calls(group)
         | Opening::InstallSnapshot(group, _)
         | Opening::Removed(group)
+        | Opening::Report(group)
         | Opening::FetchSnapshot(group) => admit_member(node, *group, from),
         Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
             let why = format!("it was not started with `--founder {from}`");

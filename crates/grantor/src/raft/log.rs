@@ -85,6 +85,16 @@ impl Log {
         Ok(())
     }
 
+    /// The position at which a majority was found to hold another ledger, if one ever was.
+    pub fn outvoted_at(&self) -> io::Result<Option<Position>> {
+        self.register(Register::Condemned)
+    }
+
+    /// Records that for as long as the data folder lasts.
+    pub async fn save_outvoted(&self, at: Position) -> io::Result<()> {
+        self.store.save(Register::Condemned, encode(&at)?).await
+    }
+
     /// How long the latest timed write took to become durable.
     pub fn write_time(&self) -> Duration {
         self.index.lock().write_time

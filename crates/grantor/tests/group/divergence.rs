@@ -70,6 +70,22 @@ async fn a_difference_is_loud_and_the_outvoted_replica_answers_nobody_until_it_i
     let cap = grant(&group).await;
     assert!(is_live(&group, cap).await);
 
+    // It remembers that with nobody to ask, after a crash, after a reboot, and if vouched for.
+    cluster.hold(&[victim]);
+    for (reboot, vouch) in [(false, false), (true, false), (true, true)] {
+        match reboot {
+            true => cluster.cut_power(victim).await,
+            false => cluster.kill(victim).await,
+        }
+        cluster.start_with(victim, vouch).await;
+        let stopped = || {
+            assert!(cluster.grantor(victim).ledger().is_none(), "it went back to work");
+            cluster.grantor(victim).status().ledger_differs.then_some(())
+        };
+        eventually("the stored finding", stopped).await;
+    }
+    cluster.hold(&[]);
+
     cluster.kill_and_empty(victim).await;
     cluster.start(victim).await;
     cluster.agree().await;

@@ -177,6 +177,52 @@ async fn replaced_members_and_an_old_home_form_no_second_group() {
     assert_revoked(&cluster, &group, cap).await;
 }
 
+/// Replaces both other founders by `newcomers` grantors, and stops everyone. Member 0 gets back a
+/// home from before that, and the first newcomer reboots. Returns a capability revoked in between.
+async fn outlive_the_other_founders(newcomers: usize) -> (Cluster, Group, CapId) {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    let backup = (cluster.members[0].drive.image(), cluster.members[0].roster.lock().clone());
+    for _ in 0..newcomers {
+        add_another(&mut cluster, &group).await;
+    }
+    for founder in [1, 2] {
+        remove(&group, key(&cluster, founder)).await.unwrap();
+        cluster.kill(founder).await;
+    }
+    command(&group, Command::Revoke { cap }).await;
+    cluster.agree().await;
+    cluster.cut_power(0).await;
+    cluster.cut_power(3).await;
+    cluster.members[0].drive.restore(backup.0);
+    *cluster.members[0].roster.lock() = backup.1;
+    cluster.start(0).await;
+    cluster.start(3).await;
+    (cluster, group, cap)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_home_that_knows_no_present_member_does_not_stop_the_others() {
+    let (cluster, group, cap) = outlive_the_other_founders(2).await;
+    let works = || cluster.grantor(3).stats().in_majority.then_some(());
+    eventually("the rebooted member at work", works).await;
+    assert!(!is_live(&Group::new(cluster.admin.clone(), cluster.roster_of(&[3])), cap).await);
+
+    // It takes no stranger's word for who the members are.
+    assert_waits(&cluster, 0, 1).await;
+    add(&group, cluster.members[0].endpoint.clone()).await.unwrap();
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_the_majority_needs_can_be_added_again_without_a_majority() {
+    let (cluster, group, cap) = outlive_the_other_founders(1).await;
+    cluster.trouble(0, "countdown grantor add").await;
+    add(&group, cluster.members[0].endpoint.clone()).await.unwrap();
+    assert_revoked(&cluster, &group, cap).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_tombstone_excuses_a_dead_member_that_an_old_disk_names() {
     for snapshot_bytes in [32 << 20, 1] {
