@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use countdown_ledger::{Ledger, Standing};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query};
 use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::sleep;
 
+use crate::access::{Required, judge};
 use crate::members::Channel;
 use crate::members::protocol::{Change, Request, Response};
 use crate::replica::Replica;
@@ -19,17 +19,6 @@ const CHECKS: u32 = 5;
 /// Leaves room for the headers around a command that travels alone in an entry.
 const MAX_COMMAND_BYTES: usize = limits::FRAME_BYTES - (16 << 10);
 
-/// The least standing that a request needs.
-#[derive(Clone, Copy)]
-pub enum Need {
-    /// A stranger must have this invitation.
-    Invited([u8; 32]),
-    /// A removed device may still settle its lines.
-    Known,
-    Member,
-    Admin,
-}
-
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
     pub async fn answer(
@@ -38,7 +27,7 @@ impl Replica {
         call: Call,
         bytes: usize,
     ) -> (Position, Result<Reply, Refusal>) {
-        let result = self.patiently(self.work_on(by, call, bytes)).await;
+        let result = self.while_in_majority(self.work_on(by, call, bytes)).await;
         if result == Err(Refusal::NoMajority) {
             self.core.counters.no_majority.add(1);
         }
@@ -46,7 +35,7 @@ impl Replica {
     }
 
     /// Awaits `work` for as long as there is hope for it.
-    pub async fn patiently<T>(
+    pub async fn while_in_majority<T>(
         &self,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
@@ -66,7 +55,7 @@ impl Replica {
     }
 
     /// Refuses a device before it costs an entry, but never because this replica is behind.
-    pub async fn admit(&self, by: DeviceId, need: Need) -> Result<(), Refusal> {
+    pub async fn admit(&self, by: DeviceId, need: Required) -> Result<(), Refusal> {
         if self.judge(by, need).is_err() {
             self.catch_up().await;
             return self.judge(by, need);
@@ -74,7 +63,7 @@ impl Replica {
         Ok(())
     }
 
-    fn judge(&self, by: DeviceId, need: Need) -> Result<(), Refusal> {
+    fn judge(&self, by: DeviceId, need: Required) -> Result<(), Refusal> {
         judge(&self.core.state.read().ledger, by, need)
     }
 
@@ -87,9 +76,9 @@ impl Replica {
             }
             Call::Command(id, command) => {
                 match command {
-                    Command::Join { secret } => self.admit(by, Need::Invited(secret)).await?,
-                    Command::EndRun { .. } => self.admit(by, Need::Known).await?,
-                    _ => self.admit(by, Need::Member).await?,
+                    Command::Join { secret } => self.admit(by, Required::Invited(secret)).await?,
+                    Command::EndRun { .. } => self.admit(by, Required::Known).await?,
+                    _ => self.admit(by, Required::Member).await?,
                 }
                 self.command(by, id, command).await.map(Reply::Done)
             }
@@ -154,23 +143,9 @@ impl Replica {
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {
         // The ledger never sees this request, so a stale standing would not be caught later.
         self.catch_up().await;
-        self.judge(by, Need::Admin)?;
+        self.judge(by, Required::Admin)?;
         self.change_members(change).await?;
         self.catch_up().await;
         Ok(Reply::Done(Done::Ok))
     }
-}
-
-/// Whether `ledger` gives a device the standing that it needs.
-pub fn judge(ledger: &Ledger, by: DeviceId, need: Need) -> Result<(), Refusal> {
-    let why = match (ledger.standing(by), need) {
-        (_, Need::Invited(secret)) => return ledger.may_join(by, &secret),
-        (Standing::Stranger, _) => {
-            "the group does not know this device; ask for an invitation and run `countdown join`"
-        }
-        (Standing::Removed, Need::Member | Need::Admin) => return Err(Refusal::Removed),
-        (Standing::Member, Need::Admin) => "only an administrator may change the grantors",
-        _ => return Ok(()),
-    };
-    Err(Refusal::Denied(why.into()))
 }

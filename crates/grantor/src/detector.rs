@@ -10,14 +10,14 @@ use countdown_model::DeviceId;
 use tokio::time::Instant;
 
 pub const BEACON_EVERY: Duration = Duration::from_millis(15);
-const LEAST_PATIENCE: Duration = Duration::from_millis(70);
+const MIN_PATIENCE: Duration = Duration::from_millis(70);
 /// A longer gap was an outage, and says nothing about the next one.
-const LONGEST_HICCUP: Duration = Duration::from_millis(700);
+const MAX_HICCUP: Duration = Duration::from_millis(700);
 const HICCUP_HALF_LIFE: Duration = Duration::from_secs(5);
 /// Outlasts an election, so that losing a leader sends no crowd of devices to other grantors.
 const MAJORITY_MEMORY: Duration = Duration::from_millis(700);
-const LEAST_CAMPAIGN: Duration = Duration::from_millis(20);
-const MOST_DOUBLINGS: u64 = 6;
+const MIN_CAMPAIGN: Duration = Duration::from_millis(20);
+const MAX_DOUBLINGS: u64 = 6;
 
 /// What one replica has heard from leaders.
 pub struct Detector {
@@ -48,7 +48,7 @@ impl Detector {
             hung_up: false,
             hiccup: Duration::ZERO,
             hiccup_at: now,
-            hold_until: now + LEAST_PATIENCE,
+            hold_until: now + MIN_PATIENCE,
         }
     }
 
@@ -78,7 +78,7 @@ impl Detector {
     /// round trips and writes should take, doubled for each election that has failed already.
     pub fn on_campaign(&mut self, now: Instant, term: u64, cost: Duration) {
         let failed = self.latest.map_or(0, |latest| term.saturating_sub(latest.term + 1));
-        self.hold_until = now + cost + LEAST_CAMPAIGN * (1 << failed.min(MOST_DOUBLINGS));
+        self.hold_until = now + cost + MIN_CAMPAIGN * (1 << failed.min(MAX_DOUBLINGS));
     }
 
     /// When to campaign, unless a beacon comes first.
@@ -107,11 +107,11 @@ impl Detector {
     }
 
     fn patience(&self, now: Instant) -> Duration {
-        LEAST_PATIENCE.max(2 * self.recent_hiccup(now))
+        MIN_PATIENCE.max(2 * self.recent_hiccup(now))
     }
 
     fn on_gap(&mut self, now: Instant, gap: Duration) {
-        if gap <= LONGEST_HICCUP && gap > self.recent_hiccup(now) {
+        if gap <= MAX_HICCUP && gap > self.recent_hiccup(now) {
             (self.hiccup, self.hiccup_at) = (gap, now);
         }
     }

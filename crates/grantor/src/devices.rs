@@ -15,7 +15,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::calls::Need;
+use crate::access::Required;
 use crate::node::Node;
 use crate::office::Outbox;
 use crate::replica::Replica;
@@ -93,7 +93,7 @@ struct Session<'a> {
 
 /// What seldom happens to a connection.
 #[derive(Clone, Copy)]
-enum Rare {
+enum RareEvent {
     Broken,
     NewRoster,
     NewLeader,
@@ -111,7 +111,7 @@ impl Session<'_> {
     ) -> io::Result<Refusal> {
         let (replica, device) = (self.replica, self.device);
         if *replica.core.position.borrow() < seen
-            && let Err(refusal) = replica.patiently(replica.catch_up().map(Ok)).await
+            && let Err(refusal) = replica.while_in_majority(replica.catch_up().map(Ok)).await
         {
             return Ok(refusal);
         }
@@ -125,20 +125,20 @@ impl Session<'_> {
             tokio::select! {
                 biased;
                 Some(event) = rare.next() => match event {
-                    Rare::Broken => {
+                    RareEvent::Broken => {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
-                    Rare::NewRoster => {
+                    RareEvent::NewRoster => {
                         let state = replica.core.state.read();
                         let (roster, position) = (state.head.roster(), state.position());
                         writer.push(&FromGrantor::Welcome { roster, position })?;
                     }
-                    Rare::NewLeader => {
+                    RareEvent::NewLeader => {
                         let leader = *replica.leader.borrow();
                         let leader = leader.map(|it| Leader { device: it.device, term: it.term });
                         writer.push(&FromGrantor::Leader(leader))?;
                     }
-                    Rare::SilenceCheck => {
+                    RareEvent::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
                             return Err(io::ErrorKind::TimedOut.into());
                         }
@@ -162,7 +162,7 @@ impl Session<'_> {
                             is_leader: replica.is_leader(),
                         })?,
                         Ok(ToGrantor::WatchLeader) => if !std::mem::replace(&mut watching, true) {
-                            rare.push(changes(replica.leader.subscribe(), Rare::NewLeader));
+                            rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
                         },
                         Ok(ToGrantor::Detach) => {
                             // The peer reports every line again where it has gone.
@@ -187,12 +187,12 @@ impl Session<'_> {
     }
 
     /// One stream, which costs a busy connection nothing until one of its parts is woken.
-    fn rare_events(&self) -> SelectAll<BoxStream<'static, Rare>> {
+    fn rare_events(&self) -> SelectAll<BoxStream<'static, RareEvent>> {
         let outbox = self.outbox.clone();
         let broken = stream::once(async move { outbox.broken.notified().await });
-        let rosters = changes(self.replica.core.roster.subscribe(), Rare::NewRoster);
-        let checks = stream::repeat(SILENCE_LIMIT).then(sleep).map(|()| Rare::SilenceCheck);
-        stream::select_all([broken.map(|()| Rare::Broken).boxed(), rosters, checks.boxed()])
+        let rosters = changes(self.replica.core.roster.subscribe(), RareEvent::NewRoster);
+        let checks = stream::repeat(SILENCE_LIMIT).then(sleep).map(|()| RareEvent::SilenceCheck);
+        stream::select_all([broken.map(|()| RareEvent::Broken).boxed(), rosters, checks.boxed()])
     }
 
     fn detach(&mut self) {
@@ -207,7 +207,7 @@ impl Session<'_> {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
         // Once a batch has been let through, the device is known for good.
         if self.runs.is_empty() {
-            replica.patiently(replica.admit(device, Need::Known)).await?;
+            replica.while_in_majority(replica.admit(device, Required::Known)).await?;
         }
         if !self.runs.contains(&batch.run) {
             office.attached.attach(device, batch.run, &self.outbox);
@@ -237,8 +237,8 @@ impl Drop for Session<'_> {
 /// Gives `event` at once, and again whenever the watched value changes.
 fn changes<T: Send + Sync + 'static>(
     mut watched: watch::Receiver<T>,
-    event: Rare,
-) -> BoxStream<'static, Rare> {
+    event: RareEvent,
+) -> BoxStream<'static, RareEvent> {
     watched.mark_changed();
     let next = move |mut watched: watch::Receiver<T>| async move {
         watched.changed().await.ok().map(|()| (event, watched))

@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
-use crate::members::protocol::{self, Belonging, CHUNK_BYTES, Opening};
+use crate::members::protocol::{self, CHUNK_BYTES, GroupInfo, Opening};
 use crate::node::Node;
 use crate::raft::log::{Log, load_state};
 use crate::state::{Head, State};
@@ -107,8 +107,8 @@ async fn establish(
         return Err(Refusal::BadInput("a group is founded with 3 or 5 different grantors".into()));
     }
     let inquiries = members.iter().map(|member| ask(network, member, Opening::Inquire));
-    let belongings: Vec<Option<Belonging>> = try_join_all(inquiries).await?;
-    let begun: Vec<_> = belongings.iter().flatten().collect();
+    let infos: Vec<Option<GroupInfo>> = try_join_all(inquiries).await?;
+    let begun: Vec<_> = infos.iter().flatten().collect();
     let group = begun.first().map_or_else(|| fresh_group(network), |begun| begun.roster.group);
     let roster = Roster { group, members };
     let genesis = State::genesis(&roster, ledger(group));
@@ -125,7 +125,7 @@ async fn establish(
     }
     // Once the group may have acknowledged something, a blank grantor may be one that forgot it.
     let in_use = begun.iter().any(|begun| begun.term > 0);
-    for (member, _) in roster.members.iter().zip(&belongings).filter(|(_, has)| has.is_none()) {
+    for (member, _) in roster.members.iter().zip(&infos).filter(|(_, has)| has.is_none()) {
         if in_use {
             ask::<Result<(), Refusal>>(network, member, Opening::Enlist(roster.clone())).await??;
         } else {
@@ -226,10 +226,10 @@ pub(crate) async fn receive(node: &Node, mut connection: Connection) -> io::Resu
 }
 
 /// The grantor's side of [`Opening::Inquire`].
-pub(crate) async fn belonging(node: &Node) -> io::Result<Option<Belonging>> {
+pub(crate) async fn group_info(node: &Node) -> io::Result<Option<GroupInfo>> {
     let (log, _joining) = (opened(node).await?, node.joining.lock().await);
     let (origin, term) = (log.head()?.map(|head| head.origin), log.term()?);
-    Ok(node.roster().map(|roster| Belonging { roster, origin, term }))
+    Ok(node.roster().map(|roster| GroupInfo { roster, origin, term }))
 }
 
 /// The grantor's side of [`Opening::Enlist`].

@@ -1,31 +1,20 @@
-//! A grantor from start to stop: waiting for a group, recovering, working, and outliving its disk.
+//! What all tasks of one grantor share, in every phase of its life.
 
-use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 
-use countdown_model::group::{FromGrantor, Hello, ReplicaStatus, Role, Roster};
-use countdown_model::{GroupId, Refusal, limits};
-use countdown_storage::{Condition, Disk};
-
-use countdown_wire::{Connection, Listener, Throttle};
+use countdown_model::group::{ReplicaStatus, Role, Roster};
+use countdown_wire::Throttle;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
 
-use crate::digest::Outvoted;
-use crate::members::{self, Members};
-use crate::raft::{self, log::Log};
-use crate::recovery::{self, rule, rule::Trust};
+use crate::config::GrantorConfig;
+use crate::members::Members;
+use crate::raft::log::Log;
 use crate::replica::Replica;
 use crate::stats::{Counters, GrantorStats};
-use crate::{GrantorConfig, devices};
 
-const HELLO_LIMIT: Duration = Duration::from_secs(10);
-const REOPEN_AFTER: Duration = Duration::from_millis(500);
 /// What a grantor says of itself once it has been told of its tombstone.
 pub const REMOVED: &str = "it was removed from its group and never takes part again; stop it, and \
                            delete its home";
@@ -86,87 +75,8 @@ impl Node {
         }
     }
 
-    /// Runs until an error that waiting cannot mend.
-    pub async fn live(&self, disk: Arc<dyn Disk>) -> io::Error {
-        if !self.was_removed() {
-            let group = tokio::select! {
-                biased;
-                group = self.told_of_removal() => group,
-                error = self.outlive_disks(disk) => return error,
-            };
-            self.retire(group).await;
-        }
-        self.set_trouble(REMOVED.into());
-        std::future::pending().await
-    }
-
     pub fn was_removed(&self) -> bool {
         self.kept.lock().as_ref().is_some_and(|roster| roster.members.is_empty())
-    }
-
-    async fn told_of_removal(&self) -> GroupId {
-        let mut phases = self.phase.subscribe();
-        let _ = phases.wait_for(|phase| phase.members.is_some()).await;
-        let members = self.members().expect("only a grantor that retires forgets its members");
-        let _ = members.removed.subscribe().wait_for(|removed| *removed).await;
-        members.group
-    }
-
-    /// Leaves the group at once, and tries until the home records that.
-    async fn retire(&self, group: GroupId) {
-        let nobody = Roster { group, members: Vec::new() };
-        *self.kept.lock() = Some(nobody.clone());
-        self.set_trouble(REMOVED.into());
-        let mut stored = self.store_roster(&nobody);
-        self.phase.send_modify(|phase| phase.members = None);
-        self.shut_down().await;
-        while let Err(error) = stored {
-            self.set_trouble(format!("{REMOVED} (it cannot record that: {error})"));
-            sleep(REOPEN_AFTER).await;
-            stored = self.store_roster(&nobody);
-        }
-    }
-
-    async fn outlive_disks(&self, disk: Arc<dyn Disk>) -> io::Error {
-        let (mut disk, mut vouched) = (Ok(disk), self.config.vouch);
-        loop {
-            let Err(error) = match disk {
-                Ok(disk) => self.live_on(disk, &mut vouched).await,
-                Err(error) => Err(error),
-            };
-            if error.kind() == ErrorKind::Unsupported {
-                return error;
-            }
-            if let Some(&outvoted) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                self.stand_down(outvoted).await;
-                return std::future::pending().await;
-            }
-            self.counters.disk_failures.add(1);
-            self.set_trouble(format!(
-                "it stores and acknowledges nothing ({error}); make room on its disk or repair \
-                 it, and it resumes by itself"
-            ));
-            self.shut_down().await;
-            sleep(REOPEN_AFTER).await;
-            disk = (self.config.open_disk)();
-        }
-    }
-
-    /// Stops answering at once, and tries until the data folder records why.
-    async fn stand_down(&self, outvoted: Outvoted) {
-        tracing::error!("this grantor has stopped: {outvoted}");
-        self.phase.send_modify(|phase| phase.trouble = "it is stopping".into());
-        self.shut_down().await;
-        let record = async || {
-            let (log, _) = Log::open((self.config.open_disk)()?).await?;
-            log.save_outvoted(outvoted.0).await.and(log.store.close().await)
-        };
-        let say = |why| self.phase.send_modify(|it| (it.outvoted, it.trouble) = (true, why));
-        while let Err(error) = record().await {
-            say(format!("{outvoted} (it cannot record that: {error})"));
-            sleep(REOPEN_AFTER).await;
-        }
-        say(outvoted.to_string());
     }
 
     /// Stops Raft and closes the disk.
@@ -181,29 +91,6 @@ impl Node {
             let _ = log.store.close().await;
         }
         self.phase.send_modify(|phase| phase.log = None);
-    }
-
-    /// Serves each connection until the listener ends.
-    pub async fn accept(self: Arc<Self>, mut listener: Listener) {
-        let mut connections = JoinSet::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some(_) = connections.join_next() => {
-                    self.counters.connections_closed.add(1);
-                }
-                connection = listener.accept() => {
-                    let Some(connection) = connection else { return };
-                    let serial = self.counters.connections_opened.add(1);
-                    let (node, remote) = (self.clone(), connection.remote);
-                    connections.spawn(async move {
-                        if let Err(error) = node.serve(connection, serial).await {
-                            tracing::debug!(%remote, %error, "a connection has ended");
-                        }
-                    });
-                }
-            }
-        }
     }
 
     pub fn replica(&self) -> Option<Arc<Replica>> {
@@ -304,76 +191,14 @@ impl Node {
         }
     }
 
-    fn store_roster(&self, roster: &Roster) -> io::Result<()> {
+    pub fn store_roster(&self, roster: &Roster) -> io::Result<()> {
         (self.config.save_roster)(roster)?;
-        *self.kept.lock() = Some(roster.clone());
+        self.hold_roster(roster.clone());
         Ok(())
     }
 
-    async fn live_on(&self, disk: Arc<dyn Disk>, vouched: &mut bool) -> io::Result<Infallible> {
-        let (mut log, condition) = Log::open(disk).await?;
-        if let Condition::Damaged(how) = &condition {
-            tracing::error!("the grantor's data is damaged, and was set aside: {how}");
-        }
-        if let Some(position) = log.outvoted_at()? {
-            let _ = log.store.close().await;
-            return Err(io::Error::other(Outvoted(position)));
-        }
-        let members = self.find_group(&log).await?;
-        let trust = rule::at_start(log.last().is_none(), log.witnessed(), std::mem::take(vouched));
-        if trust == Trust::Recovering {
-            recovery::recover(self, &members, &mut log, &condition).await?;
-            self.counters.recoveries.add(1);
-        }
-        log.take_as_voted(0, members.me()).await?;
-        log.witness().await?;
-        let replica = Replica::start(self, members, log, trust).await?;
-        self.phase.send_modify(|phase| phase.replica = Some(replica.clone()));
-        Err(replica.run(self).await)
-    }
-
-    /// The group that the disk or the home names, or else the one that the founder brings.
-    async fn find_group(&self, log: &Log) -> io::Result<Arc<Members>> {
-        let joining = self.joining.lock().await;
-        self.phase.send_modify(|phase| phase.log = Some(log.clone()));
-        if let (Some(head), Some(membership)) = (log.head()?, log.outline()?.memberships.pop()) {
-            self.join(&head.roster())?;
-            self.members().inspect(|members| members.learn(raft::nodes(&membership)));
-        }
-        drop(joining);
-        let mut phases = self.phase.subscribe();
-        loop {
-            if let Some(members) = self.members() {
-                return Ok(members);
-            }
-            self.set_trouble(match self.config.founder {
-                Some(founder) => format!(
-                    "it belongs to no group yet; run `countdown grantor init` or `countdown \
-                     grantor add` on the device {founder}"
-                ),
-                None => "it belongs to no group; start it with `--founder KEY`".into(),
-            });
-            let _ = phases.changed().await;
-            log.store.check()?;
-        }
-    }
-
-    async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {
-        match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
-            Hello::Replica => {
-                let (mut task, consensus) = (JoinSet::new(), self.consensus.clone());
-                let serve = async move { members::server::serve(&self, connection).await };
-                task.spawn_on(serve, &consensus);
-                task.join_next().await.expect("the set has a task")?
-            }
-            Hello::Device { .. } if self.counters.connections() > limits::CONNECTIONS as u64 => {
-                let why = Refusal::over_limit("connections to a grantor", limits::CONNECTIONS);
-                let refusal = Refusal::Unavailable(why.to_string());
-                connection.writer.send(&FromGrantor::Closing(refusal)).await
-            }
-            Hello::Device { group, seen } => {
-                devices::serve(&self, connection, serial, group, seen).await
-            }
-        }
+    /// Goes by `roster` from now on, stored or not.
+    pub fn hold_roster(&self, roster: Roster) {
+        *self.kept.lock() = Some(roster);
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::calls::{Need, judge};
+use crate::access::{Required, judge};
 use crate::state::State;
 
 /// Holding the state keeps entries from being applied, and may take a tenth of the time.
@@ -23,7 +23,7 @@ const QUERIES_IN_A_VISIT: usize = 16;
 /// A visit to the state takes on no further query after this.
 const LONG_VISIT: Duration = Duration::from_micros(100);
 /// Timers are no finer than this.
-const LEAST_REST: Duration = Duration::from_millis(1);
+const MIN_REST: Duration = Duration::from_millis(1);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
 type Asked = (Query, Replier);
@@ -64,7 +64,7 @@ impl Queries {
                 let _ = reply.send(Ok(Answer::Routes(atlas.routes(&path))));
             }
             rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
-            if rest < LEAST_REST {
+            if rest < MIN_REST {
                 yield_now().await;
                 continue;
             }
@@ -78,7 +78,7 @@ impl Queries {
         let ledger = &state.read().ledger;
         let (started, mut searches) = (Instant::now(), Vec::new());
         for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
-            match (judge(ledger, by, Need::Member), query) {
+            match (judge(ledger, by, Required::Member), query) {
                 (Err(refusal), _) => drop(reply.send(Err(refusal))),
                 (_, Query::Routes { cap, path }) => match ledger.atlas(by, cap) {
                     Ok(atlas) => searches.push((atlas, path, reply)),

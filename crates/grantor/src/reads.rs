@@ -2,20 +2,11 @@
 
 use countdown_model::Position;
 use openraft::{LinearizerOption, ReadPolicy};
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
 use crate::replica::Replica;
-
-/// Numbers the requests to catch up. A round answers those that were made before it began.
-#[derive(Default)]
-pub struct Rounds {
-    asked: watch::Sender<u64>,
-    /// The last request answered, and the position that it must wait for.
-    answered: watch::Sender<(u64, Position)>,
-}
 
 impl Replica {
     /// Waits until this replica has applied everything that was acknowledged before the call.

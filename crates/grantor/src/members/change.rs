@@ -14,8 +14,9 @@ use tokio::time::timeout;
 use super::protocol::{Change, Request, Response};
 use super::{Channel, Link};
 use crate::entry::Proposal;
+use crate::raft::log::end_of;
 use crate::raft::{LogId, Membership, Types};
-use crate::recovery::{end_of, rule::Trust};
+use crate::recovery::rule::Trust;
 use crate::removals::{Removal, Stage};
 use crate::replica::Replica;
 
@@ -54,8 +55,10 @@ impl Replica {
         let basis = Basis { begun, membership };
         match change {
             Change::Add(newcomer) => self.add(newcomer, &basis).await,
-            Change::Entomb(device) if basis.membership.get_node(&device).is_some() => Ok(()),
-            Change::Remove(device) | Change::Entomb(device) => self.remove(device, &basis).await,
+            Change::FinishRemoval(device) if basis.membership.get_node(&device).is_some() => Ok(()),
+            Change::Remove(device) | Change::FinishRemoval(device) => {
+                self.remove(device, &basis).await
+            }
         }
     }
 
@@ -160,7 +163,7 @@ impl Replica {
     }
 
     fn last_address(&self, device: DeviceId) -> Option<String> {
-        let memberships = self.log.outline().ok()?.memberships;
+        let memberships = self.log.member_history().ok()?.memberships;
         let logged = memberships.iter().rev().find_map(|it| it.get_node(&device).cloned());
         logged.or_else(|| self.removal_of(device)?.address)
     }

@@ -20,7 +20,7 @@ const PING_EVERY: Duration = Duration::from_millis(250);
 /// Counted in pings rather than by the clock, so that a pause of this process ends no connection.
 const SILENT_PINGS: u32 = 12;
 const FIRST_REST: Duration = Duration::from_millis(10);
-const LONGEST_REST: Duration = Duration::from_millis(200);
+const MAX_REST: Duration = Duration::from_millis(200);
 const PING_ID: u64 = 0;
 
 type Queued = (Request, Option<oneshot::Sender<Response>>);
@@ -94,7 +94,7 @@ impl Driver {
             self.lost.notify_waiters();
             while self.queue.try_recv().is_ok() {}
             sleep(rest).await;
-            rest = (2 * rest).min(LONGEST_REST);
+            rest = (2 * rest).min(MAX_REST);
         }
     }
 

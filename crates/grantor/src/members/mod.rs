@@ -4,7 +4,7 @@ pub mod change;
 mod link;
 pub mod protocol;
 pub mod server;
-mod tend;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

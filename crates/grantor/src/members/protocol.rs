@@ -39,7 +39,7 @@ pub enum Opening {
     InstallSnapshot(GroupId, Vote),
     /// From a recovering member: a snapshot comes back.
     FetchSnapshot(GroupId),
-    /// From the founder: an `Option<Belonging>` comes back.
+    /// From the founder: an `Option<GroupInfo>` comes back.
     Inquire,
     /// From the founder: the group's first head follows, then its ledger in chunks. A
     /// `Result<(), Refusal>` comes back.
@@ -54,7 +54,7 @@ pub enum Opening {
 
 /// The group that a grantor belongs to.
 #[derive(Serialize, Deserialize)]
-pub struct Belonging {
+pub struct GroupInfo {
     pub roster: Roster,
     /// `None` if its disk is empty.
     pub origin: Option<Hash>,
@@ -103,7 +103,7 @@ pub enum Change {
     Add(Endpoint),
     Remove(DeviceId),
     /// Like `Remove`, but leaves a key alone that is a member.
-    Entomb(DeviceId),
+    FinishRemoval(DeviceId),
 }
 
 #[derive(Serialize, Deserialize)]

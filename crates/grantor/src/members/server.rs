@@ -64,7 +64,7 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
                 .send(&Report { trust: Trust::Recovering, leads: false, ..report })
                 .await
         }
-        Opening::Inquire => connection.writer.send(&founding::belonging(node).await?).await,
+        Opening::Inquire => connection.writer.send(&founding::group_info(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
             connection.writer.send(&founding::accept_enlistment(node, &roster).await).await

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
 use crate::entry::Proposal;
+use crate::recovery::rule::LogEnd;
 use crate::removals::{Removal, Removals};
 use crate::state::{Head, State};
 
@@ -36,7 +37,7 @@ pub struct Log {
 
 /// What the snapshot and the entries say about the group's members, at one instant.
 #[derive(Default)]
-pub struct Outline {
+pub struct MemberHistory {
     /// `None` if the disk is empty.
     pub last: Option<LogId>,
     /// The snapshot's, and then each later one, committed or not.
@@ -122,10 +123,10 @@ impl Log {
             || index.id_at(id.index) == Some(id)
     }
 
-    pub fn outline(&self) -> io::Result<Outline> {
+    pub fn member_history(&self) -> io::Result<MemberHistory> {
         let index = self.index.lock();
         let Some(Head { applied, membership, mut removals, .. }) = self.head()? else {
-            return Ok(Outline::default());
+            return Ok(MemberHistory::default());
         };
         // A snapshot that was just installed may be ahead of the entries, or at odds with them.
         let end = if index.id_at(applied.index) == Some(applied) { index.end } else { 0 };
@@ -137,7 +138,7 @@ impl Log {
         let mut memberships = vec![membership.membership().clone()];
         memberships.extend(logged.map(|(_, membership)| membership.clone()));
         index.removals.range(after.clone()).for_each(|(_, it)| removals.record(it.clone()));
-        Ok(Outline {
+        Ok(MemberHistory {
             last: Some(after.last().and_then(|last| index.id_at(last)).unwrap_or(applied)),
             memberships,
             latest_is_committed: latest <= committed.map(|id| id.index),
@@ -205,6 +206,10 @@ impl Log {
     fn register<T: DeserializeOwned>(&self, register: Register) -> io::Result<Option<T>> {
         self.store.get(register).map(|bytes| Ok(decode(&bytes)?.0)).transpose()
     }
+}
+
+pub fn end_of(id: LogId) -> LogEnd {
+    LogEnd { term: id.leader_id.term, position: id.index }
 }
 
 /// Reads a snapshot back, in the background.

@@ -19,7 +19,6 @@ openraft::declare_raft_types!(
     pub Types: D = Proposal, R = (), NodeId = DeviceId, Node = String, LeaderId = LeaderId<u64, DeviceId>
 );
 
-pub type Raft = openraft::Raft<Types, machine::Machine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;

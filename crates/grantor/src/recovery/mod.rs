@@ -13,10 +13,10 @@ use tokio::time::{sleep, timeout};
 use crate::members::protocol::{Request, Response};
 use crate::members::{Channel, Members};
 use crate::node::Node;
-use crate::raft::log::{Log, Outline};
+use crate::raft::log::{Log, MemberHistory, end_of};
 use crate::raft::{self, LogId};
 use crate::removals::Stage;
-use rule::{LogEnd, Obstacle, Report, Round, Step, Trust};
+use rule::{Obstacle, Report, Round, Step, Trust};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const BARRIER_LIMIT: Duration = Duration::from_secs(3);
@@ -79,7 +79,8 @@ pub(crate) async fn recover(
 /// What this grantor says of itself to one that is recovering.
 pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
     let replica = node.replica();
-    let Outline { last, memberships, latest_is_committed, removals } = log.outline()?;
+    let MemberHistory { last, memberships, latest_is_committed, removals } =
+        log.member_history()?;
     let roster = node.roster().map(|roster| roster.members).unwrap_or_default();
     let voters = memberships.last().map_or_else(|| roster.clone(), raft::voters);
     let in_force = rule::memberships_in_force(&memberships, latest_is_committed);
@@ -93,10 +94,6 @@ pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
         named: roster.into_iter().chain(in_force.iter().flat_map(raft::nodes)).collect(),
         tombstones: removals.at(Stage::Tombstone).collect(),
     })
-}
-
-pub(crate) fn end_of(id: LogId) -> LogEnd {
-    LogEnd { term: id.leader_id.term, position: id.index }
 }
 
 fn advice(obstacle: &Obstacle, has_data: bool) -> String {

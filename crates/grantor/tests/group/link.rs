@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::*;
 use crate::paused::{Bed, Port};
 
-const LONGEST_STALL: Duration = Duration::from_millis(250);
+const MAX_STALL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -144,7 +144,7 @@ async fn a_peer_follows_the_next_leader_within_250_ms() {
         strike(&mut bed, &port, 0, fault);
         let stall = peer.longest_of(50).await;
         println!("leader {fault:?}: a refill waits {stall:?}, and moves {} times", peer.moves);
-        assert!(stall <= LONGEST_STALL, "{fault:?}: {stall:?}");
+        assert!(stall <= MAX_STALL, "{fault:?}: {stall:?}");
         let mut others =
             bed.grantors.iter().map(|it| &it.0).filter(|it| it.endpoint().device != old);
         assert!(
@@ -159,7 +159,7 @@ async fn a_peer_that_cannot_reach_the_leader_uses_a_follower_until_it_can() {
     let mut peer = Peer::new(&bed, &port).await;
     strike(&mut bed, &port, 0, Fault::OutOfReach);
     let stall = peer.longest_of(500).await;
-    assert!(stall <= LONGEST_STALL && peer.moves == 1, "{stall:?}, {} moves", peer.moves);
+    assert!(stall <= MAX_STALL && peer.moves == 1, "{stall:?}, {} moves", peer.moves);
 
     // Slower than the link has come to expect, so it tries the other follower, but not for ever.
     bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(Duration::from_millis(400)));
@@ -183,7 +183,7 @@ async fn a_peer_refills_within_250_ms_of_the_end_of_a_cut_from_every_grantor() {
             network.0.send_replace(Some(bed.own_port()));
         };
         let (stall, ()) = tokio::join!(peer.longest_of(1), heal);
-        assert!(stall <= cut + LONGEST_STALL, "{stall:?} for a cut of {cut:?}");
+        assert!(stall <= cut + MAX_STALL, "{stall:?} for a cut of {cut:?}");
     }
 }
 
@@ -202,7 +202,7 @@ async fn a_command_leaves_a_failed_grantor_within_250_ms() {
             group.command(Command::Revoke { cap: bed.cap }).await.unwrap();
             let (role, stall) = (["leader", "follower"][index], asked.elapsed());
             println!("{role} {fault:?}: a command waits {stall:?}");
-            assert!(stall <= LONGEST_STALL, "{role} {fault:?}: {stall:?}");
+            assert!(stall <= MAX_STALL, "{role} {fault:?}: {stall:?}");
         }
     }
 }

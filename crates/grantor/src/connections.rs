@@ -1,0 +1,60 @@
+//! Accepts connections, and hands each to the code for devices or for other grantors.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::group::{FromGrantor, Hello};
+use countdown_model::{Refusal, limits};
+use countdown_wire::{Connection, Listener};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::node::Node;
+use crate::{devices, members};
+
+const HELLO_LIMIT: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Serves each connection until the listener ends.
+    pub async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = connections.join_next() => {
+                    self.counters.connections_closed.add(1);
+                }
+                connection = listener.accept() => {
+                    let Some(connection) = connection else { return };
+                    let serial = self.counters.connections_opened.add(1);
+                    let (node, remote) = (self.clone(), connection.remote);
+                    connections.spawn(async move {
+                        if let Err(error) = node.serve(connection, serial).await {
+                            tracing::debug!(%remote, %error, "a connection has ended");
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {
+        match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
+            Hello::Replica => {
+                let (mut task, consensus) = (JoinSet::new(), self.consensus.clone());
+                let serve = async move { members::server::serve(&self, connection).await };
+                task.spawn_on(serve, &consensus);
+                task.join_next().await.expect("the set has a task")?
+            }
+            Hello::Device { .. } if self.counters.connections() > limits::CONNECTIONS as u64 => {
+                let why = Refusal::over_limit("connections to a grantor", limits::CONNECTIONS);
+                let refusal = Refusal::Unavailable(why.to_string());
+                connection.writer.send(&FromGrantor::Closing(refusal)).await
+            }
+            Hello::Device { group, seen } => {
+                devices::serve(&self, connection, serial, group, seen).await
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Starts the loops that a trusted replica runs around Raft, and ends them together.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::config::GrantorConfig;
+use crate::raft;
+use crate::replica::{Leader, Replica};
+
+const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
+
+impl Replica {
+    /// Works until Raft stops, as it does when the disk fails, and says why.
+    pub async fn run_tasks(
+        self: &Arc<Self>,
+        config: &GrantorConfig,
+        queries: &Handle,
+    ) -> io::Error {
+        let mut tasks = JoinSet::new();
+        macro_rules! spawn {
+            (|$this:ident| $work:expr) => {
+                let $this = self.clone();
+                tasks.spawn(async move { $work.await });
+            };
+        }
+        spawn!(|this| this.send_beacons());
+        spawn!(|this| this.campaign_when_leaderless());
+        spawn!(|this| this.hold_office_while_leading());
+        spawn!(|this| this.send_relayed());
+        spawn!(|this| this.run_read_rounds());
+        let this = self.clone();
+        tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, queries);
+        tokio::select! {
+            biased;
+            error = self.follow_raft() => self.core.cause(error),
+            error = self.check_digests(config.digest_every) => error,
+            ended = tasks.join_next() => {
+                self.core.cause(io::Error::other(format!("a task has ended: {ended:?}")))
+            }
+            never = self.take_snapshots(config.snapshot_bytes) => never,
+            never = self.keep_up_members() => never,
+        }
+    }
+
+    /// Passes on changes of leader and members.
+    async fn follow_raft(&self) -> io::Error {
+        let mut metrics = self.raft.server_metrics();
+        let mut members = Vec::new();
+        loop {
+            let now = metrics.borrow_and_update().clone();
+            let (device, term) = (now.vote.leader_id.voted_for, now.vote.leader_id.term);
+            let sitting = now.vote.is_committed() && (device != now.id || now.state.is_leader());
+            let leader = sitting.then_some(Leader { device, term });
+            if leader != *self.leader.borrow() {
+                if sitting {
+                    tracing::info!(leader = %device, term, "the group has a leader");
+                    self.core.counters.leaders.add(1);
+                }
+                self.leader.send_replace(leader);
+            }
+            let mut named = raft::nodes(now.committed_membership_config.membership());
+            named.extend(raft::nodes(now.membership_config.membership()));
+            if named != members && !named.is_empty() {
+                self.members.set(named.clone());
+                members = named;
+            }
+            if metrics.changed().await.is_err() {
+                let stopped = self.raft.metrics().borrow_watched().running_state.clone();
+                let fatal = stopped.map_or_else(io::Error::other, |()| io::Error::other("stopped"));
+                return self.log.store.check().err().unwrap_or(fatal);
+            }
+        }
+    }
+
+    /// Keeps the log back to the snapshot before the newest, for members that lag a little.
+    async fn take_snapshots(&self, min_bytes: u64) -> io::Error {
+        loop {
+            sleep(CHECK_SNAPSHOT_EVERY).await;
+            let Some(snapshot) = self.log.store.snapshot() else { continue };
+            let (position, length) = (snapshot.info().index, snapshot.info().length);
+            // A large ledger is not rewritten for a little log.
+            let is_due = self.core.backlog.load(Relaxed) >= min_bytes.max(length / 2);
+            if is_due && self.core.state.read().ledger.is_upgraded() {
+                let _ = self.raft.trigger().purge_log(position).await;
+                let _ = self.raft.trigger().snapshot().await;
+            }
+        }
+    }
+}
