@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plants bugs in a copy of the source, and fails unless each of them is caught by the simulation.
 
-Usage: crates/sim/plant.py [SEEDS] [BUG...]
+Usage: crates/sim/plant.py [SEEDS] [BUG...]. $THREADS limits the cores that it uses.
 """
 
 import os
@@ -45,25 +45,36 @@ BUGS = {
     ],
     "64 for each peer": [
         (
-            "ledger/src/policy.rs",
-            "WINDOW - (window - held)",
-            "if BUG { WINDOW } else { WINDOW - (window - held) }",
+            "ledger/src/allocator/grants.rs",
+            "let allowance = policy::allow(ask);",
+            "let ask = if BUG { Ask { window: ask.held.min(WINDOW - credit), ..ask } } else { ask };"
+            " let allowance = policy::allow(ask);",
         ),
-        ("ledger/src/lines.rs", "leaf.window <= WINDOW", "(BUG || leaf.window <= WINDOW)"),
+        (
+            "ledger/src/counts.rs",
+            "let room = WINDOW - self[leaf].counts.window;",
+            "let room = if BUG { WINDOW } else { WINDOW - self[leaf].counts.window };",
+        ),
+        (
+            "ledger/src/allocator/policy.rs",
+            "((WINDOW - others) * 3 / 4)",
+            "let others = if BUG { 0 } else { others }; ((WINDOW - others) * 3 / 4)",
+        ),
+        ("ledger/src/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
     ],
     "reuse after a restart": [
         (
-            "ledger/src/runs.rs",
-            "Settlement { forfeited, ..Default::default() }",
-            "if BUG { Settlement { returned: forfeited, ..Default::default() } } else"
-            " { Settlement { forfeited, ..Default::default() } }",
+            "ledger/src/counts.rs",
+            "Settlement { forfeited, ..Settlement::default() }",
+            "if BUG { Settlement { returned: forfeited, ..Settlement::default() } } else"
+            " { Settlement { forfeited, ..Settlement::default() } }",
         )
     ],
     "take silence for death": [
         (
-            "ledger/src/runs.rs",
-            "own.machine == newer.machine",
-            "BUG || own.machine == newer.machine",
+            "model/src/command.rs",
+            "self.machine == newer.machine",
+            "BUG || self.machine == newer.machine",
         ),
     ],
     "let a peer speak for another's run": [
@@ -77,7 +88,71 @@ BUGS = {
         )
     ],
     "believe any totals": [
-        ("ledger/src/refill.rs", "is_possible.then_some(", "(is_possible || BUG).then_some(")
+        (
+            "ledger/src/allocator/batches.rs",
+            "let (served, returned) = (reported.served, reported.returned);",
+            "let (served, returned) = (reported.served, reported.returned);"
+            " if BUG { self.log(&Step::Settle { line, served, returned }); }",
+        ),
+        (
+            "ledger/src/counts.rs",
+            "|| after.settled() > after.granted",
+            "|| (!BUG && after.settled() > after.granted)",
+        ),
+    ],
+    "advance uncommitted credit": [
+        (
+            "ledger/src/allocator/dispenser.rs",
+            "credit.saturating_sub(pending.sum())",
+            "if BUG { credit } else { credit.saturating_sub(pending.sum()) }",
+        )
+    ],
+    "advance before the enrolment commits": [
+        (
+            "ledger/src/allocator/dispenser.rs",
+            "Some(*serial <= self.committed)",
+            "Some(BUG || *serial <= self.committed)",
+        )
+    ],
+    "book no claims": [
+        (
+            "ledger/src/allocator/batches.rs",
+            "if !self.ledger.owes_claims(run) {",
+            "if BUG || !self.ledger.owes_claims(run) {",
+        )
+    ],
+    "book claims without a seal": [
+        (
+            "ledger/src/allocator/dispenser.rs",
+            "u128::from_le_bytes(expected) ==",
+            "BUG || u128::from_le_bytes(expected) ==",
+        )
+    ],
+    "free orphaned credit at once": [
+        (
+            "ledger/src/credit.rs",
+            "within(&self.credits.enrolled, share, epoch).next().is_none()",
+            "(BUG || within(&self.credits.enrolled, share, epoch).next().is_none())",
+        )
+    ],
+    "free a dead witness's credit": [
+        ("ledger/src/credit.rs", "let lost = dead && ", "let lost = !BUG && dead && ")
+    ],
+    "forfeit a live witness's credit": [
+        ("ledger/src/credit.rs", "dead && self.owes_claims", "(dead || BUG) && self.owes_claims")
+    ],
+    "take an old leader's advance": [
+        (
+            "budget/src/cache.rs",
+            "Heard::Stale => return,",
+            "Heard::Stale => { if BUG && notice.run == self.run {"
+            " notice.advance.iter().for_each(|it| self.take_advance(now, it)); } return }",
+        ),
+        (
+            "wire/src/group/driver.rs",
+            "FromGrantor::Notice { position, notice } if is_current",
+            "FromGrantor::Notice { position, notice } if is_current || BUG",
+        ),
     ],
     "settle before the reply leaves": [
         (
@@ -96,8 +171,8 @@ BUGS = {
     "forget a lost batch": [
         (
             "budget/src/cache.rs",
-            "self.pacer.forget_in_flight();",
-            "self.pacer.forget_in_flight(); if BUG { return; }",
+            "fn report_everything(&mut self, now: Time) {",
+            "fn report_everything(&mut self, now: Time) { if BUG { return; }",
         )
     ],
     "deliver unverified bytes": [
@@ -134,11 +209,12 @@ def main() -> int:
     bugs = sys.argv[2:] or list(BUGS)
     copy = build(Path(__file__).resolve().parents[2], bugs)
     simulate = copy / "target/debug/examples/simulate"
+    threads = ["--threads", os.environ["THREADS"]] if "THREADS" in os.environ else []
     missed = 0
     for bug in bugs:
         environment = {**os.environ, "PLANTED": bug}
         run = subprocess.run(
-            [simulate, "0", seeds], env=environment, capture_output=True, text=True
+            [simulate, "0", seeds, *threads], env=environment, capture_output=True, text=True
         )
         failures = re.findall(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
         print(f"{bug}: caught by {len(failures)} of {seeds} seeds", flush=True)

@@ -10,11 +10,9 @@ use countdown_model::limits::WINDOW;
 use countdown_model::query::{CapState, CapView, Units};
 use countdown_model::{CapId, Outcome, Position, Refusal};
 
-use crate::net::HostId;
+use crate::advances::Advances;
+use crate::net::PeerRun;
 use crate::{Tally, Verdict, ensure};
-
-/// One process of a serving peer: its host, and how many came before it there.
-pub type PeerRun = (HostId, u64);
 
 /// Every capability that some holder has been told of.
 pub type Caps = BTreeMap<CapId, Cap>;
@@ -33,6 +31,7 @@ pub struct Checker {
     pub position: Position,
     /// The liar may then be handed units, and use them up without serving.
     pub liar_is_mirror: bool,
+    pub advances: Advances,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,
     outages: u64,
@@ -187,7 +186,7 @@ impl Checker {
             );
             ensure!(row.units.granted <= cap.most, "{row:?} has more than the {} given", cap.most);
             if !self.liar_is_mirror {
-                let (drawn, lost) = (cap.drawn, self.most_forfeited(row.id));
+                let (drawn, lost) = (cap.drawn, self.max_forfeited(row.id));
                 ensure!(row.units.served <= drawn, "{row:?} was charged for over {drawn}");
                 ensure!(
                     row.units.forfeited <= lost,
@@ -262,11 +261,16 @@ impl Checker {
         lineage(&self.caps, id).any(|id| doomed(&self.caps[&id]))
     }
 
-    /// A window for each leaf that draws on `id`, at each run that it used and that has ended.
-    fn most_forfeited(&self, id: CapId) -> u64 {
+    /// A window for each leaf that draws on `id`, at each run that it used and that has ended,
+    /// and for each leader whose credit for it a dead run may have spent.
+    fn max_forfeited(&self, id: CapId) -> u64 {
         let draws = |leaf: CapId| sources(&self.caps, leaf).any(|source| source == id);
         let leaves = self.caps.iter().filter(|(leaf, _)| draws(**leaf));
-        WINDOW * leaves.flat_map(|(_, cap)| cap.asked.intersection(&self.ended_runs)).count() as u64
+        let windows = leaves.map(|(leaf, cap)| {
+            let on_lines = cap.asked.intersection(&self.ended_runs).count() as u64;
+            on_lines + self.advances.losses(*leaf, &self.ended_runs)
+        });
+        WINDOW * windows.sum::<u64>()
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use countdown_grantor::Grantor;
 use countdown_model::group::{ReplicaStatus, Role};
 use countdown_model::query::{Answer, CapState, Query};
+use countdown_model::refill::Epoch;
 use countdown_model::{CapId, DeviceId, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +17,8 @@ use crate::{Verdict, ensure};
 
 #[derive(Default)]
 pub struct History {
+    /// The newest that any grantor has applied.
+    pub epoch: Epoch,
     leaders: BTreeMap<u64, HostId>,
     /// The ledger's hash at a position, and the first host that had it.
     ledgers: BTreeMap<Position, (u64, HostId)>,
@@ -50,6 +53,7 @@ impl History {
         let Some((position, ledger)) = moved.then(|| grantor.ledger()).flatten() else {
             return Ok(());
         };
+        self.epoch = self.epoch.max(ledger.epoch());
         let mut bytes = Vec::new();
         ledger.write_to(&mut bytes).map_err(|error| error.to_string())?;
         let hash = xxh3_64(&bytes);

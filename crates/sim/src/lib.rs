@@ -9,6 +9,7 @@
 //! then every fault is mended; then `reckoning` demands that the
 //! cluster works and that every unit is accounted for and can be spent.
 
+mod advances;
 mod checker;
 mod dice;
 mod faults;

@@ -52,10 +52,13 @@ impl World {
         self.dice.pick_from(choices.into_iter().flatten()).filter(|_| self.pending.is_none())
     }
 
+    /// One founder stays, so that a device which was away all the time can still find the group.
     pub fn removable_member(&self) -> Option<usize> {
         let members = self.grantors(Standing::Member);
+        let founders = members.clone().filter(|&index| index < self.size).count();
+        let may_go = |&index: &usize| index >= self.size || founders > 1;
         let enough = self.pending.is_none() && members.clone().count() >= self.size;
-        self.dice.pick_from(members).filter(|_| enough)
+        self.dice.pick_from(members.filter(may_go)).filter(|_| enough)
     }
 
     pub fn begin_change(&mut self, change: Change, group: &Group, interrupt_at: Option<u64>) {

@@ -8,19 +8,20 @@ use tokio::time::sleep;
 
 use crate::holders::Holders;
 
-/// Counts that last for many hops.
-const COUNTS: [u64; 3] = [200, 400, 800];
+/// Counts that last for many hops, and are large enough for a leader to keep credit.
+const COUNTS: [u64; 3] = [300, 800, 1_500];
 const READS_IN_FLIGHT: usize = 60;
 
 /// Reads runs of files that are each on one peer, so that the client has to move between them.
 pub async fn roam(holders: Arc<Holders>) {
     let (dice, mut reads) = (&holders.dice, JoinSet::new());
     while let Some(cap) = ample_cap(&holders).await {
+        let burst = dice.pick(&[1, 4, 16]);
         for _ in 0..dice.scale(60) {
             let peer = dice.below(holders.own_files.len());
             for _ in 0..dice.scale(12) {
                 while reads.try_join_next().is_some() {}
-                if reads.len() < READS_IN_FLIGHT {
+                for _ in 0..(dice.scale(burst) as usize).min(READS_IN_FLIGHT - reads.len()) {
                     let holders = holders.clone();
                     let file = holders.own_files[peer].clone();
                     reads.spawn(async move { holders.read_file(cap, &file, None).await });

@@ -22,9 +22,9 @@ const READS_IN_FLIGHT: usize = 150;
 const MANAGERS: usize = 3;
 
 /// Runs until the holders calm down and every call has ended.
-pub async fn run(holders: Arc<Holders>) {
+pub async fn run(holders: Arc<Holders>, near: bool) {
     let mut tasks = JoinSet::new();
-    for _ in 0..READERS {
+    for _ in 0..if near { 1 } else { READERS } {
         tasks.spawn(read(holders.clone()));
     }
     for _ in 0..MANAGERS {
@@ -33,7 +33,7 @@ pub async fn run(holders: Arc<Holders>) {
     if holders.dice.one_in(2) {
         tasks.spawn(hoard(holders.clone()));
     }
-    if holders.dice.one_in(2) {
+    for _ in 0..if near { 2 } else { holders.dice.below(2) } {
         tasks.spawn(roaming::roam(holders.clone()));
     }
     if let Some(host) = holders.cast.liar {

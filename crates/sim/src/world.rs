@@ -38,6 +38,8 @@ pub struct World {
     pub checker: Arc<Mutex<Checker>>,
     /// The size of the group as founded. Changes make it one larger or smaller.
     pub size: usize,
+    /// Links are short and holders hop in bursts, so that most refills are advances.
+    pub near: bool,
     /// The grantors come first, founders before spares.
     pub machines: Vec<Machine>,
     /// All holders and the administrator. Its clock is true and it never crashes.
@@ -54,7 +56,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let (dice, checker) = (Dice::new(seed), Arc::<Mutex<Checker>>::default());
-        let net = Net::new(dice.clone(), checker.clone());
+        let near = dice.one_in(3);
+        let (latency, tick) =
+            if near { (0, 1) } else { (dice.pick(&[0, 0, 2, 8]), dice.pick(&[1, 2, 2])) };
+        let net = Net::new(dice.clone(), latency, checker.clone());
         let key = || DeviceId(std::array::from_fn(|_| dice.any() as u8));
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
@@ -67,7 +72,7 @@ impl World {
             source: Arc::new(MemorySource::new()),
         };
         let machines = build_machines(&cast, size, &net, &dice);
-        let (holders, tick) = (Process::new("holders", dice.any()), dice.pick(&[1, 2, 2]));
+        let holders = Process::new("holders", dice.any());
         let (pending, history, next_look) = Default::default();
         Self {
             now: 0,
@@ -75,6 +80,7 @@ impl World {
             net,
             checker,
             size,
+            near,
             machines,
             holders,
             pending,
@@ -87,7 +93,7 @@ impl World {
 
     pub fn play(&mut self) -> Verdict {
         let holders = self.set_up()?;
-        let traffic = self.holders.runtime.spawn(traffic::run(holders.clone()));
+        let traffic = self.holders.runtime.spawn(traffic::run(holders.clone(), self.near));
         let mut storm = Storm::new(self, holders.clone());
         let end = self.now + STORM_MS;
         while self.now < end {
@@ -179,7 +185,7 @@ impl World {
     }
 
     fn check_grantors(&mut self) -> Verdict {
-        let (admin, checker) = (self.net.endpoint(self.cast.admin).device, self.checker.lock());
+        let (admin, mut checker) = (self.net.endpoint(self.cast.admin).device, self.checker.lock());
         for (index, machine) in self.machines.iter().enumerate() {
             let host = machine.host;
             let leaving = self.pending.as_ref().is_some_and(|pending| pending.removes(index));
@@ -190,6 +196,7 @@ impl World {
             };
             machine.inspect(check).transpose()?;
         }
+        checker.advances.epoch = self.history.epoch;
         Ok(())
     }
 

@@ -21,12 +21,15 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
     // A simulation in which nothing happens would pass too.
     assert!(sweep.tally.faults.keys().eq(&Fault::ALL));
     for event in [
+        "advances",
+        "advances claimed",
         "frames repeated",
         "changes interrupted",
         "grantors added",
         "grantors removed",
         "lies: absurd needs",
         "lies: absurd totals",
+        "lies: advances invented",
         "lies: another run's lines",
         "lies: another's capability read",
         "lies: answers to holders",

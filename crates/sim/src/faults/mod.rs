@@ -4,6 +4,7 @@
 //! power, but only a minority of grantors may be without some acknowledged write at one time.
 
 mod disks;
+mod leaders;
 mod members;
 
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use crate::machine::Machine;
 use crate::net::Trouble;
 use crate::world::World;
 
-const LONGEST_MS: u64 = 2_000;
+const MAX_FAULT_MS: u64 = 2_000;
+/// Long enough for the other grantors to replace a silent leader.
+const ELECTION_MS: u64 = 300;
 const USUAL_DISK: Duration = Duration::from_millis(1);
 
 /// The kinds of fault.
@@ -68,17 +71,19 @@ pub enum Fault {
     AmbushedChange,
     /// A removed grantor starts again on an old disk.
     RemovedReturns,
+    /// The leader goes on advancing units that it cannot log. Then it or a peer may die or pause.
+    StrandedLeader,
 }
 
 impl Fault {
     /// Every kind.
     #[rustfmt::skip]
-    pub const ALL: [Fault; 23] = {
+    pub const ALL: [Fault; 24] = {
         use Fault::*;
         [
             Reset, Stall, Delay, Repeat, OneWayCut, Partition, Lie, Pause, ClockJump, Restart, Crash,
             PowerLoss, Blackout, OldDisk, EmptyDisk, DamagedDisk, FullDisk, SlowDisk, CopiedPeer,
-            Membership, DeadMember, AmbushedChange, RemovedReturns,
+            Membership, DeadMember, AmbushedChange, RemovedReturns, StrandedLeader,
         ]
     };
 }
@@ -111,7 +116,11 @@ impl Storm {
         let dice = &world.dice;
         // Among all the other faults a group is seldom well for long enough to change often.
         let changes = [Fault::Membership, Fault::DeadMember, Fault::AmbushedChange];
-        let (menu, mean_gap) = if dice.one_in(4) {
+        let (menu, mean_gap) = if world.near && !dice.one_in(4) {
+            // A leader needs some quiet before it has credit to advance.
+            let others = (0..3).map(|_| dice.pick(&Fault::ALL));
+            (others.chain([Fault::StrandedLeader; 4]).collect(), 300)
+        } else if dice.one_in(3) {
             let others = (0..3).map(|_| dice.pick(&Fault::ALL));
             (others.chain(changes).chain([Fault::RemovedReturns]).collect(), 150)
         } else {
@@ -120,7 +129,7 @@ impl Storm {
             (menu.collect(), dice.pick(&[30, 80, 250]))
         };
         let (longest, (remedies, sequels)) =
-            (dice.pick(&[200, 800, LONGEST_MS]), Default::default());
+            (dice.pick(&[200, 800, MAX_FAULT_MS]), Default::default());
         Self { menu, mean_gap, longest, next_at: world.now + 200, remedies, sequels, holders }
     }
 
@@ -205,6 +214,7 @@ impl Storm {
             Fault::Membership => self.change_members(world)?,
             Fault::DeadMember => self.replace_dead_member(world)?,
             Fault::AmbushedChange => self.ambush_a_change(world)?,
+            Fault::StrandedLeader => self.strand_leader(world, until + ELECTION_MS)?,
             Fault::RemovedReturns => self.bring_back_removed(world, until)?,
         }
         Some(())

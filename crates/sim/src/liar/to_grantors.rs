@@ -1,4 +1,4 @@
-//! What the liar tells the grantors. No other file of the simulation reads the fields of a refill.
+//! What the liar tells the grantors.
 //!
 //! Each lie starts from a message that an honest device has sent, so that it is well formed in
 //! every respect but the one that it lies about. The liar also keeps lines of its own in good
@@ -10,7 +10,7 @@ use std::io;
 use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
-use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Report};
+use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance, LineTotals, Report};
 use countdown_model::{CapId, LineId, Position, RunId};
 use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
@@ -131,6 +131,7 @@ impl Liar {
         (batch.epoch, batch.near) = (run.epoch, true);
         self.forge_claims(run, &mut batch.claims);
         batch.reports.iter_mut().for_each(|report| self.forge_report(run, report));
+        self.invent_claim(&mut batch);
         if self.dice.one_in(8) {
             batch.reports.extend(batch.reports.clone());
         }
@@ -145,6 +146,15 @@ impl Liar {
             larger.lines.iter_mut().for_each(|line| line.units = 48);
             claims.extend([advance.clone(), advance.clone(), larger]);
         }
+    }
+
+    /// Claims the credit of busy leaves on new lines, with a made-up seal.
+    fn invent_claim(&self, batch: &mut Batch) {
+        let (line, before) = (self.dice.any(), LineTotals::default());
+        let all = |report: &Report| LineAdvance { cap: report.cap, line, before, units: 48 };
+        let (sequence, lines) = (batch.sequence + 1, batch.reports.iter().map(all).collect());
+        self.count("lies: advances invented");
+        batch.claims.insert(0, Advance { sequence, lines, seal: [self.dice.any() as u8; 16] });
     }
 
     fn forge_report(&self, run: &mut Run, report: &mut Report) {

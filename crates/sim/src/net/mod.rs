@@ -23,6 +23,8 @@ use tap::{Overheard, Tap};
 
 /// A machine's number on the network.
 pub type HostId = usize;
+/// One process of a serving peer: its host, and how many came before it there.
+pub type PeerRun = (HostId, u64);
 type LinkId = u64;
 
 /// The two ends of a link.
@@ -114,10 +116,11 @@ enum Packet {
 }
 
 impl Net {
-    pub fn new(dice: Dice, checker: Arc<Mutex<Checker>>) -> Self {
+    /// A packet takes up to `latency` milliseconds longer than one step.
+    pub fn new(dice: Dice, latency: u64, checker: Arc<Mutex<Checker>>) -> Self {
         Self(Arc::new(Mutex::new(Wires {
             now: 0,
-            latency: dice.pick(&[0, 0, 2, 8]),
+            latency,
             reply_buffer: dice.pick(&[500, 4_000, 64_000]),
             dice,
             checker,

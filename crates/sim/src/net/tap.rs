@@ -9,8 +9,7 @@ use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_wire::decode;
 
-use super::{DIALER, Kind, LinkId, Trouble, Wires};
-use crate::checker::PeerRun;
+use super::{DIALER, Kind, LinkId, PeerRun, Trouble, Wires};
 
 const LENGTH_BYTES: usize = 4;
 /// How many of a connection's frames are kept for repeating, and how many of a kind for the liar.
@@ -71,16 +70,28 @@ impl Wires {
         let Some(link) = self.links.get_mut(&id) else { return sent.into() };
         let suffers = |trouble| self.troubles.contains(&trouble) && self.dice.one_in(3);
         let (host, mut checker) = (link.ends[from].host, self.checker.lock());
-        let liar_dialled = self.hosts[link.ends[DIALER].host].kind == Kind::Liar;
+        let dialer = &self.hosts[link.ends[DIALER].host];
+        let liar_dialled = dialer.kind == Kind::Liar;
         for (end, frame) in frames(written) {
             let message = &frame[LENGTH_BYTES..];
             if let Protocol::Device(_) = link.tap.protocol {
                 if from == DIALER && !liar_dialled {
                     self.overheard.add(message);
-                } else if from != DIALER
-                    && let Ok((FromGrantor::Reply { position, .. }, _)) = decode(message)
-                {
-                    checker.position = checker.position.max(position);
+                    if let Ok((ToGrantor::Refill(batch), _)) = decode(message) {
+                        checker.advances.on_batch(dialer.device, (host, dialer.run), &batch);
+                        checker.tally.count("advances claimed", batch.claims.len() as u64);
+                    }
+                } else if from != DIALER {
+                    match decode(message) {
+                        Ok((FromGrantor::Reply { position, .. }, _)) => {
+                            checker.position = checker.position.max(position);
+                        }
+                        Ok((FromGrantor::Notice { notice, .. }, _)) if !liar_dialled => {
+                            checker.advances.on_notice(dialer.device, &notice);
+                            checker.tally.count("advances", notice.advance.iter().count() as u64);
+                        }
+                        _ => {}
+                    }
                 }
             }
             match &mut link.tap.protocol {

@@ -1,0 +1,97 @@
+//! Whose credit a dead peer may have spent, judged from batches and notices alone.
+//!
+//! A run that asked a leader for advances is a *witness* of that leader's credit. The credit is
+//! forfeited only if the leader's epoch ends, and a witness dies before a later leader has heard it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countdown_model::refill::{Batch, Epoch, Notice};
+use countdown_model::{CapId, DeviceId, RunId};
+
+use crate::net::PeerRun;
+
+#[derive(Default)]
+pub struct Advances {
+    /// The newest epoch that any grantor has applied.
+    pub epoch: Epoch,
+    /// The leaves that may have had credit in each epoch.
+    leaves: BTreeSet<(CapId, Epoch)>,
+    witnesses: BTreeMap<(RunId, Epoch), Witness>,
+    /// The epochs in which each run is known to have been in the log.
+    logged: BTreeSet<(DeviceId, Epoch, RunId)>,
+}
+
+struct Witness {
+    device: DeviceId,
+    process: PeerRun,
+    /// Its last batch to the leader of that epoch.
+    last_batch: u64,
+}
+
+impl Advances {
+    pub fn on_batch(&mut self, device: DeviceId, process: PeerRun, batch: &Batch) {
+        let (key, last_batch) = ((batch.run, batch.epoch), batch.sequence);
+        let asks = batch.reports.iter().filter(|it| batch.near && it.want > it.totals.granted);
+        if asks.clone().next().is_some() || self.witnesses.contains_key(&key) {
+            self.witnesses.insert(key, Witness { device, process, last_batch });
+        }
+        self.leaves.extend(asks.map(|report| (report.cap, batch.epoch)));
+    }
+
+    pub fn on_notice(&mut self, device: DeviceId, notice: &Notice) {
+        if notice.logged > 0 {
+            self.logged.insert((device, notice.epoch, notice.run));
+        }
+        let earlier = (notice.run, 0)..(notice.run, notice.epoch);
+        self.witnesses.extract_if(earlier, |_, it| it.last_batch < notice.logged).for_each(drop);
+    }
+
+    /// In how many epochs the credit of `leaf` may have been forfeited.
+    pub fn losses(&self, leaf: CapId, ended: &BTreeSet<PeerRun>) -> u64 {
+        let epochs = self.leaves.range((leaf, 0)..(leaf, self.epoch)).map(|(_, epoch)| *epoch);
+        epochs.filter(|epoch| self.has_lost_a_witness(*epoch, ended)).count() as u64
+    }
+
+    /// A run that was superseded while its leader still led owes nothing.
+    fn has_lost_a_witness(&self, epoch: Epoch, ended: &BTreeSet<PeerRun>) -> bool {
+        self.witnesses.iter().any(|(&(run, of), Witness { device, process, .. })| {
+            let mut runs = self.logged.range((*device, 0, 0)..=(*device, epoch, RunId::MAX));
+            of == epoch && ended.contains(process) && !runs.any(|(.., later)| *later > run)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::refill::Report;
+
+    use super::*;
+
+    const LEAF: CapId = CapId([1; 8]);
+    const PEER: DeviceId = DeviceId([2; 32]);
+
+    /// Run 1 asks the leader of epoch 5 for units, and ends after `then`.
+    fn losses(near: bool, then: impl FnOnce(&mut Advances)) -> u64 {
+        let totals = Default::default();
+        let reports = vec![Report { cap: LEAF, line: 1, totals, need: 1, want: 1, reader: None }];
+        let batch = Batch { run: 1, epoch: 5, sequence: 3, near, reports, ..Batch::default() };
+        let mut advances = Advances { epoch: 9, ..Advances::default() };
+        advances.on_batch(PEER, (0, 0), &batch);
+        assert_eq!(advances.losses(LEAF, &BTreeSet::new()), 0);
+        then(&mut advances);
+        advances.losses(LEAF, &[(0, 0)].into())
+    }
+
+    #[test]
+    fn only_a_witness_that_dies_unheard_excuses_a_forfeit() {
+        let told = |run, epoch, logged| {
+            let notice = Notice { run, epoch, logged, ..Notice::default() };
+            losses(true, |advances| advances.on_notice(PEER, &notice))
+        };
+        assert_eq!(losses(true, |_| ()), 1);
+        assert_eq!(losses(false, |_| ()), 0);
+        assert_eq!(losses(true, |advances| advances.epoch = 5), 0);
+        assert_eq!([told(1, 9, 3), told(1, 9, 4)], [1, 0]);
+        assert_eq!([told(2, 9, 1), told(2, 5, 1)], [1, 0]);
+    }
+}
