@@ -54,6 +54,9 @@ pub struct Budget<W> {
     revoked: [HashSet<CapId, FixedState>; 2],
     /// Why no read is served any more.
     closed: Option<Refusal>,
+    /// The first batch of a closed run that has lately served. It ends the run's enrolment, without
+    /// which a later leader would take the run's end for a death and forfeit the credit.
+    last_batch: u64,
     /// The ledger has no record of the run.
     ended: bool,
     /// Lines to report, how soon, and whether the run must hear of that batch's commit.
@@ -79,6 +82,7 @@ impl<W> Budget<W> {
             next_line: 0,
             revoked: Default::default(),
             closed: None,
+            last_batch: 0,
             ended: false,
             queue: VecDeque::new(),
             // An empty batch finds the leader's epoch before any read waits for that.
@@ -179,6 +183,7 @@ impl<W> Budget<W> {
             self.change(now, id, Line::bar);
         }
         self.closed = Some(refusal);
+        self.last_batch = if self.lines.is_empty() { 0 } else { self.exchange.next_sequence() };
         self.urgency = self.urgency.max(Urgency::Soon);
     }
 
@@ -189,7 +194,10 @@ impl<W> Budget<W> {
 
     /// Whether the ledger has confirmed that the run holds nothing.
     pub fn is_settled(&self) -> bool {
-        self.ended || self.lines.values().all(|line| line.is_settled(self.exchange.logged()))
+        let logged = self.exchange.logged();
+        self.ended
+            || (self.last_batch <= logged
+                && self.lines.values().all(|line| line.is_settled(logged)))
     }
 
     /// Does what has fallen due, and returns a batch if one should be sent now.
@@ -214,7 +222,8 @@ impl<W> Budget<W> {
         }
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
-        Some(self.exchange.send(now, reports, confirm))
+        let batch = self.exchange.send(now, reports, confirm);
+        Some(Batch { closed: self.closed.is_some(), ..batch })
     }
 
     /// The next read whose wait is over.

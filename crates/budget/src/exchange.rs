@@ -150,6 +150,7 @@ impl Exchange {
             epoch: self.epoch,
             sequence: self.sequence,
             near: self.path.is_some_and(|path| path <= NEAR),
+            closed: false,
             // A run that is owed something learns that the group works again only from a commit.
             confirm: confirm || self.owed_since.is_some(),
             claims: earlier.map(|(_, advance)| advance.clone()).collect(),

@@ -28,6 +28,8 @@ pub struct Batch {
     pub sequence: u64,
     /// The run is close enough to the leader to gain from advances.
     pub near: bool,
+    /// The run has stopped serving, and needs its enrolment no more.
+    pub closed: bool,
     /// The run wants to hear when this batch is logged, even if there is nothing else to tell.
     pub confirm: bool,
     /// Every advance of an earlier epoch that the run took and has not seen logged, oldest first.

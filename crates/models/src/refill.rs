@@ -42,6 +42,8 @@ pub struct Bounds {
     pub bursts: u8,
     pub batches: u8,
     pub pauses: u8,
+    /// Times that the reader leaves a peer.
+    pub releases: u8,
     /// Restarts after a crash, and copies started beside a run that lives on.
     pub starts: u8,
     pub revocations: u8,
@@ -103,6 +105,7 @@ pub enum Action {
     Burst(usize),
     Reply(usize),
     Pause(usize),
+    Release(usize),
     Restart(usize),
     Copy(usize),
     Hear(usize, Known<Notice>),
@@ -148,6 +151,7 @@ impl Refill {
             }
             Event::Pause => 2,
             Event::Reconnect => 3,
+            Event::Release => 4,
             Event::Notice(notice) => notice.print,
         };
         let (peer, batch) = self.events.get(run.peer.print, input, || run.peer.after(&event));
@@ -268,8 +272,8 @@ impl Model for Refill {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for run in 0..state.runs.len() {
-            use Action::{Burst, Copy, Pause, Reply, Restart};
-            actions.extend([Burst, Reply, Pause, Restart, Copy].map(|action| action(run)));
+            use Action::{Burst, Copy, Pause, Release, Reply, Restart};
+            actions.extend([Burst, Reply, Pause, Release, Restart, Copy].map(|action| action(run)));
             actions
                 .extend((self.bug == Some(Bug::ReclaimOnTimeout)).then_some(Action::WriteOff(run)));
         }
@@ -298,6 +302,10 @@ impl Model for Refill {
             Action::Pause(run) => {
                 spend(&mut state.left.pauses)?;
                 self.happen(&mut state, run, Event::Pause);
+            }
+            Action::Release(run) => {
+                spend(&mut state.left.releases)?;
+                self.happen(&mut state, run, Event::Release);
             }
             Action::Hear(run, notice) => self.happen(&mut state, run, Event::Notice(notice)),
             Action::Restart(run) => {

@@ -9,6 +9,7 @@ const PLENTY: Bounds = Bounds {
     bursts: 2,
     batches: 4,
     pauses: 0,
+    releases: 0,
     starts: 0,
     revocations: 0,
     elections: 0,
@@ -46,6 +47,11 @@ fn timers_that_fire_at_any_moment_lose_nothing() {
 }
 
 #[test]
+fn a_reader_may_leave_at_any_moment() {
+    holds(Bounds { releases: 1, ..PLENTY });
+}
+
+#[test]
 fn a_restart_or_a_copy_of_a_paused_peer_adds_no_units() {
     holds(Bounds { starts: 1, batches: 3, ..SCARCE });
 }
@@ -73,7 +79,7 @@ fn a_peer_that_dies_with_advances_adds_no_units() {
 #[test]
 #[ignore = "a long search"]
 fn longer_conversations_keep_the_promises() {
-    holds(Bounds { bursts: 3, batches: 5, ..PLENTY });
+    holds(Bounds { bursts: 3, batches: 5, releases: 1, ..PLENTY });
 }
 
 #[test]

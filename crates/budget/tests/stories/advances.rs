@@ -132,13 +132,39 @@ fn a_receipt_covers_the_advances_of_a_fallen_leader() {
     assert_eq!((world.units().outstanding, world.units().served), (0, world.served() as u64));
 }
 
-#[test]
-fn a_peer_that_dies_with_its_leader_forfeits_only_the_credit() {
+/// A leaf that has credit, and a first peer that is enrolled and has served 4 reads.
+fn enrolled() -> Cluster {
     let mut cluster = Cluster::new(COUNT, &[]);
     for _ in 0..4 {
         cluster.read(0, 0, 1);
         cluster.pass(200 * MS);
     }
+    cluster
+}
+
+#[test]
+fn a_peer_that_stops_cleanly_as_its_leader_falls_forfeits_nothing() {
+    for reconnections in [0, 2] {
+        let mut cluster = enrolled();
+        // The second answer tells the peer that its line is settled.
+        for _ in 0..reconnections {
+            cluster.runs[0].budget.resynchronise(cluster.now);
+            cluster.exchange();
+        }
+        cluster.runs[0].budget.close(cluster.now, Refusal::NoPeer);
+        if !cluster.runs[0].budget.is_settled() {
+            cluster.exchange();
+        }
+        assert!(cluster.runs[0].budget.is_settled());
+        cluster.grantor.elect();
+        cluster.grantor.end(0, cluster.runs[0].id);
+        assert_eq!((cluster.units(0).forfeited, cluster.units(0).free), (0, COUNT - 4));
+    }
+}
+
+#[test]
+fn a_peer_that_dies_with_its_leader_forfeits_only_the_credit() {
+    let mut cluster = enrolled();
     cluster.lagging = true;
     cluster.read(0, 0, 5);
     cluster.pass(MS);

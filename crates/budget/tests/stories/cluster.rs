@@ -51,7 +51,7 @@ pub struct Run {
     pub taken: Vec<(usize, Unit)>,
     /// Reads that have had neither a unit nor a refusal.
     pub waiting: usize,
-    id: RunId,
+    pub id: RunId,
     peer: u8,
     machine: u8,
 }

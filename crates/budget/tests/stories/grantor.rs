@@ -68,6 +68,10 @@ impl Grantor {
         }
     }
 
+    pub fn end(&mut self, index: u8, run: RunId) {
+        self.command(DeviceId([index; 32]), Command::EndRun { run });
+    }
+
     pub fn grant(&mut self, reads: u64) -> Leaf {
         let issue = Issue { to: vec![name("owner")], reads, scope: None, leaves: None };
         match self.by_owner(Command::Grant { share: name("reel"), issue, for_mirror: false }) {

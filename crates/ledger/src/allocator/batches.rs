@@ -56,7 +56,7 @@ impl Allocator {
         let mut reporter = Reporter {
             run,
             id,
-            near: batch.near,
+            near: batch.near && !batch.closed,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
             advanced: Vec::new(),
@@ -66,6 +66,9 @@ impl Allocator {
         self.outbox.meet(id, by, record.sequence);
         self.book_claims(run, batch);
         self.log(&Step::Batch { run, sequence: batch.sequence });
+        if batch.closed && self.dispenser.forget_run(id) {
+            self.log(&Step::Unenrol { run });
+        }
         let first_entry = self.outbox.serial();
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {

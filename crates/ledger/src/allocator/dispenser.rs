@@ -89,6 +89,11 @@ impl Dispenser {
         self.runs.entry(run).or_default().shares.push((share, serial));
     }
 
+    /// Returns whether the run was enrolled. The caller must then end its enrolment.
+    pub fn forget_run(&mut self, run: RunId) -> bool {
+        self.runs.remove(&run).is_some()
+    }
+
     /// Forgets the leaves and runs that have not asked since the last call, and returns them in
     /// order. The caller must end their credit and their enrolment.
     pub fn take_idle(&mut self) -> (Vec<Slot>, Vec<RunId>) {

@@ -55,7 +55,7 @@ impl Peer {
         let Self { run, epoch, sequence, .. } = *self;
         let earlier = self.advances.iter().filter(|(of, _)| *of < epoch);
         let claims = earlier.map(|(_, advance)| advance.clone()).collect();
-        Batch { run, epoch, sequence, near: true, confirm: false, claims, reports }
+        Batch { run, epoch, sequence, near: true, claims, reports, ..Batch::default() }
     }
 
     pub fn hear(&mut self, notice: &Notice) {

@@ -20,6 +20,8 @@ pub enum Event {
     /// The replies of all reads that have a unit leave.
     Reply,
     Pause,
+    /// The reader has left.
+    Release,
     Reconnect,
     Notice(Known<Notice>),
 }
@@ -57,6 +59,7 @@ impl Peer {
                 }
                 Event::Reply => units.drain(..).for_each(|unit| budget.spend(now, unit)),
                 Event::Pause => now += PAUSE,
+                Event::Release => budget.release(now, leaf),
                 Event::Reconnect => budget.resynchronise(now),
                 Event::Notice(notice) => budget.handle_notice(now, Notice::clone(notice)),
             }
