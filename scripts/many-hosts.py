@@ -8,6 +8,7 @@ packet leaves the namespaces. It exits as `countdown-lab merge` does.
 import argparse
 import fcntl
 import itertools
+import math
 import os
 import signal
 import struct
@@ -38,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--faults", help="cuts and crashes to apply, as the lab's --faults lists them")
     add("--seed", help="instead of the scenario's own")
     add("--fsync-ms", help="instead of the scenario's own")
+    add("--pass", dest="settings", action="append", default=[], help="as for the lab")
     add("--control", action="store_true", help="also play against plain range servers")
     add("--packets", type=int, help="that a grantor's machine passes in a second [default: any]")
     add("--weight", type=int, default=1, help="how many of those a device's packet stands for")
@@ -170,6 +172,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     lab, story = str(args.programs / "countdown-lab"), [args.scenario, "--size", "full"]
     story += ["--seed", args.seed] if args.seed else []
     story += ["--fsync-ms", args.fsync_ms] if args.fsync_ms else []
+    story += [f"--pass={setting}" for setting in args.settings]
     story += ["--faults", args.faults] if args.faults else []
     plan = subprocess.run([lab, "plan", *story], stdout=subprocess.PIPE, text=True)
     if plan.returncode != 0:
@@ -188,19 +191,27 @@ def play(args: argparse.Namespace, scratch: str) -> int:
 
     faults = tomllib.loads(Path(args.faults).read_text())["faults"] if args.faults else []
     find = partial(find_hosts, hosts=hosts, groups=groups)
-    steps = [step for fault in faults for step in steps_of(fault, find, command)]
+    steps = [
+        (at, step, fault["error_ms"] / 1e3)
+        for fault in faults
+        for at, step in steps_of(fault, find, command)
+    ]
     scenario = tomllib.loads(Path(args.scenario).read_text())
     span, counts = (scenario.get("warmup_s", 0), scenario["duration_s"]), []
     if args.packets and not faults:
         steps += [
-            (at, lambda: counts.append([it.packets() for it in find("grantors")])) for at in span
+            (at, lambda: counts.append([it.packets() for it in find("grantors")]), math.inf)
+            for at in span
         ]
 
     for host in hosts:
         host.power_on(command)
-    for at, step in sorted(steps, key=lambda step: step[0]):
+    overdue = []
+    for at, step, error in sorted(steps, key=lambda step: step[0]):
         time.sleep(max(0, start + at - time.time()))
         step()
+        if (took := time.time() - start - at) > error:
+            overdue.append(f"the step at {at} s was {took * 1e3:.0f} ms late")
     failed = [host.index for host in hosts if host.lab.stdout.readline().strip() != b"0"]
     if counts:
         rates = [
@@ -212,7 +223,12 @@ def play(args: argparse.Namespace, scratch: str) -> int:
         print(f"error: the lab failed on machines {failed}; see {args.out}", file=sys.stderr)
         return 2
     summaries = [str(args.out / f"summary-{host.index}.bin") for host in hosts]
-    return subprocess.run([lab, "merge", *story, *summaries, "--out", str(args.out)]).returncode
+    merged = subprocess.run([lab, "merge", *story, *summaries, "--out", str(args.out)])
+    if overdue:
+        why = "; ".join(overdue)
+        print(f"error: the report is void, as {why}; raise error_ms", file=sys.stderr)
+        return 2
+    return merged.returncode
 
 
 def main() -> int:

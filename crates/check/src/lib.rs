@@ -47,3 +47,6 @@ impl Error {
 fn micros(seconds: f64) -> Micros {
     ((seconds * 1e6).round() as Micros).min(NEVER)
 }
+
+/// A read that waits this long is late.
+const LATE: Micros = 200_000;

@@ -244,6 +244,13 @@ impl Record {
     }
 }
 
+impl Read {
+    /// Whether it was refused as exhausted after its leaf's last served read was sent.
+    pub(crate) fn found_count_dry(&self, last_served: Option<Micros>) -> bool {
+        self.answer == Answer::Exhausted && last_served.is_none_or(|sent| sent < self.ended)
+    }
+}
+
 impl Answer {
     /// The units that this answer proves were spent.
     pub fn units(self) -> u64 {

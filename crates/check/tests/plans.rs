@@ -108,6 +108,22 @@ fn stretch_multiplies_seconds_but_not_settling_or_a_clock_jump() {
 }
 
 #[test]
+fn a_setting_changes_one_key_of_pass_and_keeps_the_rest() {
+    let text = format!(
+        "{BASE}pass = {{ settle_s = {{ small = 2, full = 3 }}, targets = {{ wait_p99_ms = 9 }} }}"
+    );
+    let parse =
+        |settings: [&str; 2]| Scenario::parse_with(&text, Size::Small, &settings.map(Into::into));
+    let pass = parse(["settle_s=0", "targets.stall_ms=250"]).unwrap().pass;
+    assert_eq!(pass.settle_s, 0.0);
+    assert_eq!((pass.targets.wait_p99_ms, pass.targets.stall_ms), (Some(9.0), Some(250.0)));
+    assert!(
+        parse(["settle_s=0", "targets.stal_ms=1"]).unwrap_err().to_string().contains("stal_ms")
+    );
+    assert!(parse(["settle_s=0", "stall"]).unwrap_err().to_string().contains("--pass"));
+}
+
+#[test]
 fn the_seed_alone_fixes_the_reads() {
     assert_eq!(all_reads(&plan(&[], "")), all_reads(&plan(&[], "")));
     assert_ne!(all_reads(&plan(&[], "")), all_reads(&plan(&[], "seed = 2")));

@@ -24,6 +24,9 @@ pub struct Story {
     /// In place of the file's own `fsync_ms`: milliseconds added to each of the grantors' syncs
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     fsync_ms: Option<f64>,
+    /// Sets a key of the file's `[pass]`, such as `settle_s=0` or `targets.stall_ms=250`; may be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    pass: Vec<String>,
     /// Faults applied from outside the lab; the same list for every machine and for `merge`
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
@@ -56,7 +59,8 @@ pub struct MergeArgs {
 impl Story {
     pub fn plan(&self) -> Result<Plan> {
         let draw = || {
-            let mut scenario = Scenario::parse(&fs::read_to_string(&self.file)?, self.size)?;
+            let mut scenario =
+                Scenario::parse_with(&fs::read_to_string(&self.file)?, self.size, &self.pass)?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);
             scenario.grantors.fsync_ms = self.fsync_ms.unwrap_or(scenario.grantors.fsync_ms);
             anyhow::Ok(Plan::draw(scenario)?)

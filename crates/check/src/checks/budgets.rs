@@ -60,6 +60,8 @@ impl Run<'_> {
                 let missed = unexplained.min(*early);
                 unexplained -= missed;
                 self.totals.add(Count::Miss(Miss::ExhaustedEarly), missed);
+                self.totals.add(Count::InReach, missed);
+                self.totals.add(Count::InReachRefused, missed);
                 self.totals.wait_mut(Wait::Group(*group)).add_misses(missed);
             }
         }

@@ -59,7 +59,7 @@ impl Run<'_> {
     }
 
     pub(super) fn targets(&self, figures: &Figures) -> Finding {
-        let marks = &self.plan.scenario.pass.targets;
+        let (marks, in_reach) = (&self.plan.scenario.pass.targets, &figures.in_reach);
         let slowest =
             figures.wait_ms_by_group.iter().map(|(_, waits)| waits.p99).fold(0.0, f64::max);
         let first_second = figures.first_second_ms.map_or(f64::INFINITY, |waits| waits.p99);
@@ -74,14 +74,22 @@ impl Run<'_> {
             ("ms at p99 in the first second", marks.first_second_p99_ms, first_second),
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),
             ("ms for a revocation at p99", marks.revoke_p99_ms, figures.revoke_wait_ms.p99),
+            ("% late or refused", marks.late_or_refused_pct, in_reach.late_or_refused_pct),
+            ("ms in the longest stall", marks.stall_ms, in_reach.longest_stall_ms),
+            (
+                "% refused for a stuck window",
+                marks.stuck_window_pct,
+                in_reach.stuck_windows.reads_pct,
+            ),
         ];
         let all = floors.map(|row| (row, true)).into_iter().chain(ceilings.map(|row| (row, false)));
         let (mut finding, mut evidence) = (Finding::default(), Vec::new());
         for ((name, mark, figure), floor) in all {
             let Some(mark) = mark else { continue };
-            evidence.push(format!("{figure:.1} {name}"));
+            let decimals = if mark < 10.0 { 3 } else { 1 };
+            evidence.push(format!("{figure:.decimals$} {name}"));
             if if floor { figure < mark } else { figure > mark } {
-                finding.wrong(format!("{figure:.1} {name}, against a target of {mark}"));
+                finding.wrong(format!("{figure:.decimals$} {name}, against a target of {mark}"));
             }
         }
         finding.with(!evidence.is_empty(), evidence.join("; "))

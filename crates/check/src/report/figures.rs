@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::faults::{InReach, Recovery, in_reach, recoveries};
+use super::refills::{Refills, refills};
 use crate::checks::Run;
-use crate::plan::Node;
-use crate::record::FaultKind;
-use crate::summary::{Count, Gate, SIZE_CLASSES, Via, Wait, bin_width};
-use crate::{Histogram, Micros, NEVER, SECOND};
+use crate::summary::{Count, SIZE_CLASSES, Wait, bin_width};
+use crate::{Histogram, Micros, SECOND};
 
 /// Every figure. Waits run from the scheduled instant to the last verified byte.
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +27,7 @@ pub struct Figures {
     pub miss_examples: Vec<String>,
     /// The share of leaves with entitled reads that missed at least one.
     pub jobs_with_a_miss: f64,
+    pub in_reach: InReach,
     pub wait_ms: Quantiles,
     pub wait_ms_by_group: Vec<(String, Quantiles)>,
     pub wait_ms_by_size: Vec<(String, Quantiles)>,
@@ -84,35 +85,6 @@ pub struct PerCore {
     pub bytes_per_s: f64,
 }
 
-/// Refills, as the peers timed them.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Refills {
-    pub per_s: f64,
-    /// Of those that `refill_wait` judges.
-    pub p99_ms: f64,
-    pub reads_per_refill: f64,
-    /// Messages from peers to the grantors, settlements included.
-    pub batches_per_read: f64,
-    /// The same peers, with no settling time excused.
-    pub wait_ms: Quantiles,
-    /// Peers over 100 ms from the majority, or behind 1% loss.
-    pub far_wait_ms: Quantiles,
-    /// Those that the leader answered at once, from committed credit.
-    pub advances: RefillKind,
-    /// Those that waited for the log.
-    pub logged: RefillKind,
-}
-
-/// The refills that came one way.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct RefillKind {
-    pub per_s: f64,
-    /// The share of served reads that waited for one.
-    pub share_of_reads: f64,
-    /// Their part of [`Refills::wait_ms`].
-    pub wait_ms: Quantiles,
-}
-
 /// Reads sent after an acknowledgment and served, over the whole run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Leaks {
@@ -145,18 +117,6 @@ pub struct Revoked {
     pub last_ms: f64,
 }
 
-/// One fault, and how long reads felt it.
-#[derive(Clone, Debug, Serialize)]
-pub struct Recovery {
-    pub fault: String,
-    pub from_s: f64,
-    pub until_s: Option<f64>,
-    /// From its start to the last read at a peer that it touched which was refused or took 100 ms.
-    pub recovery_ms: f64,
-    /// All refills from 5 s before its start to 5 s after. The waits may be a quarter too high.
-    pub refill_wait_ms: Quantiles,
-}
-
 /// One step of the plots, warm-up included. Its waits may be a quarter too high.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Step {
@@ -164,6 +124,8 @@ pub struct Step {
     pub scheduled_per_s: f64,
     pub served_per_s: f64,
     pub misses_per_s: f64,
+    pub late_or_refused_per_s: f64,
+    pub longest_stall_ms: f64,
     pub refills_per_s: f64,
     pub wait_ms: Quantiles,
     pub refill_wait_ms: Quantiles,
@@ -223,6 +185,7 @@ impl Figures {
                 .filter(|(what, _)| is_miss(what))
                 .map(|(_, e)| e.clone())
                 .collect(),
+            in_reach: in_reach(run),
             jobs_with_a_miss: jobs_with_a_miss(run),
             wait_ms,
             wait_ms_by_group: groups.filter(|(_, waits)| waits.count > 0).collect(),
@@ -251,7 +214,7 @@ impl Figures {
 }
 
 impl Quantiles {
-    fn of(waits: &Histogram) -> Self {
+    pub(super) fn of(waits: &Histogram) -> Self {
         let [p50, p99, p999, longest] =
             [0.5, 0.99, 0.999, 1.0].map(|share| waits.quantile_ms(share));
         Self { count: waits.count(), p50, p99, p999, longest }
@@ -263,28 +226,6 @@ impl Quantiles {
             p99: self.p99 / other.p99,
             p999: self.p999 / other.p999,
         }
-    }
-}
-
-fn refills(run: &Run, seconds: f64) -> Refills {
-    let count = |what| run.totals.count(what) as f64;
-    let of = |kinds: &[Wait]| Quantiles::of(&run.totals.waits(|wait| kinds.contains(&wait)));
-    let reads = count(Count::SteadyReads);
-    let all = count(Count::SteadyRefills(Via::Advance)) + count(Count::SteadyRefills(Via::Log));
-    let kind = |via| RefillKind {
-        per_s: count(Count::SteadyRefills(via)) / seconds,
-        share_of_reads: count(Count::SteadyWaiters(via)) / reads.max(1.0),
-        wait_ms: of(&[Wait::RefillVia(via)]),
-    };
-    Refills {
-        per_s: all / seconds,
-        p99_ms: of(&[Wait::Refill(Gate::Gated)]).p99,
-        reads_per_refill: reads / all.max(1.0),
-        batches_per_read: count(Count::SteadyBatches) / reads.max(1.0),
-        wait_ms: of(&[Wait::Refill(Gate::Gated), Wait::Refill(Gate::Settling)]),
-        far_wait_ms: of(&[Wait::Refill(Gate::Far)]),
-        advances: kind(Via::Advance),
-        logged: kind(Via::Log),
     }
 }
 
@@ -358,35 +299,6 @@ fn revocations(run: &Run) -> (Quantiles, Vec<Revoked>) {
     (Quantiles::of(&waits), rows.collect())
 }
 
-fn recoveries(run: &Run) -> Vec<Recovery> {
-    let events = (0..)
-        .zip(&run.world.faults)
-        .filter(|(_, fault)| !matches!(fault.kind, FaultKind::Offline { .. }));
-    let rows = events.map(|(position, fault)| {
-        let whom = match fault.targets[..] {
-            [Node::Grantor(member)] => format!("grantor-{member}"),
-            [Node::Device(device)] => run.plan.devices[device as usize].name.to_string(),
-            [.., Node::Grantor(_)] => format!("{} grantors", fault.targets.len()),
-            [Node::Device(_), ..] => format!("{} devices", fault.targets.len()),
-            _ => format!("{} grantors and devices", fault.targets.len()),
-        };
-        let until = run.totals.disturbed_until.get(&position).copied().unwrap_or(0);
-        let step = |at: Micros| (at / bin_width(run.plan)) as u32;
-        let around =
-            step(fault.applying.saturating_sub(5 * SECOND))..step(fault.applying + 5 * SECOND);
-        let mut refills = Histogram::default();
-        run.totals.bins.range(around).for_each(|(_, bin)| refills.merge(&bin.refill_waits));
-        Recovery {
-            refill_wait_ms: Quantiles::of(&refills),
-            fault: format!("{} {whom}", fault.kind.word()),
-            from_s: seconds(fault.applying),
-            until_s: (fault.healed < NEVER).then(|| seconds(fault.healed)),
-            recovery_ms: millis(until.saturating_sub(fault.applying)),
-        }
-    });
-    rows.collect()
-}
-
 fn timeline(run: &Run) -> Vec<Step> {
     let width = bin_width(run.plan);
     let mut leaked = vec![0; run.plan.duration.div_ceil(width).max(1) as usize];
@@ -403,6 +315,8 @@ fn timeline(run: &Run) -> Vec<Step> {
             scheduled_per_s: rate(bin.scheduled),
             served_per_s: rate(bin.served),
             misses_per_s: rate(bin.waits.misses()),
+            late_or_refused_per_s: rate(bin.late_or_refused),
+            longest_stall_ms: millis(bin.longest_stall),
             refills_per_s: rate(bin.refills),
             wait_ms: Quantiles::of(&bin.waits),
             refill_wait_ms: Quantiles::of(&bin.refill_waits),
@@ -412,10 +326,10 @@ fn timeline(run: &Run) -> Vec<Step> {
     steps.collect()
 }
 
-fn seconds(time: Micros) -> f64 {
+pub(super) fn seconds(time: Micros) -> f64 {
     time as f64 / 1e6
 }
 
-fn millis(time: Micros) -> f64 {
+pub(super) fn millis(time: Micros) -> f64 {
     time as f64 / 1e3
 }

@@ -101,6 +101,7 @@ fn totals(figures: &Figures) -> String {
                 figures.jobs_with_a_miss * 100.0
             ),
         ),
+        ("Late or refused, with a mirror and a majority in reach", figures.in_reach.to_string()),
         (
             "Refills",
             format!("{:.0}/s, {:.1} reads for each", refills.per_s, refills.reads_per_refill),
@@ -182,6 +183,8 @@ fn events(figures: &Figures) -> String {
             format!("{:.2}", fault.from_s),
             until,
             format!("{:.0}", fault.recovery_ms),
+            format!("{:.0}", fault.longest_stall_ms),
+            fault.late_or_refused.to_string(),
         ]
     });
     let head = [
@@ -194,7 +197,18 @@ fn events(figures: &Figures) -> String {
         "Ended after",
     ];
     table("numbers", &head, revocations)
-        + &table("numbers", &["Fault", "From (s)", "Until (s)", "Recovery (ms)"], faults)
+        + &table(
+            "numbers",
+            &[
+                "Fault",
+                "From (s)",
+                "Until (s)",
+                "Recovery (ms)",
+                "Longest stall (ms)",
+                "Late or refused",
+            ],
+            faults,
+        )
 }
 
 /// Cells are HTML. With no rows there is no table.

@@ -1,15 +1,19 @@
 //! The verdict on a run with its figures, as `report.json`, `report.html` and text.
 
+mod faults;
 mod figures;
 mod html;
 mod plot;
+mod refills;
 mod text;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use faults::*;
 pub use figures::*;
+pub use refills::*;
 
 use crate::checks::Run;
 use crate::record::Fault;

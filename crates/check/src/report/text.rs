@@ -5,7 +5,10 @@ use std::fmt;
 use countdown_model::escape;
 use serde::Serialize;
 
-use super::{Figures, Quantiles, Ratios, Report, Verdict};
+use super::{Figures, InReach, Quantiles, Ratios, Report, Verdict};
+
+/// The summary names at most this many faults. `report.json` has them all.
+const WORST_FAULTS: usize = 8;
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -23,6 +26,7 @@ impl fmt::Display for Report {
         }
         self.caveats().try_for_each(|(label, text)| writeln!(f, "{label}: {}", escape(text)))?;
         write_waits(f, &self.figures)?;
+        write_stalls(f, &self.figures)?;
         let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
         writeln!(
             f,
@@ -45,6 +49,35 @@ impl fmt::Display for Quantiles {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "p50 {:.2} ms, p99 {:.2}, p99.9 {:.2}", self.p50, self.p99, self.p999)
     }
+}
+
+impl fmt::Display for InReach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { reads, late, refused, late_or_refused_pct, longest_stall_ms, .. } = self;
+        let stuck = self.stuck_windows;
+        write!(
+            f,
+            "{late_or_refused_pct:.3}% of {reads} reads ({late} late, {refused} refused); longest \
+             stall {longest_stall_ms:.0} ms; windows on silent peers: {} reads, {} spells, {} leaves",
+            stuck.reads, stuck.spells, stuck.leaves
+        )
+    }
+}
+
+fn write_stalls(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
+    writeln!(f, "late or refused with a mirror and a majority in reach: {}", figures.in_reach)?;
+    let mut faults = Vec::from_iter(&figures.faults);
+    // One event that strikes many peers is a fault for each.
+    faults.dedup_by_key(|it| (it.longest_stall_ms, it.late_or_refused));
+    faults.sort_by(|a, b| b.longest_stall_ms.total_cmp(&a.longest_stall_ms));
+    faults.into_iter().take(WORST_FAULTS).try_for_each(|it| {
+        let (name, at, stall) = (escape(&it.fault), it.from_s, it.longest_stall_ms);
+        let reads = it.late_or_refused;
+        writeln!(
+            f,
+            "  around {name} at {at:.1} s: longest stall {stall:.0} ms, {reads} late or refused"
+        )
+    })
 }
 
 /// What the reads' waits are made of, and what they are judged against.

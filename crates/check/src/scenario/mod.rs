@@ -216,6 +216,10 @@ pub struct Marks {
     pub first_second_p99_ms: Option<f64>,
     pub refill_p99_ms: Option<f64>,
     pub revoke_p99_ms: Option<f64>,
+    /// These three are for reads with a good mirror and a majority in reach, and excuse no settling.
+    pub late_or_refused_pct: Option<f64>,
+    pub stall_ms: Option<f64>,
+    pub stuck_window_pct: Option<f64>,
 }
 
 /// `[[value, weight], ...]`.

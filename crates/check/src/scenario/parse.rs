@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
-use toml::Value;
+use toml::{Table, Value};
 
 use super::{Check, Marks, Names, Pick, Scenario, Size};
 use crate::Error;
@@ -12,7 +12,16 @@ use crate::Error;
 impl Scenario {
     /// Reads a scenario file. An unknown key, name or impossible value is an error with its place.
     pub fn parse(text: &str, size: Size) -> Result<Self, Error> {
-        let table = toml::from_str(text).map_err(|error| Error::at("the scenario", error))?;
+        Self::parse_with(text, size, &[])
+    }
+
+    /// The same, with some keys of `[pass]` given other values. Each setting is a line of TOML.
+    pub fn parse_with(text: &str, size: Size, pass: &[String]) -> Result<Self, Error> {
+        let mut table = toml::from_str(text).map_err(|error| Error::at("the scenario", error))?;
+        for setting in pass {
+            let changes = toml::from_str(&format!("pass.{setting}"));
+            overlay(&mut table, changes.map_err(|error| Error::at("--pass", error))?);
+        }
         let mut value = Value::Table(table);
         choose_size(&mut value, size, "")?;
         let factor = value.get("stretch").and_then(number).unwrap_or(1.0);
@@ -25,6 +34,17 @@ impl Scenario {
         }
         scenario.validate()?;
         Ok(scenario)
+    }
+}
+
+fn overlay(table: &mut Table, changes: Table) {
+    for (key, change) in changes {
+        match (table.get_mut(&key), change) {
+            (Some(Value::Table(inner)), Value::Table(changes)) if !inner.contains_key("small") => {
+                overlay(inner, changes);
+            }
+            (_, value) => drop(table.insert(key, value)),
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod leaves;
 mod reduce;
+mod stalls;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +72,8 @@ pub(crate) struct Leaf {
     pub struck_by: BTreeSet<u64>,
     /// `None` if it had no entitled read, else whether any was missed.
     pub missed: Option<bool>,
+    /// One of its reads is among [`Count::StuckReads`].
+    pub stuck: bool,
 }
 
 /// A served read that may have come after a revocation.
@@ -138,6 +141,13 @@ pub(crate) enum Count {
     SteadyWaiters(Via),
     SteadyBatches,
     Miss(Miss),
+    /// Reads that had a good mirror and a majority in reach, and those that were late or not served.
+    InReach,
+    InReachLate,
+    InReachRefused,
+    /// Those refused for a full window while one of the leaf's peers was silent, and spells of them.
+    StuckReads,
+    StuckSpells,
 }
 
 /// Why an entitled read was missed.
@@ -196,6 +206,9 @@ pub(crate) struct Bin {
     pub scheduled: u64,
     pub served: u64,
     pub refills: u64,
+    pub late_or_refused: u64,
+    /// Of the stalls that began in this step.
+    pub longest_stall: Micros,
     pub waits: Histogram,
     pub refill_waits: Histogram,
 }
@@ -247,6 +260,8 @@ impl Totals {
             own.scheduled += bin.scheduled;
             own.served += bin.served;
             own.refills += bin.refills;
+            own.late_or_refused += bin.late_or_refused;
+            own.longest_stall = own.longest_stall.max(bin.longest_stall);
             own.waits.merge(&bin.waits);
             own.refill_waits.merge(&bin.refill_waits);
         }
@@ -292,7 +307,12 @@ pub(crate) fn is_accountable(plan: &Plan, world: &World, agent: u32) -> bool {
 }
 
 pub(crate) fn fingerprint(plan: &Plan, world: &World) -> u64 {
-    let shape = [plan.duration, plan.devices.len() as u64, plan.files.len() as u64];
+    let shape = [
+        plan.duration,
+        plan.devices.len() as u64,
+        plan.files.len() as u64,
+        crate::micros(plan.scenario.pass.settle_s),
+    ];
     let counts = plan.caps.iter().map(|cap| cap.count);
     let faults = world.faults.iter().flat_map(|fault| [fault.applying, fault.healed]);
     shape.into_iter().chain(counts).chain(faults).fold(plan.scenario.seed, random::word)

@@ -62,6 +62,7 @@ impl Summary {
             reads.sort_by_key(|read| read.sent);
             let mut leaf = reducer.leaf(cap, fate(cap), &reads);
             reducer.time_reads(&mut leaf, fate(cap), &reads);
+            reducer.find_stalls(&mut leaf, fate(cap), &reads);
             leaves.push(leaf);
         }
         record.refills.iter().for_each(|sample| reducer.time_refills(sample));

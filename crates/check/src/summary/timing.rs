@@ -27,8 +27,7 @@ impl<'a> Reducer<'a> {
                 continue;
             }
             let (reader, miss) = (self.plan.agents[agent as usize].device, self.miss(read));
-            if read.answer == Answer::Exhausted && last_served.is_none_or(|sent| sent < read.ended)
-            {
+            if read.found_count_dry(last_served) {
                 // Only the merge can tell whether the count had really been used up.
                 if let Some(dry) = leaf.dry.as_mut().filter(|_| read.scheduled >= self.plan.warmup)
                 {
@@ -78,7 +77,7 @@ impl<'a> Reducer<'a> {
     }
 
     /// In scope, not revoked, within its count and free of tricks.
-    fn has_right(&self, fate: Fate, agent: u32, read: &Read, span: Span) -> bool {
+    pub(super) fn has_right(&self, fate: Fate, agent: u32, read: &Read, span: Span) -> bool {
         self.plan.agent_group(agent).tricks.is_empty()
             && self.plan.covers(fate.planned, read.file)
             && span.to < fate.revoked_from
@@ -86,7 +85,7 @@ impl<'a> Reducer<'a> {
     }
 
     /// Whether it had a reachable good copy on a peer that could reach a majority.
-    fn has_peer(&self, reader: DeviceIndex, read: &'a Read, span: Span) -> bool {
+    pub(super) fn has_peer(&self, reader: DeviceIndex, read: &'a Read, span: Span) -> bool {
         self.choices(read).iter().any(|peer| {
             self.world.reaches(reader, *peer, span)
                 && self.world.has_majority(*peer, span)
@@ -94,7 +93,7 @@ impl<'a> Reducer<'a> {
         })
     }
 
-    fn miss(&self, read: &Read) -> Option<Miss> {
+    pub(super) fn miss(&self, read: &Read) -> Option<Miss> {
         let late = read.ended.saturating_sub(read.scheduled) >= self.plan.give_up;
         match read.answer {
             Answer::Served { intact: true, bytes } if bytes == read.length => {
@@ -179,7 +178,7 @@ impl<'a> Reducer<'a> {
     }
 
     /// Whatever ends after the load goes into one step beyond it, which the plots leave out.
-    fn bin(&mut self, at: Micros) -> &mut Bin {
+    pub(super) fn bin(&mut self, at: Micros) -> &mut Bin {
         let width = bin_width(self.plan);
         self.totals
             .bins

@@ -3,6 +3,7 @@
 
 mod perfect;
 mod reports;
+mod stalls;
 
 use countdown_check::SECOND;
 use countdown_check::plan::Node::{Device, Grantor};

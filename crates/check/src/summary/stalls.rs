@@ -1,0 +1,76 @@
+//! What readers felt while a good mirror and a majority were in reach. No settling time is excused.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::reduce::{Fate, Reducer};
+use super::{Count, Leaf, Miss};
+use crate::plan::DeviceIndex;
+use crate::record::{Answer, Read};
+use crate::world::Span;
+use crate::{LATE, Micros};
+
+/// An agent's reads that were missed one after another.
+struct Spell {
+    from: Micros,
+    /// One of them found its window on silent peers.
+    stuck: bool,
+}
+
+impl<'a> Reducer<'a> {
+    /// `reads` are all those of `leaf`.
+    pub(super) fn find_stalls(&mut self, leaf: &mut Leaf, fate: Fate, reads: &[&'a Read]) {
+        let plan = self.plan;
+        let peers = LazyCell::new(|| {
+            let shots = plan.caps[fate.planned as usize].shots.iter();
+            BTreeSet::from_iter(shots.flat_map(|shot| &plan.shots[*shot as usize].holders).copied())
+        });
+        let last_served = reads.iter().rfind(|read| read.answer.units() > 0).map(|read| read.sent);
+        let mut scheduled = Vec::from_iter(reads.iter().filter_map(|it| Some((it.agent?, *it))));
+        scheduled.sort_by_key(|(_, read)| read.scheduled);
+        let mut spells: BTreeMap<u32, Spell> = BTreeMap::new();
+        for (agent, read) in scheduled {
+            let earlier = spells.remove(&agent);
+            let judged = read.scheduled >= plan.warmup && !read.found_count_dry(last_served);
+            let end = judged.then(|| self.end_in_reach(fate, agent, read)).flatten();
+            let Some(end) = end else { continue };
+            let refused = self.miss(read).is_some_and(|miss| miss != Miss::Late);
+            let late = end.saturating_sub(read.scheduled) >= LATE;
+            self.totals.add(Count::InReach, 1);
+            if refused || late {
+                self.blame(if refused { Count::InReachRefused } else { Count::InReachLate }, read);
+                self.bin(read.scheduled).late_or_refused += 1;
+            }
+            let mut spell = earlier.unwrap_or(Spell { from: read.scheduled, stuck: false });
+            if read.answer == Answer::Starved && self.any_silent(&peers, self.span(read.sent, end))
+            {
+                self.totals.add(Count::StuckReads, 1);
+                self.totals.add(Count::StuckSpells, u64::from(!spell.stuck));
+                (spell.stuck, leaf.stuck) = (true, true);
+            }
+            // The read that ends a spell adds only its own wait, as the agent may have been idle.
+            let from = if refused { spell.from } else { read.scheduled };
+            let longest = &mut self.bin(from).longest_stall;
+            *longest = end.saturating_sub(from).max(*longest);
+            spells.extend(refused.then_some((agent, spell)));
+        }
+    }
+
+    /// How much of a read's wait to judge: all of it, or else up to `give_up_ms` or [`LATE`], if it
+    /// was entitled for that long. A later fault does not excuse a read that was already late.
+    fn end_in_reach(&self, fate: Fate, agent: u32, read: &'a Read) -> Option<Micros> {
+        let (reader, end) = (self.plan.agents[agent as usize].device, self.end(read));
+        let cut_short = [self.plan.give_up, LATE].map(|limit| read.scheduled + limit.max(LATE));
+        [end].into_iter().chain(cut_short.into_iter().filter(|at| *at < end)).find(|end| {
+            let span = self.span(read.scheduled, *end);
+            self.has_right(fate, agent, read, span)
+                && self.world.runs(reader, span)
+                && self.has_peer(reader, read, span)
+        })
+    }
+
+    /// Whether the grantors may have been unable to get units back from one of `peers`.
+    fn any_silent(&self, peers: &BTreeSet<DeviceIndex>, span: Span) -> bool {
+        !peers.iter().all(|it| self.world.runs(*it, span) && self.world.has_majority(*it, span))
+    }
+}
