@@ -108,6 +108,7 @@ fn units_on_a_dead_peer_stay_outstanding_until_it_is_declared_destroyed() {
         cluster.signal("peer-1", Signal::STOP);
         // A report that it had already sent commits before this does.
         cluster.admin().ok("invite guest");
+        assert!(show()["outstanding"].as_u64().unwrap() <= 64);
         let held = on_peer();
         cluster.signal("peer-1", if held > 0 { Signal::KILL } else { Signal::CONT });
         (held > 0).then_some(held)

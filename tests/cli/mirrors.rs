@@ -146,7 +146,8 @@ fn a_mirror_repairs_a_damaged_file_by_itself_and_fetches_nothing_else() {
     let copy = version.unwrap().unwrap().path().join("f");
     write(&copy, noise("rot", 10));
     cluster.stop("admin");
-    cluster.agent(1).refused(6, &format!("cat {cap} f"));
+    let why = cluster.agent(1).refused(6, &format!("cat {cap} f"));
+    assert!(why.contains("no running peer has a good copy"), "{why}");
 
     cluster.restart("admin");
     eventually("the copy is repaired", || (fs::read(&copy).ok()? == noise("f", 10)).then_some(()));

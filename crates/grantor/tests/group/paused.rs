@@ -167,10 +167,19 @@ async fn a_ping_is_answered_while_batches_wait_for_the_disks() {
 /// A peer at the leader has a logged refill after two round trips, if that waits for no other.
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_refills_takes_little_longer_than_one() {
+    assert_stream_takes(0, 2.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_adds_one_round_trip_to_a_stream_of_refills() {
+    assert_stream_takes(1, 3.0).await;
+}
+
+async fn assert_stream_takes(grantor: usize, round_trips: f64) {
     const BATCHES: u32 = 2_000;
     const ROUND_TRIP: Duration = Duration::from_millis(20);
     let bed = Bed::new().await;
-    let (mut asker, Connection { mut reader, mut writer, .. }) = bed.peer(0).await;
+    let (mut asker, Connection { mut reader, mut writer, .. }) = bed.peer(grantor).await;
     bed.admin.conditions.send_modify(|now| now.delay = ROUND_TRIP / 2);
     let start = Instant::now();
     let due = |number: u32| start + number * Duration::from_millis(1);
@@ -196,7 +205,7 @@ async fn a_stream_of_refills_takes_little_longer_than_one() {
     };
     let ((), mean) = tokio::join!(ask, hear);
     println!("the mean wait is {mean:?}");
-    assert!(mean <= ROUND_TRIP.mul_f64(2.75), "{mean:?}");
+    assert!(mean <= ROUND_TRIP.mul_f64(round_trips + 0.75), "{mean:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,6 +43,7 @@ async fn a_stream_of_refills_is_charged_exactly_across_a_change_of_leader() {
     let [leader, follower] = cluster.by_role().await;
     let mut peer = cluster.connect(&*cluster.admin, follower).await;
     let (mut asker, mut asked, mut last, mut alive) = (Asker::new(run, cap), 0, (0, 0), true);
+    let mut answered = None;
     while asker.granted < UNITS {
         // Up to 40 batches are in flight. Each asks for one more unit than the one before.
         while asked < UNITS.min(asker.granted + 40) {
@@ -55,6 +56,12 @@ async fn a_stream_of_refills_is_charged_exactly_across_a_change_of_leader() {
             cluster.kill(leader).await;
         }
         let notice = next_notice(&mut peer).await;
+        if let Some(sequence) = notice.answers
+            && let Some((epoch, before)) = answered.replace((notice.epoch, sequence))
+        {
+            // Only a change of leader may skip batches, and none is answered twice.
+            assert!(sequence == before + 1 || (notice.epoch > epoch && sequence > before));
+        }
         if asker.hear(&notice) {
             asked = asker.granted;
         } else if notice.serial > 0 {
