@@ -12,6 +12,13 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use tempfile::TempDir;
 
+/// Cargo builds it beside `countdown`, unless `-p` leaves out its package.
+fn lab_program() -> Command {
+    let program = Path::new(env!("CARGO_BIN_EXE_countdown")).with_file_name("countdown-lab");
+    assert!(program.is_file(), "the lab was not built; run `cargo test --test scenarios`");
+    Command::new(program)
+}
+
 /// A folder for one run's scratch files and reports.
 struct Bench {
     folder: TempDir,
@@ -33,7 +40,7 @@ impl Bench {
     }
 
     fn lab(&self, verb: &str, scenario: &Path) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_countdown-lab"));
+        let mut command = lab_program();
         command.arg(verb).arg(scenario).arg("--out").arg(self.path("out"));
         command.env("TMPDIR", self.path("scratch"));
         command
@@ -176,17 +183,6 @@ fn a_killed_lab_leaves_no_process_and_no_file() {
 }
 
 #[test]
-fn an_unknown_key_is_an_error_that_names_it() {
-    let bench = Bench::new();
-    let scenario = bench.path("typo.toml");
-    fs::write(&scenario, format!("warmpu_s = 1\n{}", fs::read_to_string(short("studio")).unwrap()))
-        .unwrap();
-    let output = bench.lab("run", &scenario).output().unwrap();
-    assert_eq!(output.status.code(), Some(2));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("warmpu_s"));
-}
-
-#[test]
 fn a_run_measures_its_round_trip_its_syncs_and_the_plain_server() {
     let bench = Bench::new();
     let mut run = bench.lab("run", &short("studio"));
@@ -205,7 +201,7 @@ fn bench_refills(options: &str) -> (u64, u64) {
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let cores =
         status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_countdown-lab"));
+    let mut command = lab_program();
     command.args(["bench", "refill", "--grantor-cores", cores, "--cores", cores]);
     command.args(["--rate", "2000", "--seconds", "3"]).env("TMPDIR", bench.path("scratch"));
     let output =

@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
+use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
 use countdown_peer::{MachineLock, Peer, PeerConfig};
-use countdown_wire::OwnThread;
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
 

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use countdown_host::files;
 use countdown_model::Refusal;
-use countdown_wire::{Home, files};
+use countdown_wire::Home;
 use serde_json::json;
 
 use crate::cluster::{Cluster, Shape};

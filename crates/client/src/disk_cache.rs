@@ -9,8 +9,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use countdown_host::files;
 use countdown_model::{CapId, SharePath};
-use countdown_wire::files;
 use tokio::task::spawn_blocking;
 
 const HEADER: &[u8] = b"countdown listing 1\n";

@@ -30,6 +30,7 @@ mod index;
 mod library;
 mod listing;
 mod manifest;
+#[cfg(feature = "test-doubles")]
 mod memory;
 mod path_proof;
 mod range;
@@ -42,6 +43,7 @@ mod verify;
 pub use entry::{Entry, FileEntry, Kind};
 pub use library::{Adopted, Catalog, LeftOut, Library, LibraryError, Problem, Progress, Shared};
 pub use manifest::Manifest;
+#[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
 pub use range::BLOCK_BYTES;
 pub use source::{Partial, Source, Unserved, Wait};

@@ -47,10 +47,10 @@ mod tasks;
 use std::io;
 use std::sync::Arc;
 
+use countdown_host::OwnThread;
 use countdown_ledger::Ledger;
 use countdown_model::Position;
 use countdown_model::group::{Endpoint, ReplicaStatus};
-use countdown_wire::OwnThread;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

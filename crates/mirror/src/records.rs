@@ -9,9 +9,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
+use countdown_host::files;
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Name, Refusal, ShareId};
-use countdown_wire::{Home, files};
+use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;

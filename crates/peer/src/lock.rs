@@ -5,9 +5,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use countdown_host::{RuntimeFile, machine};
 use countdown_model::command::RunLocation;
 use countdown_model::{DeviceId, Hash};
-use countdown_wire::{RuntimeFile, machine};
 
 /// The file starts with a random token. One that replaces a deleted file has a name after that.
 const TOKEN_BYTES: usize = 16;

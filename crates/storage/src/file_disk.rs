@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
+use countdown_host::{RuntimeFile, machine};
 use countdown_model::{DeviceId, escape};
-use countdown_wire::{RuntimeFile, machine};
 use parking_lot::RwLock;
 
 use crate::format::{self, WITNESS_MAGIC};

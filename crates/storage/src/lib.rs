@@ -5,7 +5,8 @@
 //! *witness*, kept in memory outside the folder, holds the end of that chain, and lets
 //! [`Store::open`] tell the newest disk from an older copy: see [`Condition`].
 //!
-//! Below the store is the [`Disk`] seam: [`FileDisk`] in production, [`SimDrive`] in simulation.
+//! Below the store is the [`Disk`] seam: [`FileDisk`] in production. The feature `test-doubles` adds
+//! `SimDrive`, a drive in memory.
 //!
 //! ```
 //! use countdown_storage::{Condition, Register, SimDrive, Store};
@@ -32,6 +33,7 @@ mod entries;
 mod file_disk;
 mod format;
 mod recovery;
+#[cfg(feature = "test-doubles")]
 mod sim_disk;
 mod snapshot;
 mod store;
@@ -41,6 +43,7 @@ pub use disk::{Disk, DiskFile, Job, Lane, Sizes};
 pub use file_disk::FileDisk;
 pub use format::Register;
 pub use recovery::Condition;
+#[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
 pub use snapshot::{Incoming, Snapshot, SnapshotInfo};
 pub use store::Store;

@@ -6,12 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use countdown_host::files;
 use countdown_model::group::Roster;
 use countdown_model::{GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, GroupStore, Identity, Network, files};
+use crate::{Group, GroupStore, Identity, Network};
 
 const FORMAT: u32 = 1;
 const KEY_FILE: &str = "device.key";

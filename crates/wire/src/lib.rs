@@ -3,17 +3,12 @@
 //! Everything above this crate sees only [`Network`], so another transport or a simulation can take
 //! the place of [`Tls`].
 
-pub mod files;
-pub mod machine;
-
 mod frame;
 mod group;
 mod hints;
 mod home;
 mod identity;
 mod network;
-mod runtime_file;
-mod thread;
 mod throttle;
 mod tls;
 
@@ -23,7 +18,5 @@ pub use group::{Group, GroupStore, RefillEvent, RefillLink};
 pub use home::Home;
 pub use identity::Identity;
 pub use network::{Listener, Network, Rank};
-pub use runtime_file::RuntimeFile;
-pub use thread::OwnThread;
 pub use throttle::Throttle;
 pub use tls::Tls;

@@ -177,7 +177,7 @@ pub fn cpu_time_of(pid: u32) -> Duration {
 /// The `countdown` program that was built or installed with this one.
 pub fn product() -> Result<PathBuf> {
     let program = std::env::current_exe()?.with_file_name("countdown");
-    ensure!(program.is_file(), "{} is missing: build both programs", program.display());
+    ensure!(program.is_file(), "{} is missing: build or install both programs", program.display());
     Ok(program)
 }
 

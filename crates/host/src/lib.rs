@@ -1,0 +1,11 @@
+//! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
+//! boot's identity, locks in the runtime folder, and dedicated threads.
+
+pub mod files;
+pub mod machine;
+
+mod runtime_file;
+mod thread;
+
+pub use runtime_file::RuntimeFile;
+pub use thread::OwnThread;

@@ -1,0 +1,19 @@
+//! What the lab does with a scenario before it starts the product.
+//!
+//! The root package's test of this name plays scenarios. Since the two share a name,
+//! `cargo test --test scenarios` builds both programs.
+
+use std::fs;
+use std::process::Command;
+
+#[test]
+fn an_unknown_key_is_an_error_that_names_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (scenario, out) = (folder.path().join("typo.toml"), folder.path().join("out"));
+    let studio = include_str!("../../../scenarios/short/studio.toml");
+    fs::write(&scenario, format!("warmpu_s = 1\n{studio}")).unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_countdown-lab"));
+    let output = lab.arg("run").arg(scenario).arg("--out").arg(out).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("warmpu_s"));
+}
