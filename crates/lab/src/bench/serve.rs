@@ -30,6 +30,7 @@ const CONNECTIONS: usize = 256;
 const FILES: usize = 512;
 /// So many that most short reads are the first of their leaf, which the peer must hash.
 const COLD_FILES: usize = 2048;
+const COLD: &str = "cold";
 const FILE_BYTES: u32 = 2 << 20;
 /// How long the last answers may take.
 const DRAIN: Duration = Duration::from_secs(20);
@@ -44,10 +45,14 @@ pub struct Args {
     /// Offer this many reads a second, of typical sizes and in bursts of 4
     #[arg(long, value_name = "READS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// Add this many connections that read whole MiBs without pause, and are not in the figures
+    /// Add this many connections that read without pause, and are not in the figures
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk: u8,
-    /// Use 4 GiB of files, and keep them out of the page cache
+    /// The bytes in each read of those connections
+    #[arg(long, value_name = "BYTES", default_value_t = limits::OPERATION_BYTES)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::OPERATION_BYTES)))]
+    bulk_size: u32,
+    /// Read 4 GiB of files that are kept out of the page cache. With --bulk, only its connections do
     #[arg(long)]
     cold: bool,
     /// Cores for the serving peer
@@ -63,7 +68,7 @@ pub struct Args {
 impl Args {
     fn load(&self, connection: usize) -> Load {
         match self.size {
-            _ if connection >= CONNECTIONS => Load::Saturate { size: limits::OPERATION_BYTES },
+            _ if connection >= CONNECTIONS => Load::Saturate { size: self.bulk_size },
             Some(size) => Load::Saturate { size },
             None => Load::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
         }
@@ -79,7 +84,11 @@ async fn measure(args: &Args) -> Result<()> {
     let servers = bed.admit("server", 1).await?;
     let name = servers[0].as_str();
     let (home, folder) = (bed.cast.furnish(name, Some(&bed.roster))?, bed.cast.folder("files"));
-    let paths = write_files(&folder, if args.cold { COLD_FILES } else { FILES })?;
+    let files = |kind, count| write_files(&folder, kind, count);
+    let paths =
+        if args.cold && args.bulk == 0 { files(COLD, COLD_FILES) } else { files("", FILES) }?;
+    let bulk_paths =
+        if args.cold && args.bulk > 0 { files(COLD, COLD_FILES)? } else { paths.clone() };
     let (library, share) = (Library::open(home.library_dir())?, SHARE.parse()?);
     let version = library.share(&share, &folder, |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &servers).await?)?;
@@ -93,13 +102,15 @@ async fn measure(args: &Args) -> Result<()> {
     let mut server = launch.start()?;
     server.expect("serving").await?;
     let endpoint = bed.cast.endpoint(name, address);
-    let readers = in_bulk(holders.iter().zip(&caps).map(async |(holder, &cap)| {
-        let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
-        Ok(Reader::new(connection, cap, version.root, paths.clone()))
-    }))
-    .await?;
+    let readers =
+        in_bulk(holders.iter().zip(&caps).enumerate().map(async |(index, (holder, &cap))| {
+            let paths = if index < CONNECTIONS { &paths } else { &bulk_paths };
+            let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
+            Ok(Reader::new(connection, cap, version.root, paths.clone()))
+        }))
+        .await?;
 
-    let cold = args.cold.then(|| eviction::files_in(&[&folder, &home.library_dir()]));
+    let cold = args.cold.then(|| eviction::files_in(&[&folder.join(COLD), &home.library_dir()]));
     let cold = cold.transpose()?.unwrap_or_default();
     eviction::evict(&cold)?;
     let (span, pid) = (Span::after_warm_up(&args.common), server.pid().context("the peer ended")?);
@@ -117,7 +128,7 @@ async fn measure(args: &Args) -> Result<()> {
         served += reader.sent;
     }
     if let Some(evicting) = evicting {
-        let reads = (tally.count() + bulk.count()) as f64;
+        let reads = if args.bulk > 0 { &bulk } else { &tally }.count() as f64;
         println!("disk bytes a read: {:.0}", evicting.await?? as f64 / reads);
     }
     // A peer that stops cleanly reports everything, so the ledger must then agree exactly.
@@ -130,7 +141,11 @@ async fn measure(args: &Args) -> Result<()> {
     println!("cores busy: server {server:.2}, grantors {grantors:.2?}, load {load:.2}");
     let rate = tally.count() as f64 / span.seconds();
     if args.bulk > 0 {
-        println!("bulk: {:.0} MiB/s", bulk.count() as f64 / span.seconds());
+        let reads = bulk.count() as f64 / span.seconds();
+        println!(
+            "bulk: {:.0} MiB/s, {reads:.0} reads/s",
+            reads * f64::from(args.bulk_size >> 10) / 1024.0
+        );
     } else {
         println!("cpu_us a read: server {:.2}, load {:.2}", server * 1e6 / rate, load * 1e6 / rate);
     }
@@ -139,16 +154,17 @@ async fn measure(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn write_files(folder: &Path, count: usize) -> Result<Arc<[SharePath]>> {
-    std::fs::create_dir_all(folder)?;
+/// Fills `folder` in `top`, and gives the paths from `top`.
+fn write_files(top: &Path, folder: &str, count: usize) -> Result<Arc<[SharePath]>> {
+    std::fs::create_dir_all(top.join(folder))?;
     let write = |index: usize| {
         let mut bytes = vec![0; FILE_BYTES as usize];
         rand::fill(&mut bytes[..]);
-        let path = folder.join(index.to_string());
+        let path = top.join(folder).join(index.to_string());
         std::fs::write(&path, bytes)?;
         // Otherwise it would be written back during the run, in the way of the grantors' logs.
         std::fs::File::open(path)?.sync_all()?;
-        Ok(index.to_string().parse()?)
+        Ok(format!("{folder}/{index}").parse()?)
     };
     Ok((0..count).into_par_iter().map(write).collect::<Result<Vec<_>>>()?.into())
 }
