@@ -1,5 +1,6 @@
 //! The serving peer. It answers holders' reads from a content source, and spends a unit on each.
 
+mod disk;
 mod lock;
 mod removals;
 mod session;

@@ -18,8 +18,8 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::Shared;
 use crate::shared_budget::{Mail, Waiter};
+use crate::{Shared, disk};
 
 /// Replies are flushed once they pass this size. Each flush ends in a short TCP segment, so fewer
 /// are cheaper, for as long as the replies stay in the processor's cache.
@@ -218,14 +218,13 @@ impl Session {
         queued?.or_else(|refusal| self.refuse(id, refusal))
     }
 
-    /// Reads from the disk on another thread, so that cached reads do not queue behind it.
+    /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
     fn load(&mut self, Request { id, operation }: Request, unit: Unit) {
         self.loading += 1;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
-        tokio::task::spawn_blocking(move || {
-            let mut body = Vec::new();
-            let answered = shared.source.answer(unit.terms(), &operation, Wait::Yes, &mut body);
-            let body = answered.map(|()| body).map_err(refusal_of);
+        tokio::spawn(async move {
+            let body = disk::answer(shared.source.clone(), unit.terms(), operation).await;
+            let body = body.map_err(refusal_of);
             let undelivered = mailbox.send(Mail::Loaded { id, unit, body }).err();
             if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
                 shared.budget.with(|budget, now| budget.put_back(now, unit));
