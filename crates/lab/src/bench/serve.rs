@@ -19,7 +19,6 @@ use countdown_model::{CapId, SharePath, limits};
 use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
-use tokio::task::spawn_blocking;
 
 use self::reader::{Load, Reader};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
@@ -68,8 +67,10 @@ pub struct Args {
 impl Args {
     fn load(&self, connection: usize) -> Load {
         match self.size {
-            _ if connection >= CONNECTIONS => Load::Saturate { size: self.bulk_size },
-            Some(size) => Load::Saturate { size },
+            _ if connection >= CONNECTIONS => Load::pipelined(self.bulk_size),
+            // As many in flight as wrk keeps, which loads nginx in the same case.
+            Some(size) if self.cold => Load::Saturate { size, depth: 1 },
+            Some(size) => Load::pipelined(size),
             None => Load::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
         }
     }
@@ -106,16 +107,18 @@ async fn measure(args: &Args) -> Result<()> {
         in_bulk(holders.iter().zip(&caps).enumerate().map(async |(index, (holder, &cap))| {
             let paths = if index < CONNECTIONS { &paths } else { &bulk_paths };
             let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
-            Ok(Reader::new(connection, cap, version.root, paths.clone()))
+            let cold =
+                (args.cold && (args.bulk == 0 || index >= CONNECTIONS)).then(|| folder.clone());
+            Ok(Reader::new(connection, cap, version.root, paths.clone(), cold))
         }))
         .await?;
 
-    let cold = args.cold.then(|| eviction::files_in(&[&folder.join(COLD), &home.library_dir()]));
-    let cold = cold.transpose()?.unwrap_or_default();
-    eviction::evict(&cold)?;
+    if args.cold {
+        eviction::evict_all(&folder.join(COLD))?;
+        eviction::evict_all(&home.library_dir())?;
+    }
     let (span, pid) = (Span::after_warm_up(&args.common), server.pid().context("the peer ended")?);
-    let evicting =
-        args.cold.then(|| spawn_blocking(move || eviction::evict_during(span, &cold, pid)));
+    let disk_bytes = args.cold.then(|| tokio::spawn(eviction::disk_bytes_during(span, pid)));
     let work = |(index, reader): (_, Reader)| tokio::spawn(reader.work(args.load(index), span));
     let tasks: Vec<_> = readers.into_iter().enumerate().map(work).collect();
     let processes: Vec<_> = bed.grantors.iter().chain([&server]).collect();
@@ -127,9 +130,9 @@ async fn measure(args: &Args) -> Result<()> {
         if index < CONNECTIONS { &mut tally } else { &mut bulk }.absorb(&reader.tally);
         served += reader.sent;
     }
-    if let Some(evicting) = evicting {
+    if let Some(disk_bytes) = disk_bytes {
         let reads = if args.bulk > 0 { &bulk } else { &tally }.count() as f64;
-        println!("disk bytes a read: {:.0}", evicting.await?? as f64 / reads);
+        println!("disk bytes a read: {:.0}", disk_bytes.await?? as f64 / reads);
     }
     // A peer that stops cleanly reports everything, so the ledger must then agree exactly.
     server.signal(Signal::TERM);

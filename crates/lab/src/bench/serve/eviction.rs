@@ -1,8 +1,8 @@
 //! Keeps files out of the page cache, as if the share were far larger than memory.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::num::NonZero;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, fadvise};
@@ -10,40 +10,30 @@ use rustix::process::Pid;
 
 use crate::bench::Span;
 
-/// Short enough that a fast disk reads only a few percent of the files meanwhile.
-const INTERVAL: Duration = Duration::from_millis(50);
+/// A peer reads whole leaves of this size around a range that it has not checked before.
+const LEAF_BYTES: u64 = 16 << 10;
 
-/// Every file in and below `folders`.
-pub fn files_in(folders: &[&Path]) -> Result<Vec<PathBuf>> {
-    let (mut files, mut left) = (Vec::new(), Vec::from_iter(folders.iter().map(PathBuf::from)));
-    while let Some(folder) = left.pop() {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            if entry.file_type()?.is_dir() { &mut left } else { &mut files }.push(entry.path());
-        }
-    }
-    Ok(files)
+/// Drops the cached pages of every file in and below `folder`. They must be synced.
+pub fn evict_all(folder: &Path) -> Result<()> {
+    fs::read_dir(folder)?.try_for_each(|entry| match entry?.path() {
+        path if path.is_dir() => evict_all(&path),
+        path => Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?),
+    })
 }
 
-/// Drops the cached pages of `files`, which must be synced.
-pub fn evict(files: &[PathBuf]) -> Result<()> {
-    files.iter().try_for_each(|path| Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?))
+/// Drops the pages that a read of this range brought in.
+pub fn evict(file: &Path, offset: u64, length: u32) -> Result<()> {
+    let start = offset / LEAF_BYTES * LEAF_BYTES;
+    let end = (offset + u64::from(length)).next_multiple_of(LEAF_BYTES);
+    Ok(fadvise(File::open(file)?, start, NonZero::new(end - start), Advice::DontNeed)?)
 }
 
-/// Evicts `files` again and again until the end of `span`. Returns the bytes that process `pid`
-/// read from the disk during it, which show how cold the files really were.
-pub(super) fn evict_during(span: Span, files: &[PathBuf], pid: Pid) -> Result<u64> {
-    let mut at_start = None;
-    while let now = Instant::now()
-        && now < span.until
-    {
-        if now >= span.from && at_start.is_none() {
-            at_start = Some(disk_bytes(pid)?);
-        }
-        evict(files)?;
-        std::thread::sleep(INTERVAL);
-    }
-    Ok(disk_bytes(pid)? - at_start.unwrap_or(0))
+/// The bytes that process `pid` reads from the disk during `span`, which show how cold it was.
+pub(super) async fn disk_bytes_during(span: Span, pid: Pid) -> Result<u64> {
+    tokio::time::sleep_until(span.from.into()).await;
+    let before = disk_bytes(pid)?;
+    tokio::time::sleep_until(span.until.into()).await;
+    Ok(disk_bytes(pid)? - before)
 }
 
 fn disk_bytes(pid: Pid) -> Result<u64> {

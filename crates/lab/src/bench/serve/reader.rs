@@ -1,6 +1,7 @@
 //! One connection of the load, and its leaf.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep_until;
 
-use super::FILE_BYTES;
+use super::{FILE_BYTES, eviction};
 use crate::bench::{Span, Tally};
 
 const ALIGNMENT: u32 = 4096;
@@ -23,10 +24,22 @@ const BURST: u32 = 4;
 /// When a connection reads, and how much.
 #[derive(Clone, Copy)]
 pub enum Load {
-    /// Keeps its pipeline full of aligned reads.
-    Saturate { size: u32 },
+    /// Keeps `depth` aligned reads in flight.
+    Saturate { size: u32, depth: usize },
     /// Sends unaligned reads of mixed sizes, `rate` a second, whether or not they are answered.
     Bursts { rate: f64 },
+}
+
+impl Load {
+    /// As many reads in flight as h2load keeps.
+    pub fn pipelined(size: u32) -> Self {
+        let depth = match size {
+            ..=4096 => 32,
+            4097..=65536 => 8,
+            _ => 2,
+        };
+        Self::Saturate { size, depth }
+    }
 }
 
 pub struct Reader {
@@ -36,6 +49,8 @@ pub struct Reader {
     cap: CapId,
     root: Hash,
     paths: Arc<[SharePath]>,
+    /// The shared folder, if each range is to leave the page cache once it has been read.
+    cold: Option<PathBuf>,
     /// As a client does, it asks for the proof of a file's hash only until it has checked one.
     entries: Vec<Option<FileEntry>>,
     in_flight: BTreeMap<u64, Asked>,
@@ -51,7 +66,13 @@ struct Asked {
 }
 
 impl Reader {
-    pub fn new(connection: Connection, cap: CapId, root: Hash, paths: Arc<[SharePath]>) -> Self {
+    pub fn new(
+        connection: Connection,
+        cap: CapId,
+        root: Hash,
+        paths: Arc<[SharePath]>,
+        cold: Option<PathBuf>,
+    ) -> Self {
         Self {
             sent: 0,
             tally: Tally::new(),
@@ -60,6 +81,7 @@ impl Reader {
             root,
             entries: vec![None; paths.len()],
             paths,
+            cold,
             in_flight: BTreeMap::new(),
             random: SmallRng::seed_from_u64(rand::random()),
         }
@@ -68,7 +90,7 @@ impl Reader {
     /// Reads until the end of `span`, and then takes the last answers.
     pub(super) async fn work(mut self, load: Load, span: Span) -> Result<Self> {
         match load {
-            Load::Saturate { size } => self.saturate(size, span).await?,
+            Load::Saturate { size, depth } => self.saturate(size, depth, span).await?,
             Load::Bursts { rate } => self.burst(rate, span).await?,
         }
         while !self.in_flight.is_empty() {
@@ -77,12 +99,7 @@ impl Reader {
         Ok(self)
     }
 
-    async fn saturate(&mut self, size: u32, span: Span) -> Result<()> {
-        let depth = match size {
-            ..=4096 => 32,
-            4097..=65536 => 8,
-            _ => 2,
-        };
+    async fn saturate(&mut self, size: u32, depth: usize, span: Span) -> Result<()> {
         while let now = Instant::now()
             && now < span.until
         {
@@ -163,6 +180,9 @@ impl Reader {
         let verified = verify_read(self.root, path, offset, length, known, frame.slice_ref(body))?;
         ensure!(verified.bytes.len() == length as usize, "a read came back short");
         *entry = Some(verified.entry);
+        if let Some(folder) = &self.cold {
+            eviction::evict(&folder.join(path.as_str()), offset, length)?;
+        }
         let now = Instant::now();
         if span.contains(now) {
             self.tally.record(now - at);
