@@ -10,6 +10,7 @@ cache. It needs b3sum, curl, nginx, openssl, FUSE, and 15 GiB in the temporary f
 import argparse
 import json
 import os
+import resource
 import socket
 import statistics
 import subprocess
@@ -33,6 +34,7 @@ REEL = {
 }
 INPUTS = {
     "reel": REEL,
+    "small": {"small": REEL["small"]},
     "rushes": {f"day{day}": (1, GIB) for day in range(4)},
     "million": {f"sq{n // 25:02}/sh{n % 25:02}": (1000, 100) for n in range(1000)},
     "stills": {f"roll{n:02}": (500, 20 * KIB) for n in range(100)},
@@ -178,32 +180,43 @@ class Bench:
 
     def copied(self, label, source, *command):
         """Times a command that copies the folder `source` into `out`."""
+        before = resource.getrusage(resource.RUSAGE_CHILDREN)
         with self.timed(label):
             run(*command)
+        after = resource.getrusage(resource.RUSAGE_CHILDREN)
+        seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+        self.figures[f"{label}, processor ms"].append(1000 * seconds)
         run("diff", "-r", source, Path("out", source.name))
         free_space("out")
         os.rename("out", tempfile.mkdtemp(dir="."))
 
 
-def transfer(bench):
+def transfer(bench, name="reel"):
     """`get` and the gateway beside curl from nginx. Only `get` verifies and syncs."""
-    reel = bench.input("reel")
+    reel = bench.input(name)
     bench.share(reel)
     nginx = bench.nginx(reel)
-    for folder in ["one", "small", "frames", "movie"]:
-        gateway = bench.start("agent-1", "gateway", bench.grant("reel"))
+    for folder in [folder for folder in INPUTS[name] if folder != "many"]:
+        gateway = bench.start("agent-1", "gateway", bench.grant(name))
         files = f"{folder}/plate.[000000-{REEL[folder][0] - 1:06}].exr"
         curl = ["curl", "-fsS", "--noproxy", "*", "--cacert", "cert", "--create-dirs"]
         curl += ["-o", f"out/{folder}/plate.#1.exr"]
-        get = bench.command("agent-1", "get", bench.grant("reel"), "out", "--path", folder)
+        get = bench.command("agent-1", "get", bench.grant(name), "out", "--path", folder)
         bench.copied(f"{folder}: nginx", reel / folder, *curl, nginx + files)
         bench.copied(f"{folder}: get", reel / folder, *get)
         bench.copied(f"{folder}: gateway", reel / folder, *curl, gateway + files)
+    if "many" not in INPUTS[name]:
+        return
     listed = bench.run("agent-1", "ls", bench.grant("reel"), "many", label="many: ls")
     assert listed.decode().split() == names(100_000)
     with bench.timed("many: gateway"):
         listed = run("curl", "-fsS", "--noproxy", "*", f"{gateway}many?list")
     assert listed.count(b"plate.") == 100_000
+
+
+def small(bench):
+    """The 2,000 small files of `transfer` alone."""
+    transfer(bench, "small")
 
 
 def disk(bench):
@@ -391,7 +404,7 @@ def library(bench):
 
 SUITES = {
     f.__name__: f
-    for f in [transfer, disk, tools, share, mirror, million, sparse, ledger, archive, library]
+    for f in [transfer, small, disk, tools, share, mirror, million, sparse, ledger, archive, library]
 }
 
 
