@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::path::{self, PathBuf};
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
@@ -26,8 +26,14 @@ pub(super) struct Destination {
     version: Hash,
     existing: Existing,
     /// The largest file that stays in the page cache.
-    pub most_cached: u64,
+    pub max_cached: u64,
+    /// The folders above `top` that were given a new entry to make it.
+    above: Arc<[PathBuf]>,
 }
+
+/// The folder that was opened last. Files come in path order, so the next is mostly in it too.
+#[derive(Default)]
+pub(super) struct LastFolder(Option<(SharePath, Arc<OwnedFd>)>);
 
 /// What a final name holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,12 +49,22 @@ impl Destination {
         folder: PathBuf,
         version: Hash,
         existing: Existing,
-        most_cached: u64,
+        max_cached: u64,
     ) -> Result<Self, Refusal> {
+        let absolute = path::absolute(&folder).map_err(|error| disk_refusal(&folder, &error))?;
+        let missing = absolute.ancestors().take_while(|above| !above.exists());
+        let above = missing.filter_map(|made| Some(made.parent()?.to_owned())).collect();
         let top = fs::create_dir_all(&folder)
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
-        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing, most_cached })
+        Ok(Self {
+            top: Arc::new(top),
+            shown: Arc::new(folder),
+            version,
+            existing,
+            max_cached,
+            above,
+        })
     }
 
     /// Opens the folder `path`, making it and its parents if need be.
@@ -75,13 +91,44 @@ impl Destination {
     }
 
     /// Opens the folder that holds the file `path`.
-    pub fn folder_of(&self, path: &SharePath) -> Result<Arc<OwnedFd>, Refusal> {
-        self.folder(&path.parent().unwrap_or_default())
+    pub fn folder_of(
+        &self,
+        path: &SharePath,
+        last: &mut LastFolder,
+    ) -> Result<Arc<OwnedFd>, Refusal> {
+        let parent = path.parent().unwrap_or_default();
+        match &last.0 {
+            Some((known, folder)) if *known == parent => Ok(folder.clone()),
+            _ => self.folder(&parent).inspect(|folder| last.0 = Some((parent, folder.clone()))),
+        }
+    }
+
+    /// Makes the names in the folder `path` durable. For the top folder, also the way to it.
+    pub fn sync_folder(&self, path: &SharePath) -> Result<(), Refusal> {
+        let sync = |folder: File| match folder.sync_all() {
+            // Some file systems cannot sync a folder.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Ok(()),
+            synced => synced,
+        };
+        for above in self.above.iter().filter(|_| path.is_root()) {
+            match File::open(above).and_then(sync) {
+                // A drop folder may be written but not opened.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                synced => synced.map_err(|error| disk_refusal(above, &error))?,
+            }
+        }
+        let folder = self.folder(path)?.try_clone();
+        folder.and_then(|folder| sync(folder.into())).map_err(|error| self.refusal(path, error))
     }
 
     /// Fails if the name is taken by something that must not be replaced.
-    pub fn examine(&self, path: &SharePath, entry: FileEntry) -> Result<Found, Refusal> {
-        let folder = self.folder_of(path)?;
+    pub fn examine(
+        &self,
+        path: &SharePath,
+        entry: FileEntry,
+        last: &mut LastFolder,
+    ) -> Result<Found, Refusal> {
+        let folder = self.folder_of(path, last)?;
         let stat = match statat(&folder, path.name(), AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => return Ok(Found::Wanted),
             stat => stat.map_err(|error| self.refusal(path, error.into()))?,

@@ -6,6 +6,9 @@
 //!
 //! Only a few blocks may be written and not yet synced. Whoever else syncs on that disk, such as a
 //! grantor, waits behind all of them, and a network is often faster than a disk.
+//!
+//! Small files are finished in groups: all are synced at once, and then one thread names them.
+//! Threads that each sync and name a file spend most of their time waiting for its folder.
 
 use std::sync::Arc;
 
@@ -14,19 +17,24 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 
 use super::partial::{Partial, Written};
-use super::{Progress, blocking};
+use super::{Progress, blocking, sync_all};
 use crate::cache::interrupted;
 use crate::{BLOCK_BYTES, Capability};
 
-/// Complete files that may be waiting for the disk. Each holds a thread and three descriptors.
-const MOST_UNNAMED: usize = 64;
+/// Complete files that may be waiting for the disk. Each holds up to three descriptors.
+static MAX_UNNAMED: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| super::knob("COUNTDOWN_TRY_UNNAMED", 256));
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
-const MOST_UNSYNCED_BYTES: usize = 8 << 20;
+const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
 pub(super) struct Lanes<R> {
     free: Vec<Capability>,
     tasks: JoinSet<Event>,
     unnamed: usize,
+    /// Small files that wait for the group before theirs.
+    next_group: Vec<Complete>,
+    /// Groups that are being finished.
+    groups: usize,
     /// A permit for each byte that may yet be written before a sync ends.
     disk: Arc<Semaphore>,
     progress: Progress,
@@ -40,8 +48,12 @@ pub(super) struct Lanes<R> {
 enum Event {
     Stored(Capability, Result<Stored, Refusal>),
     Synced(Result<(), Refusal>),
-    Named(Result<(), Refusal>),
+    /// What became of each file of a group.
+    Named(Vec<Result<(), Refusal>>),
 }
+
+/// A file that has all its blocks, and the room that its last takes until it is synced.
+type Complete = (Arc<Partial>, Option<OwnedSemaphorePermit>);
 
 struct Stored {
     file: Arc<Partial>,
@@ -52,8 +64,19 @@ struct Stored {
 impl<R: FnMut(&Progress)> Lanes<R> {
     pub fn new(capability: &Capability, lanes: usize, progress: Progress, report: R) -> Self {
         let free = (0..lanes).rev().map(|lane| capability.in_lane(lane)).collect();
-        let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_UNSYNCED_BYTES)));
-        Self { free, tasks, unnamed: 0, disk, progress, report, failure: None, skipped: None }
+        let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
+        Self {
+            free,
+            tasks,
+            unnamed: 0,
+            next_group: Vec::new(),
+            groups: 0,
+            disk,
+            progress,
+            report,
+            failure: None,
+            skipped: None,
+        }
     }
 
     /// Hands out the missing `blocks` of one file. Fails once nothing more should be spent.
@@ -88,7 +111,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         while let Some(joined) = self.tasks.try_join_next() {
             self.settle(joined);
         }
-        while (self.free.is_empty() || self.unnamed >= MOST_UNNAMED)
+        while (self.free.is_empty() || self.unnamed >= *MAX_UNNAMED)
             && let Some(joined) = self.tasks.join_next().await
         {
             self.settle(joined);
@@ -98,10 +121,25 @@ impl<R: FnMut(&Progress)> Lanes<R> {
 
     fn name(&mut self, file: Arc<Partial>, room: Option<OwnedSemaphorePermit>) {
         self.unnamed += 1;
-        self.tasks.spawn_blocking(move || {
-            let _until_synced = room;
-            Event::Named(file.finish())
-        });
+        // A resumed file is hashed again, which the others should not wait for.
+        if file.entry.size > BLOCK_BYTES {
+            return self.start_group(vec![(file, room)]);
+        }
+        self.next_group.push((file, room));
+        self.start_next_group();
+    }
+
+    fn start_next_group(&mut self) {
+        if self.groups == 0 && !self.next_group.is_empty() {
+            let size = self.next_group.len().min(*MAX_UNNAMED / 2);
+            let group = self.next_group.drain(..size).collect();
+            self.start_group(group);
+        }
+    }
+
+    fn start_group(&mut self, group: Vec<Complete>) {
+        self.groups += 1;
+        self.tasks.spawn(async { Event::Named(seal_and_name(group).await) });
     }
 
     fn sync(&mut self, Stored { file, written, room }: Stored) {
@@ -133,14 +171,24 @@ impl<R: FnMut(&Progress)> Lanes<R> {
                 self.sync(stored);
             }
             Event::Synced(synced) => synced?,
-            Event::Named(named) => {
-                self.unnamed -= 1;
-                named?;
-                self.progress.files_done += 1;
+            Event::Named(files) => {
+                (self.unnamed, self.groups) = (self.unnamed - files.len(), self.groups - 1);
+                self.start_next_group();
+                self.progress.files_done += files.iter().flatten().count() as u64;
+                files.into_iter().collect::<Result<(), _>>()?;
             }
         }
         Ok(())
     }
+}
+
+async fn seal_and_name(group: Vec<Complete>) -> Vec<Result<(), Refusal>> {
+    let count = group.len();
+    let named = async {
+        let sealed = sync_all(group, |(file, _room)| file.seal()).await?;
+        blocking(|| Ok(sealed.into_iter().map(|file| file?.name()).collect())).await
+    };
+    named.await.unwrap_or_else(|refusal| vec![Err(refusal); count])
 }
 
 async fn store(

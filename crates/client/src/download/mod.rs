@@ -4,6 +4,7 @@ mod destination;
 mod lanes;
 mod partial;
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::io;
 use std::path::Path;
@@ -13,22 +14,27 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use countdown_content::FileEntry;
 use countdown_model::{Refusal, Scope, SharePath, escape};
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use self::destination::{Destination, Found};
+use self::destination::{Destination, Found, LastFolder};
 use self::lanes::Lanes;
 use self::partial::Partial;
 use crate::cache::interrupted;
 use crate::{Capability, Inventory};
 
-/// Files that are examined or prepared at once.
-const FILES_AT_ONCE: usize = 8;
+/// Batches of files or folders that are examined or made at once.
+const BATCHES_AT_ONCE: usize = 8;
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
 const BATCH_BLOCKS: u64 = 64;
 const BATCH_FOLDERS: usize = 64;
 /// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
 /// which is faster than finding new ones and evicts nothing.
-const MOST_CACHED_BYTES: u64 = 256 << 20;
+const MAX_CACHED_BYTES: u64 = 256 << 20;
 
 type Files = Vec<(SharePath, FileEntry)>;
 
@@ -116,7 +122,7 @@ impl Capability {
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
-        let destination = self.destination(destination, existing, MOST_CACHED_BYTES).await?;
+        let destination = self.destination(destination, existing, MAX_CACHED_BYTES).await?;
         self.download_to(destination, inventory, report, stop).await
     }
 
@@ -136,10 +142,10 @@ impl Capability {
         &self,
         folder: &Path,
         existing: Existing,
-        most_cached: u64,
+        max_cached: u64,
     ) -> Result<Destination, Refusal> {
         let (folder, root) = (folder.to_owned(), self.terms().await?.root);
-        blocking(move || Destination::open(folder, root, existing, most_cached)).await
+        blocking(move || Destination::open(folder, root, existing, max_cached)).await
     }
 
     async fn download_to(
@@ -152,7 +158,7 @@ impl Capability {
         let stopped = || Refusal::Unavailable("the download was stopped; run it again".into());
         let mut stop = pin!(stop.fuse());
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
-        let width = lanes(inventory.blocks());
+        let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
         let missing = tokio::select! {
@@ -163,16 +169,19 @@ impl Capability {
 
         let mut lanes = Lanes::new(self, width as usize, progress, report);
         let wanted = AtomicBool::new(true);
-        let missing = missing.into_iter().take_while(|_| wanted.load(Ordering::Relaxed));
+        let missing = batches(missing).take_while(|_| wanted.load(Ordering::Relaxed));
         let mut prepared = stream::iter(missing)
-            .map(|(path, entry)| {
+            .map(|batch| {
                 let destination = destination.clone();
-                blocking(move || Partial::open(destination, path, entry))
+                blocking(move || Ok(prepare(&destination, batch)))
             })
-            .buffered(FILES_AT_ONCE);
+            .buffered(knob("COUNTDOWN_TRY_PREPARED", 2));
         let hand_out = async {
-            while let Some((file, blocks)) = prepared.try_next().await? {
-                lanes.fetch(Arc::new(file), blocks).await?;
+            while let Some(batch) = prepared.try_next().await? {
+                for file in batch {
+                    let (file, blocks) = file?;
+                    lanes.fetch(Arc::new(file), blocks).await?;
+                }
             }
             Ok(())
         };
@@ -185,7 +194,11 @@ impl Capability {
         wanted.store(false, Ordering::Relaxed);
         while prepared.next().await.is_some() {}
         let finished = lanes.finish().await;
-        handed_out.and(finished)
+        let finished = handed_out.and(finished)?;
+        drop(prepared);
+        // Without this a power cut could take back names, after the caller was told of them.
+        let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
+        synced.into_iter().collect::<Result<(), _>>().map(|()| finished)
     }
 }
 
@@ -201,15 +214,17 @@ async fn survey(
         blocking(move || run.iter().try_for_each(|path| destination.folder(path).map(drop)))
     };
     let runs = stream::iter(inventory.folders).chunks(BATCH_FOLDERS);
-    runs.map(make).buffered(FILES_AT_ONCE).try_collect::<()>().await?;
+    runs.map(make).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
     let mut examined = stream::iter(batches(inventory.files))
         .map(|batch| {
             let destination = destination.clone();
-            let examine =
-                move |(path, entry)| Ok((destination.examine(&path, entry)?, path, entry));
+            let mut last = LastFolder::default();
+            let examine = move |(path, entry)| {
+                Ok((destination.examine(&path, entry, &mut last)?, path, entry))
+            };
             blocking(move || batch.into_iter().map(examine).collect::<Result<Vec<_>, _>>())
         })
-        .buffered(FILES_AT_ONCE);
+        .buffered(BATCHES_AT_ONCE);
     let mut missing = Vec::new();
     while let Some(batch) = examined.try_next().await? {
         for (found, path, entry) in batch {
@@ -223,6 +238,47 @@ async fn survey(
         report(progress);
     }
     Ok(missing)
+}
+
+/// Opens the working files of `batch`, up to and including the first that fails.
+fn prepare(destination: &Destination, batch: Files) -> Vec<Result<(Partial, Vec<u64>), Refusal>> {
+    let (mut prepared, mut last) = (Vec::new(), LastFolder::default());
+    for (path, entry) in batch {
+        prepared.push(Partial::open(destination.clone(), path, entry, &mut last));
+        if prepared.last().is_some_and(Result::is_err) {
+            break;
+        }
+    }
+    prepared
+}
+
+/// Every folder that holds a name from `inventory`, or lies on the way to one.
+fn folders_of(inventory: &Inventory) -> Vec<SharePath> {
+    let mut folders = BTreeSet::from([SharePath::root()]);
+    for path in inventory.files.iter().map(|(path, _)| path).chain(&inventory.folders) {
+        let mut above = path.parent();
+        while let Some(folder) = above.filter(|folder| !folders.contains(folder)) {
+            above = folder.parent();
+            folders.insert(folder);
+        }
+    }
+    folders.into_iter().collect()
+}
+
+/// Runs `sync` on every item, on enough threads for the disk to join their syncs. The results are
+/// in no order.
+async fn sync_all<T: Send + 'static, R: Send + 'static>(
+    items: Vec<T>,
+    sync: impl Fn(T) -> R + Clone + Send + 'static,
+) -> Result<Vec<R>, Refusal> {
+    let threads = items.len().min(knob("COUNTDOWN_TRY_SYNCS", 32));
+    let items = Arc::new(Mutex::new(items.into_iter()));
+    let work = (0..threads).map(|_| {
+        let (items, sync) = (items.clone(), sync.clone());
+        spawn_blocking(move || std::iter::from_fn(|| items.lock().next()).map(sync).collect())
+    });
+    let done: Vec<Vec<R>> = try_join_all(work).await.map_err(interrupted)?;
+    Ok(done.into_iter().flatten().collect())
 }
 
 /// Runs of files that are worth waking a thread for.

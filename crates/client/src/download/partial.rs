@@ -4,7 +4,7 @@
 //! never synced. A later run trusts a block only if it still has its listed hash, so a kill or a
 //! power cut costs just the blocks that it really lost.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, TryLockError};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, unlinkat};
 use rustix::io::Errno;
 
-use super::destination::{Destination, open_in};
+use super::destination::{Destination, LastFolder, open_in};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
@@ -43,6 +43,9 @@ pub(super) struct Partial {
     blank: AtomicBool,
 }
 
+/// A file that is verified and on disk.
+pub(super) struct Sealed(Arc<Partial>);
+
 /// What became of a block.
 pub(super) struct Written {
     /// The blocks written by this run, up to this one.
@@ -58,8 +61,9 @@ impl Partial {
         destination: Destination,
         path: SharePath,
         entry: FileEntry,
+        last: &mut LastFolder,
     ) -> Result<(Self, Vec<u64>), Refusal> {
-        let (folder, stem) = (destination.folder_of(&path)?, destination.working_name(&path));
+        let (folder, stem) = (destination.folder_of(&path, last)?, destination.working_name(&path));
         let failed = |error| destination.refusal(&path, error);
         let create = |kind| {
             open_in(&folder, &format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
@@ -71,7 +75,8 @@ impl Partial {
             return Err(Refusal::Unavailable(busy));
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
-        let blank = AtomicBool::new(data.metadata().map_err(failed)?.len() == 0);
+        let found = data.metadata().map_err(failed)?;
+        let blank = AtomicBool::new(found.len() == 0);
         let (resumed, missing, written, synced) = (false, 0, 0.into(), Mutex::new(Ok(0)));
         let mut file = Self {
             path,
@@ -87,7 +92,7 @@ impl Partial {
             synced,
             blank,
         };
-        let missing = file.prepare().map_err(|error| file.refusal(error))?;
+        let missing = file.prepare(&found).map_err(|error| file.refusal(error))?;
         file.resumed = (missing.len() as u64) < entry.size.div_ceil(BLOCK_BYTES);
         file.missing = missing.len();
         Ok((file, missing))
@@ -110,32 +115,26 @@ impl Partial {
         if synced.clone()? < count {
             let written = self.written.load(Ordering::Acquire);
             *synced = self.data.sync_data().map(|()| written).map_err(|error| self.refusal(error));
-            if self.entry.size > self.destination.most_cached {
+            if self.entry.size > self.destination.max_cached {
                 fadvise(&self.data, 0, None, Advice::DontNeed).ok();
             }
         }
         synced.clone().map(drop)
     }
 
-    /// Gives the complete file its name. The sync comes first, or a crash could leave the name on
-    /// blocks that never reached the disk.
-    pub fn finish(&self) -> Result<(), Refusal> {
+    /// Checks and syncs the complete file. Only then may it be named, or a crash could leave the
+    /// name on blocks that never reached the disk.
+    pub fn seal(self: Arc<Self>) -> Result<Sealed, Refusal> {
         // The list is only the word of whoever could write here, so the file's own hash decides.
-        let sound = !self.resumed || self.list.is_none() || self.is_whole()?;
-        if sound {
-            if self.entry.size > 0 {
-                self.sync(usize::MAX)?;
-            }
-            self.destination.name(&self.folder, &format!("{}.part", self.stem), &self.path)?;
-            self.blank.store(false, Ordering::Relaxed);
-        }
-        if self.list.is_some() {
+        if self.resumed && self.list.is_some() && !self.is_whole()? {
             self.remove("blocks");
+            let altered = format!("the partial copy of `{}` was altered; try again", self.path);
+            return Err(Refusal::LocalFault(altered));
         }
-        sound.then_some(()).ok_or_else(|| {
-            let path = &self.path;
-            Refusal::LocalFault(format!("the partial copy of `{path}` was altered; try again"))
-        })
+        if self.entry.size > 0 {
+            self.sync(usize::MAX)?;
+        }
+        Ok(Sealed(self))
     }
 
     fn is_whole(&self) -> Result<bool, Refusal> {
@@ -144,13 +143,12 @@ impl Partial {
         Ok(found.map_err(|error| self.refusal(error))? == self.entry)
     }
 
-    fn prepare(&self) -> io::Result<Vec<u64>> {
+    fn prepare(&self, found: &Metadata) -> io::Result<Vec<u64>> {
         let blocks = self.entry.size.div_ceil(BLOCK_BYTES);
-        let found = self.data.metadata()?.len();
         // First, as it also bounds the memory that a size made up by the owner can claim.
-        if let Err(error) = reserve(&self.data, self.entry.size) {
+        if let Err(error) = reserve(&self.data, found, self.entry.size) {
             // A failed reservation keeps what it got, which would leave the disk quite full.
-            self.data.set_len(found).ok();
+            self.data.set_len(found.len()).ok();
             return Err(error);
         }
         let mut listed = vec![0; (blocks * HASH_BYTES) as usize];
@@ -158,7 +156,7 @@ impl Partial {
             None => listed.copy_from_slice(&self.entry.hash.0[..(blocks * HASH_BYTES) as usize]),
             Some(list) => read_or_start_list(list, &mut listed)?,
         }
-        if found != self.entry.size {
+        if found.len() != self.entry.size {
             return Ok((0..blocks).collect());
         }
         let if_missing = |block: &mut Vec<u8>, (index, listed): (usize, &[u8; 32])| {
@@ -192,6 +190,19 @@ impl Partial {
     }
 }
 
+impl Sealed {
+    /// Gives the file its name.
+    pub fn name(self) -> Result<(), Refusal> {
+        let file = self.0;
+        file.destination.name(&file.folder, &format!("{}.part", file.stem), &file.path)?;
+        file.blank.store(false, Ordering::Relaxed);
+        if file.list.is_some() {
+            file.remove("blocks");
+        }
+        Ok(())
+    }
+}
+
 /// Files are prepared ahead of their turn. One whose turn never came gives its room back.
 impl Drop for Partial {
     fn drop(&mut self) {
@@ -212,18 +223,27 @@ fn read_or_start_list(list: &File, hashes: &mut [u8]) -> io::Result<()> {
     list.write_all_at(&[LIST_HEADER, hashes].concat(), 0)
 }
 
-fn reserve(file: &File, size: u64) -> io::Result<()> {
-    let disk = fstatvfs(file)?;
-    let needed = size.saturating_sub(file.metadata()?.blocks() * 512);
+/// Makes `file`, which is as `found` describes it, `size` bytes long, with room for all of them.
+fn reserve(file: &File, found: &Metadata, size: u64) -> io::Result<()> {
+    let needed = size.saturating_sub(found.blocks() * 512);
     // Some file systems report no size at all, and others cannot reserve.
-    if disk.f_blocks > 0 && needed > disk.f_bfree.saturating_mul(disk.f_frsize) {
-        return Err(io::ErrorKind::StorageFull.into());
+    let check_room = || match fstatvfs(file)? {
+        disk if disk.f_blocks > 0 && needed > disk.f_bfree.saturating_mul(disk.f_frsize) => {
+            Err(io::Error::from(io::ErrorKind::StorageFull))
+        }
+        _ => Ok(()),
+    };
+    // A large reservation that fails would fill the disk for a moment.
+    if needed > BLOCK_BYTES {
+        check_room()?;
     }
     if size > 0 {
         match fallocate(file, FallocateFlags::empty(), 0, size) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => {}
+            Ok(()) if found.len() <= size => return Ok(()),
+            Ok(()) => {}
+            Err(Errno::OPNOTSUPP) => check_room()?,
             Err(error) => return Err(error.into()),
         }
     }
-    file.set_len(size)
+    if found.len() == size { Ok(()) } else { file.set_len(size) }
 }
