@@ -22,8 +22,9 @@ use crate::cache::interrupted;
 use crate::{BLOCK_BYTES, Capability};
 
 /// Complete files that may be waiting for the disk. Each holds up to three descriptors.
-static MAX_UNNAMED: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| super::knob("COUNTDOWN_TRY_UNNAMED", 256));
+const MAX_UNNAMED: usize = 128;
+/// Half of those, so that the next group gathers while one is finished.
+const MAX_GROUP: usize = MAX_UNNAMED / 2;
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
 const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
@@ -111,7 +112,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         while let Some(joined) = self.tasks.try_join_next() {
             self.settle(joined);
         }
-        while (self.free.is_empty() || self.unnamed >= *MAX_UNNAMED)
+        while (self.free.is_empty() || self.unnamed >= MAX_UNNAMED)
             && let Some(joined) = self.tasks.join_next().await
         {
             self.settle(joined);
@@ -131,7 +132,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
 
     fn start_next_group(&mut self) {
         if self.groups == 0 && !self.next_group.is_empty() {
-            let size = self.next_group.len().min(*MAX_UNNAMED / 2);
+            let size = self.next_group.len().min(MAX_GROUP);
             let group = self.next_group.drain(..size).collect();
             self.start_group(group);
         }

@@ -27,9 +27,10 @@ use crate::{Capability, Inventory};
 
 /// Batches of files or folders that are examined or made at once.
 const BATCHES_AT_ONCE: usize = 8;
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
+/// Batches of working files that are made ahead of their turn. More would fight over their folder.
+const BATCHES_AHEAD: usize = 2;
+/// A disk whose syncs take 5 ms can then take 12,800 files a second.
+const SYNCS_AT_ONCE: usize = 64;
 const BATCH_BLOCKS: u64 = 64;
 const BATCH_FOLDERS: usize = 64;
 /// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
@@ -175,7 +176,7 @@ impl Capability {
                 let destination = destination.clone();
                 blocking(move || Ok(prepare(&destination, batch)))
             })
-            .buffered(knob("COUNTDOWN_TRY_PREPARED", 2));
+            .buffered(BATCHES_AHEAD);
         let hand_out = async {
             while let Some(batch) = prepared.try_next().await? {
                 for file in batch {
@@ -271,7 +272,7 @@ async fn sync_all<T: Send + 'static, R: Send + 'static>(
     items: Vec<T>,
     sync: impl Fn(T) -> R + Clone + Send + 'static,
 ) -> Result<Vec<R>, Refusal> {
-    let threads = items.len().min(knob("COUNTDOWN_TRY_SYNCS", 32));
+    let threads = items.len().min(SYNCS_AT_ONCE);
     let items = Arc::new(Mutex::new(items.into_iter()));
     let work = (0..threads).map(|_| {
         let (items, sync) = (items.clone(), sync.clone());
