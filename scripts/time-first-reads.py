@@ -4,8 +4,8 @@
     cargo build --release --bins && cargo build --release -p countdown-client --example time-reads
     "$(scripts/python-env)/python" scripts/time-first-reads.py target/release/countdown
 
-Each shot is on one peer only. A reader that is already running turns to one shot after another: its
-first file there needs a connection and a refill, and its second shows the cost of the interface alone.
+Each shot is on one peer only. A reader that is already running turns to one shot after another.
+Its first file there needs a connection and a refill, and its second shows what the interface costs.
 The four readers take turns at every shot, each under its own capability. Every answer is checked.
 """
 

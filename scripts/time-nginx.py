@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Times one nginx worker on files that are not in the page cache, as `bench serve --cold` times a peer.
+"""Times one nginx worker on cold files, as `countdown-lab bench serve --cold` times a peer.
 
     scripts/time-nginx.py FOLDER --size 4096 --server-core 0 --cores 1-7 [--threads 32]
 
-FOLDER gets 2,048 files of 2 MiB, which later runs reuse. wrk reads random aligned ranges of them over
-TLS 1.3 on 256 connections. It needs nginx, openssl, taskset and wrk.
+FOLDER gets 2,048 files of 2 MiB, which later runs reuse. wrk reads random aligned ranges of them
+over TLS 1.3 on 256 connections. It needs nginx, openssl, taskset and wrk.
 """
 
 import argparse
@@ -25,7 +25,8 @@ http {{
   output_buffers 1 {buffer}; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .;
   scgi_temp_path .; uwsgi_temp_path .;
   server {{
-    listen 127.0.0.1:{port} ssl backlog=1024; root files; ssl_certificate cert; ssl_certificate_key key;
+    listen 127.0.0.1:{port} ssl backlog=1024; root files;
+    ssl_certificate cert; ssl_certificate_key key;
     ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   }}
 }}"""

@@ -7,7 +7,8 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, TypeVar
 
 from countdown._device import Device
-from countdown._gateway import BROKEN, GATEWAYS, Reply, lost
+from countdown._gateway import GATEWAYS, Reply, lost
+from countdown._http import BROKEN
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -66,10 +67,9 @@ class _Ranges(io.RawIOBase):
         self._position = self._run_start = start
         self._reply: Reply | None = None
         self._owner = os.getpid()
-        response = self._ask(end).response
-        extent = response.headers.get("Content-Range")
-        self.size = int(extent.rpartition("/")[2]) if extent else response.length or 0
-        if "ETag" not in response.headers:
+        headers = self._ask(end).connection.headers
+        self.size = int(headers.get("content-range", headers["content-length"]).rpartition("/")[2])
+        if "etag" not in headers:
             self._hang_up()
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
 
@@ -93,7 +93,7 @@ class _Ranges(io.RawIOBase):
         return position
 
     def readinto(self, buffer: "WriteableBuffer", /) -> int:
-        view = memoryview(buffer)
+        view = memoryview(buffer).cast("B")
         if self._position >= self.size or not view.nbytes:
             return 0
         # A reply ends with its range, or early at a refusal. Asking again tells which. The second
@@ -135,7 +135,7 @@ class _Ranges(io.RawIOBase):
         if self._reply is None or self._owner != os.getpid():
             return 0
         try:
-            count = self._reply.response.readinto(view)
+            count = self._reply.connection.readinto(view)
         except BROKEN:
             self._hang_up()
             return 0

@@ -1,7 +1,6 @@
 """The gateway processes of this interpreter: one for each capability, shared by all threads."""
 
 import errno
-import http.client
 import json
 import os
 import subprocess
@@ -14,40 +13,38 @@ from urllib.parse import quote, urlsplit
 
 from countdown._device import Device
 from countdown._errors import UnavailableError, cannot_run, refusal
+from countdown._http import BROKEN, Connection
 
 # Past this many, the gateway that was used least recently is stopped. It restarts on demand.
 MAX_GATEWAYS = 32
 MAX_IDLE_CONNECTIONS = 16
-# The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
-SILENCE_SECONDS = 120
-# Any other OSError, such as having no descriptor left, is a fault of this machine.
-BROKEN = (ConnectionError, TimeoutError, http.client.HTTPException)
 
 
 class Reply:
-    """A gateway's answer, whose body is still to be read."""
+    """A gateway's answer, whose body is still to be read from ``connection``."""
 
-    def __init__(self, gateway: "Gateway", connection: http.client.HTTPConnection) -> None:
+    def __init__(self, gateway: "Gateway", connection: Connection) -> None:
         self._gateway = gateway
-        self._connection = connection
-        self.response = connection.getresponse()
+        self.connection = connection
 
     def read(self) -> bytes:
         """The whole body. Closes the reply."""
+        body = rest = memoryview(bytearray(self.connection.unread))
         try:
-            return self.response.read()
+            while rest:
+                rest = rest[self.connection.readinto(rest) :]
         except BROKEN as error:
             raise lost(error) from error
         finally:
             self.close()
+        return bytes(body)
 
     def close(self) -> None:
         """Keeps the connection if the body was read. Otherwise hangs up, which stops the cost."""
-        if self.response.length == 0 and self._gateway.owned():
-            self.response.close()
-            self._gateway.keep(self._connection)
+        if self.connection.unread == 0 and self._gateway.owned():
+            self._gateway.keep(self.connection)
         else:
-            self._connection.close()
+            self.connection.close()
 
 
 class Gateway:
@@ -55,30 +52,33 @@ class Gateway:
 
     def __init__(self, device: Device, cap: str) -> None:
         self._owner = os.getpid()
-        self._idle: list[http.client.HTTPConnection] = []
-        self._started: Future[tuple[subprocess.Popen[bytes], str]] = Future()
+        self._idle: list[Connection] = []
+        self._started: Future[tuple[subprocess.Popen[bytes], str, int, str]] = Future()
         command = device.command("gateway", "--", cap)
         self._parent_thread = threading.Thread(
             target=self._run_process, args=[command], daemon=True
         )
         self._parent_thread.start()
 
-    def get(self, target: str, headers: dict[str, str]) -> Reply:
+    def get(self, target: str, span: str | None) -> Reply:
         """Sends one request, once the process listens. Raises why it could not start."""
-        url = urlsplit(self._started.result()[1])
+        _, host, port, prefix = self._started.result()
+        connection = None
         try:
-            connection = self._idle.pop()
-        except IndexError:
-            connection = http.client.HTTPConnection(url.netloc, timeout=SILENCE_SECONDS)
-        try:
-            connection.request("GET", url.path + target, headers=headers)
-            return Reply(self, connection)
-        except BROKEN as error:
-            connection.close()
+            with suppress(IndexError):
+                connection = self._idle.pop()
+            connection = connection or Connection(host, port)
+            connection.get(prefix + target, span)
+        except BaseException as error:
+            if connection is not None:
+                connection.close()
+            if not isinstance(error, BROKEN):
+                raise
             self.stop()
             raise lost(error) from error
+        return Reply(self, connection)
 
-    def keep(self, connection: http.client.HTTPConnection) -> None:
+    def keep(self, connection: Connection) -> None:
         """Takes back a connection that has no reply pending."""
         if len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(connection)
@@ -111,7 +111,8 @@ class Gateway:
                 first = process.stdout.readline()
                 if not first.startswith(b'{"url"'):
                     raise refusal(first + process.stdout.read())
-                self._started.set_result((process, json.loads(first)["url"]))
+                url = urlsplit(json.loads(first)["url"])
+                self._started.set_result((process, url.hostname, url.port, url.path))
                 deque(process.stdout, maxlen=0)
         except Exception as error:
             self._started.set_exception(error)
@@ -129,9 +130,8 @@ class Gateways:
         cap, _, inside = path.partition("/")
         if not cap:
             raise ValueError("a path starts with a capability's id: countdown://CAP/path")
-        headers = {"Range": f"bytes={span}"} if span else {}
-        reply = self._running_for(device, cap).get(quote(inside) + query, headers)
-        if reply.response.status not in (200, 206, 416):
+        reply = self._running_for(device, cap).get(quote(inside) + query, span)
+        if reply.connection.status not in (200, 206, 416):
             raise refusal(reply.read())
         return reply
 

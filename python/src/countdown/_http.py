@@ -1,0 +1,55 @@
+"""The little HTTP that the local gateway needs: GET, and replies that state their length.
+
+``http.client`` parses headers as e-mail, which takes longer than the gateway takes to answer.
+"""
+
+import socket
+
+# The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
+SILENCE_SECONDS = 120
+HEAD_BYTES = 16 << 10
+# Any other OSError, such as having no descriptor left, is a fault of this machine.
+BROKEN = (ConnectionError, TimeoutError)
+
+
+class Connection:
+    """One connection, and the latest reply on it. Header names are in lower case."""
+
+    def __init__(self, host: str, port: int) -> None:
+        self._socket = socket.create_connection((host, port), SILENCE_SECONDS)
+        self._host = host
+        # The start of the body, which arrived with the headers.
+        self._early = memoryview(b"")
+        self.status = 0
+        self.headers: dict[str, str] = {}
+        self.unread = 0
+
+    def get(self, target: str, span: str | None) -> None:
+        """Asks for ``target``, which must be quoted, and waits for the headers."""
+        ranged = f"Range: bytes={span}\r\n" if span else ""
+        request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}\r\n"
+        self._socket.sendall(request.encode("ascii"))
+        received = b""
+        while (end := received.find(b"\r\n\r\n")) < 0:
+            if not (more := self._socket.recv(HEAD_BYTES)):
+                raise ConnectionResetError("no reply")
+            received += more
+        status, *lines = received[:end].decode("latin-1").lower().split("\r\n")
+        self.status = int(status.split()[1])
+        self.headers = dict(line.partition(": ")[::2] for line in lines)
+        self.unread = int(self.headers["content-length"])
+        self._early = memoryview(received)[end + 4 :]
+
+    def readinto(self, buffer: memoryview) -> int:
+        """Reads some of the body, or nothing at its end. A body that is cut short raises."""
+        count = min(len(buffer), self.unread)
+        if self._early:
+            count = min(count, len(self._early))
+            buffer[:count], self._early = self._early[:count], self._early[count:]
+        elif count and not (count := self._socket.recv_into(buffer, count)):
+            raise ConnectionResetError("a reply was cut short")
+        self.unread -= count
+        return count
+
+    def close(self) -> None:
+        self._socket.close()
