@@ -54,7 +54,7 @@ impl Mount {
     /// Mounts at `point`. Needs a tokio runtime.
     pub fn new(blocks: BlockReader, point: &MountPoint, readers: Readers) -> io::Result<Self> {
         let mut config = Config::default();
-        config.n_threads = Some(std::env::var("COUNTDOWN_TRY").map_or(THREADS, |n| n.parse().unwrap()));
+        config.n_threads = Some(THREADS);
         config.acl = if readers == Readers::Owner { SessionACL::Owner } else { SessionACL::All };
         config.mount_options = vec![
             MountOption::RO,
