@@ -402,10 +402,8 @@ def library(bench):
         bench.figures[f"{label}, ms"].append(float(milliseconds))
 
 
-SUITES = {
-    f.__name__: f
-    for f in [transfer, small, disk, tools, share, mirror, million, sparse, ledger, archive, library]
-}
+ALL = [transfer, small, disk, tools, share, mirror, million, sparse, ledger, archive, library]
+SUITES = {suite.__name__: suite for suite in ALL}
 
 
 def main():

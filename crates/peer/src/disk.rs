@@ -1,20 +1,19 @@
 //! Answers that have to wait for a disk.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use countdown_content::{Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, yield_now};
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-static RETRIES: LazyLock<usize> = LazyLock::new(|| knob("COUNTDOWN_TRY_RETRIES", 0));
-static THREADS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(knob("COUNTDOWN_TRY_THREADS", 512)));
+/// One for the file's stored tree, one for its bytes, and one to spare.
+const RETRIES: usize = 3;
 
+/// Answers an operation that would have blocked, without holding up other reads.
+///
+/// The attempt that failed has set the disk to work. On a busy peer the bytes are often there once
+/// the other connections have had a turn, and a thread would cost as much as the rest of the read.
 pub async fn answer(
     source: Arc<dyn Source>,
     terms: &Terms,
@@ -24,15 +23,8 @@ pub async fn answer(
         let mut body = Vec::new();
         source.answer(terms, &operation, wait, &mut body).map(|()| body)
     };
-    for _ in 0..*RETRIES {
+    for _ in 0..RETRIES {
         yield_now().await;
-        match attempt(terms, Wait::No) {
-            Err(Unserved::WouldBlock) => {}
-            answered => return answered,
-        }
-    }
-    let _thread = THREADS.acquire().await;
-    if *RETRIES > 0 {
         match attempt(terms, Wait::No) {
             Err(Unserved::WouldBlock) => {}
             answered => return answered,

@@ -26,6 +26,8 @@ use crate::{Shared, disk};
 const FLUSH_BYTES: usize = 512 << 10;
 /// After sending this much, a connection lets the others on its thread go first.
 const TURN_BYTES: usize = 1 << 20;
+/// A read that misses the page cache takes about as much processor time as sending this.
+const COLD_READ_BYTES: usize = 256 << 10;
 const LONGEST_SHORT_READ: u32 = 64 << 10;
 /// A holder that takes no reply for this long is cut off, which frees its units.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
@@ -109,7 +111,8 @@ impl Session {
             while let Some((request, taken)) = self.ready.pop_front() {
                 self.answer(request, taken)?;
                 let long_next = self.ready.front().is_some_and(|(next, _)| next.is_long());
-                if long_next || self.connection.writer.pending() >= FLUSH_BYTES {
+                let turn_over = self.sent_this_turn >= TURN_BYTES;
+                if long_next || turn_over || self.connection.writer.pending() >= FLUSH_BYTES {
                     self.flush().await?;
                 }
             }
@@ -221,6 +224,7 @@ impl Session {
     /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
     fn load(&mut self, Request { id, operation }: Request, unit: Unit) {
         self.loading += 1;
+        self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
             let body = disk::answer(shared.source.clone(), unit.terms(), operation).await;
