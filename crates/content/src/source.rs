@@ -41,6 +41,10 @@ pub enum Unserved {
     /// Only after [`Wait::No`]. Ask again with [`Wait::Yes`], on a thread that may block.
     #[error("the answer would have to wait for a disk")]
     WouldBlock,
+    /// Only after [`Wait::No`]. The bytes were not in the page cache, and may be on their way. Ask
+    /// again soon, or as after [`Self::WouldBlock`].
+    #[error("the answer is being read from a disk")]
+    Loading,
     #[error(transparent)]
     Refused(#[from] Refusal),
 }

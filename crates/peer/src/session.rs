@@ -197,8 +197,8 @@ impl Session {
         let source = &self.shared.source;
         let body = |out: &mut _| source.answer(unit.terms(), &request.operation, Wait::No, out);
         match self.connection.writer.push_with(&FromPeer::Served { id }, body) {
-            Ok(Err(Unserved::WouldBlock)) => {
-                self.load(request, unit);
+            Ok(Err(first @ (Unserved::WouldBlock | Unserved::Loading))) => {
+                self.load(request, unit, first);
                 Ok(())
             }
             queued => self.conclude(id, unit, queued.map(|inner| inner.map_err(refusal_of))),
@@ -222,12 +222,12 @@ impl Session {
     }
 
     /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
-    fn load(&mut self, Request { id, operation }: Request, unit: Unit) {
+    fn load(&mut self, Request { id, operation }: Request, unit: Unit, first: Unserved) {
         self.loading += 1;
         self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
-            let body = disk::answer(shared.source.clone(), unit.terms(), operation).await;
+            let body = disk::answer(shared.source.clone(), unit.terms(), operation, first).await;
             let body = body.map_err(refusal_of);
             let undelivered = mailbox.send(Mail::Loaded { id, unit, body }).err();
             if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
@@ -296,6 +296,8 @@ fn within_limits(operation: &Operation, in_flight: usize) -> Result<(), Refusal>
 fn refusal_of(unserved: Unserved) -> Refusal {
     match unserved {
         Unserved::Refused(refusal) => refusal,
-        Unserved::WouldBlock => Refusal::Unavailable("the peer's disk is busy; try later".into()),
+        Unserved::WouldBlock | Unserved::Loading => {
+            Refusal::Unavailable("the peer's disk is busy; try later".into())
+        }
     }
 }

@@ -92,6 +92,7 @@ impl OpenFile {
         let buffers = &mut [IoSliceMut::new(buffer)];
         match rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) {
             Ok(read) if read == length => Ok(()),
+            Ok(_) | Err(Errno::AGAIN) => Err(Unserved::Loading.into()),
             // Whatever went wrong, the read that may wait finds out.
             _ => Err(Unserved::WouldBlock.into()),
         }

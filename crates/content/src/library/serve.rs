@@ -55,8 +55,10 @@ impl Source for Library {
         }
         let key = Key { library: self.serial, share: terms.share, root: terms.root };
         let admitted = Admitted::new(terms, operation)?;
-        if wait == Wait::No && answer_again(key, &admitted, out).is_some() {
-            return Ok(());
+        if wait == Wait::No
+            && let Some(answered) = answer_again(key, &admitted, out)
+        {
+            return answered;
         }
         let answered = self.version(key, wait).and_then(|version| {
             let read =
@@ -135,10 +137,14 @@ impl Library {
 
 /// The usual read: of a file that is open, by a holder who knows its entry. It needs no manifest.
 /// Anything else, and any fault, is left to the full path.
-fn answer_again(key: Key, admitted: &Admitted, out: &mut Vec<u8>) -> Option<()> {
+fn answer_again(key: Key, admitted: &Admitted, out: &mut Vec<u8>) -> Option<Result<(), Unserved>> {
     let (path, offset, length) = admitted.bare_read()?;
     let file = FILES.get(&(key, path.clone()))?;
-    file.read_again(&Blocks::touched_by(file.entry(), offset, length)?, out).ok()
+    match file.read_again(&Blocks::touched_by(file.entry(), offset, length)?, out) {
+        Ok(()) => Some(Ok(())),
+        Err(Fault::Unserved(Unserved::Loading)) => Some(Err(Unserved::Loading)),
+        Err(_) => None,
+    }
 }
 
 impl Drop for Library {
