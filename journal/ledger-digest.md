@@ -34,5 +34,5 @@ A replica stops only when a majority agrees on another digest. If both sides of 
 would take a second with it. The outvoted process stays up, because a supervisor would restart one that exits, and it
 would answer again. It does not wipe its own disk, as that destroys the evidence and spends the group's one empty disk.
 
-Being outvoted is not stored. A replica asks for a comparison when it starts, so one that is restarted unmended answers
-for a few seconds.
+At first being outvoted was not stored, and a replica that was restarted unmended answered until the next comparison.
+It is now a register in the data folder. That makes the advised repair, deleting the folder, also what clears it.

@@ -45,10 +45,7 @@ that counts a removed member among its voters.
   in a group of 3 at the first removal.
 - It counts from the acknowledgment, not from the request. A removal that is logged and never commits is one of the cases.
 - A dead member comes back if its removal is not acknowledged in time, since a group may rightly wait for it.
-- A majority of the founders is never removed. With only one founder kept, 2 of 1,000 seeds stopped for good, with no
-  promise broken. That founder came back with an old home, which named only removed members, so it refused the present
-  ones. Another member had rebooted and waited for its answer. `grantor add` would tell it the members, but first asks
-  a majority for the roster. **This is open.** Once it is mended, `removable_member` should keep only one founder.
+- One founder is never removed. Removing all the others showed [a stall](lost-member.md).
 
 Three stale homes are past the limit, so that case is a story in `stories.rs` and no fault of the storm.
 
