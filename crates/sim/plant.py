@@ -47,18 +47,19 @@ BUGS = {
         (
             "ledger/src/allocator/grants.rs",
             "let allowance = policy::allow(ask);",
-            "let ask = if BUG { Ask { window: ask.held.min(WINDOW - credit), ..ask } } else { ask };"
+            "let ask = if BUG { Ask { window: ask.held, ..ask } } else { ask };"
             " let allowance = policy::allow(ask);",
         ),
+        (
+            "ledger/src/allocator/grants.rs",
+            "WINDOW - ask.window - credit",
+            "if BUG { WINDOW } else { WINDOW - ask.window - credit }",
+        ),
+        ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
             "ledger/src/counts.rs",
             "let room = WINDOW - self[leaf].counts.window;",
             "let room = if BUG { WINDOW } else { WINDOW - self[leaf].counts.window };",
-        ),
-        (
-            "ledger/src/allocator/policy.rs",
-            "((WINDOW - others) * 3 / 4)",
-            "let others = if BUG { 0 } else { others }; ((WINDOW - others) * 3 / 4)",
         ),
         ("ledger/src/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
     ],

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use countdown_model::refill::{Batch, Epoch, Notice};
 use countdown_model::{CapId, DeviceId, RunId};
 
-use crate::net::PeerRun;
+use crate::net::{HostId, PeerRun};
 
 #[derive(Default)]
 pub struct Advances {
@@ -19,6 +19,8 @@ pub struct Advances {
     witnesses: BTreeMap<(RunId, Epoch), Witness>,
     /// The epochs in which each run is known to have been in the log.
     logged: BTreeSet<(DeviceId, Epoch, RunId)>,
+    /// The epoch of the last batch from each host.
+    heard: BTreeMap<HostId, Epoch>,
 }
 
 struct Witness {
@@ -30,6 +32,7 @@ struct Witness {
 
 impl Advances {
     pub fn on_batch(&mut self, device: DeviceId, process: PeerRun, batch: &Batch) {
+        self.heard.insert(process.0, batch.epoch);
         let (key, last_batch) = ((batch.run, batch.epoch), batch.sequence);
         let asks = batch.reports.iter().filter(|it| batch.near && it.want > it.totals.granted);
         if asks.clone().next().is_some() || self.witnesses.contains_key(&key) {
@@ -44,6 +47,11 @@ impl Advances {
         }
         let earlier = (notice.run, 0)..(notice.run, notice.epoch);
         self.witnesses.extract_if(earlier, |_, it| it.last_batch < notice.logged).for_each(drop);
+    }
+
+    /// The epoch that the peer on `host` last spoke in.
+    pub fn epoch_of(&self, host: HostId) -> Epoch {
+        self.heard.get(&host).copied().unwrap_or(0)
     }
 
     /// In how many epochs the credit of `leaf` may have been forfeited.

@@ -18,8 +18,6 @@ use crate::net::Trouble;
 use crate::world::World;
 
 const MAX_FAULT_MS: u64 = 2_000;
-/// Long enough for the other grantors to replace a silent leader.
-const ELECTION_MS: u64 = 300;
 const USUAL_DISK: Duration = Duration::from_millis(1);
 
 /// The kinds of fault.
@@ -214,7 +212,7 @@ impl Storm {
             Fault::Membership => self.change_members(world)?,
             Fault::DeadMember => self.replace_dead_member(world)?,
             Fault::AmbushedChange => self.ambush_a_change(world)?,
-            Fault::StrandedLeader => self.strand_leader(world, until + ELECTION_MS)?,
+            Fault::StrandedLeader => self.strand_leader(world, until)?,
             Fault::RemovedReturns => self.bring_back_removed(world, until)?,
         }
         Some(())

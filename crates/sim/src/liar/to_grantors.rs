@@ -16,8 +16,12 @@ use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
 
 use super::{Liar, VISIT_LIMIT, push_raw};
+use crate::{Verdict, ensure};
 
 const ABSURD: [u64; 6] = [65, 1 << 32, 1 << 62, (1 << 62) + 1, u64::MAX - 1, u64::MAX];
+
+/// The liar never asks for units on this line. It only claims to have been given some.
+const INVENTED_LINE: LineId = 1 << 40;
 
 /// What the liar knows of its own run.
 #[derive(Default)]
@@ -57,7 +61,9 @@ impl Liar {
             link.writer.flush().await?;
             let listen = async {
                 loop {
-                    run.hear(link.reader.message().await?);
+                    let message = link.reader.message().await?;
+                    self.holders.checker.lock().record(check_invented_line(&message));
+                    run.hear(message);
                 }
             };
             timeout(self.dice.wait(gap), listen).await.unwrap_or(io::Result::Ok(()))?;
@@ -148,13 +154,23 @@ impl Liar {
         }
     }
 
-    /// Claims the credit of busy leaves on new lines, with a made-up seal.
+    /// Claims the credit of busy leaves with a made-up seal, and asks what has come of that.
     fn invent_claim(&self, batch: &mut Batch) {
-        let (line, before) = (self.dice.any(), LineTotals::default());
+        let (line, before) = (INVENTED_LINE, LineTotals::default());
         let all = |report: &Report| LineAdvance { cap: report.cap, line, before, units: 48 };
         let (sequence, lines) = (batch.sequence + 1, batch.reports.iter().map(all).collect());
         self.count("lies: advances invented");
         batch.claims.insert(0, Advance { sequence, lines, seal: [self.dice.any() as u8; 16] });
+        let ask = |it: &Report| Report {
+            cap: it.cap,
+            line,
+            totals: before,
+            need: 0,
+            want: 0,
+            reader: None,
+        };
+        let asks: Vec<_> = batch.reports.iter().map(ask).collect();
+        batch.reports.extend(asks);
     }
 
     fn forge_report(&self, run: &mut Run, report: &mut Report) {
@@ -210,6 +226,14 @@ impl Liar {
         };
         self.count(lie);
     }
+}
+
+fn check_invented_line(message: &FromGrantor) -> Verdict {
+    let FromGrantor::Notice { notice, .. } = message else { return Ok(()) };
+    for update in notice.updates.iter().filter(|update| update.line == INVENTED_LINE) {
+        ensure!(update.granted == 0, "an advance that the liar invented was booked: {update:?}");
+    }
+    Ok(())
 }
 
 impl Run {
