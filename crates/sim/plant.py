@@ -55,6 +55,11 @@ BUGS = {
             "WINDOW - ask.window - credit",
             "if BUG { WINDOW } else { WINDOW - ask.window - credit }",
         ),
+        (
+            "ledger/src/allocator/policy.rs",
+            "fn max_held(others: u64) -> u64 {",
+            "fn max_held(others: u64) -> u64 { let others = if BUG { 0 } else { others };",
+        ),
         ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
             "ledger/src/counts.rs",

@@ -54,6 +54,12 @@ impl Advances {
         self.heard.get(&host).copied().unwrap_or(0)
     }
 
+    /// The newest run on `host` that has asked for advances and may have to claim them.
+    pub fn witness_on(&self, host: HostId) -> Option<RunId> {
+        let mut newest_first = self.witnesses.iter().rev();
+        newest_first.find(|(_, it)| it.process.0 == host).map(|((run, _), _)| *run)
+    }
+
     /// In how many epochs the credit of `leaf` may have been forfeited.
     pub fn losses(&self, leaf: CapId, ended: &BTreeSet<PeerRun>) -> u64 {
         let epochs = self.leaves.range((leaf, 0)..(leaf, self.epoch)).map(|(_, epoch)| *epoch);

@@ -11,16 +11,19 @@ use crate::world::World;
 const ELECTION_MS: u64 = 400;
 
 impl Storm {
-    /// Now and then it first restarts a peer, whose new run the leader has yet to enrol.
+    /// Now and then it first restarts a peer, and strikes before the new run's enrolment commits.
     pub(super) fn strand_leader(&mut self, world: &mut World, until: u64) -> Option<()> {
         let lasts = until - world.now + ELECTION_MS;
-        if !world.dice.one_in(4) {
+        if !world.dice.one_in(3) {
             return self.cut_off_leader(world, lasts);
         }
         let peer = victim(world, |it| it.is_serving() && it.copy_of().is_none())?;
         kill(world, peer, true, world.now);
+        let host = world.machines[peer].host;
+        let witness = move |world: &World| world.checker.lock().advances.witness_on(host);
+        let before = witness(world);
         self.when(
-            move |world| world.machines[peer].is_serving(),
+            move |world| witness(world) > before,
             move |storm, world| storm.cut_off_leader(world, lasts),
         );
         Some(())
