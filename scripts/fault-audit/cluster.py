@@ -92,6 +92,12 @@ class Node:
             self.process = None
             self.cluster.note("kill", node=self.name)
 
+    def terminate(self):
+        self.process.terminate()
+        until(f"{self.name} to stop", lambda: self.process.poll() is not None)
+        self.process = None
+        self.cluster.note("terminate", node=self.name)
+
     def power_off(self):
         self.kill()
         shutil.rmtree(self.runtime, ignore_errors=True)

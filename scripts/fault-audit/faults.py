@@ -115,6 +115,17 @@ class Round:
         self.load.revoke()
 
     @kind
+    def peers_stop_cleanly_as_the_leader_falls(self):
+        self.load.rush(self.load.counted[:1] + self.load.doomed[-2:])
+        self.cluster.cut(([self.leader.ip], ips(self.followers)))
+        with ThreadPoolExecutor() as pool:
+            stopping = pool.map(Node.terminate, self.some_peers)
+            self.wait(0.1)
+            self.stop([self.leader])
+            self.load.revoke()
+            list(stopping)
+
+    @kind
     def leader_dies_with_every_peer(self):
         self.stop([self.leader, *self.peers], [Node.kill])
         for peer in self.peers:

@@ -180,7 +180,7 @@ def figures(record):
     waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
     own_counts = [view for _, view in record.views() if not view["pooled"]]
     faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
-    faults += ["add", "remove", "move", "rot"]
+    faults += ["add", "remove", "move", "rot", "terminate"]
     return {
         "served": len(record.served),
         "refused": dict(
