@@ -31,9 +31,14 @@ impl<'a> Reducer<'a> {
         let mut spells: BTreeMap<u32, Spell> = BTreeMap::new();
         for (agent, read) in scheduled {
             let earlier = spells.remove(&agent);
-            let judged = read.scheduled >= plan.warmup && !read.found_count_dry(last_served);
-            let end = judged.then(|| self.end_in_reach(fate, agent, read)).flatten();
-            let Some(end) = end else { continue };
+            if read.scheduled < plan.warmup || read.found_count_dry(last_served) {
+                continue;
+            }
+            let Some(end) = self.end_in_reach(fate, agent, read) else {
+                let back = self.back_in_reach(fate, agent, read);
+                back.inspect(|back| self.note_stall(*back, read.ended));
+                continue;
+            };
             let refused = self.miss(read).is_some_and(|miss| miss != Miss::Late);
             let late = end.saturating_sub(read.scheduled) >= LATE;
             self.totals.add(Count::InReach, 1);
@@ -49,9 +54,7 @@ impl<'a> Reducer<'a> {
                 (spell.stuck, leaf.stuck) = (true, true);
             }
             // The read that ends a spell adds only its own wait, as the agent may have been idle.
-            let from = if refused { spell.from } else { read.scheduled };
-            let longest = &mut self.bin(from).longest_stall;
-            *longest = end.saturating_sub(from).max(*longest);
+            self.note_stall(if refused { spell.from } else { read.scheduled }, end);
             spells.extend(refused.then_some((agent, spell)));
         }
     }
@@ -59,14 +62,34 @@ impl<'a> Reducer<'a> {
     /// How much of a read's wait to judge: all of it, or else up to `give_up_ms` or [`LATE`], if it
     /// was entitled for that long. A later fault does not excuse a read that was already late.
     fn end_in_reach(&self, fate: Fate, agent: u32, read: &'a Read) -> Option<Micros> {
-        let (reader, end) = (self.plan.agents[agent as usize].device, self.end(read));
+        let end = self.end(read);
         let cut_short = [self.plan.give_up, LATE].map(|limit| read.scheduled + limit.max(LATE));
-        [end].into_iter().chain(cut_short.into_iter().filter(|at| *at < end)).find(|end| {
-            let span = self.span(read.scheduled, *end);
-            self.has_right(fate, agent, read, span)
-                && self.world.runs(reader, span)
-                && self.has_peer(reader, read, span)
-        })
+        let mut ends = [end].into_iter().chain(cut_short.into_iter().filter(|at| *at < end));
+        ends.find(|end| self.is_in_reach(fate, agent, read, self.span(read.scheduled, *end)))
+    }
+
+    /// For a read that began in an outage and outlasted it: when the outage ended.
+    fn back_in_reach(&self, fate: Fate, agent: u32, read: &'a Read) -> Option<Micros> {
+        let holds_from = |from| self.is_in_reach(fate, agent, read, self.span(from, read.ended));
+        let (mut out, mut back) = (read.scheduled, read.ended);
+        (out < back && holds_from(back)).then_some(())?;
+        while back - out > 1 {
+            let middle = out.midpoint(back);
+            if holds_from(middle) { back = middle } else { out = middle }
+        }
+        Some(back)
+    }
+
+    fn is_in_reach(&self, fate: Fate, agent: u32, read: &'a Read, span: Span) -> bool {
+        let reader = self.plan.agents[agent as usize].device;
+        self.has_right(fate, agent, read, span)
+            && self.world.runs(reader, span)
+            && self.has_peer(reader, read, span)
+    }
+
+    fn note_stall(&mut self, from: Micros, to: Micros) {
+        let longest = &mut self.bin(from).longest_stall;
+        *longest = to.saturating_sub(from).max(*longest);
     }
 
     /// Whether the grantors may have been unable to get units back from one of `peers`.

@@ -64,6 +64,17 @@ fn a_later_outage_does_not_excuse_a_read_that_was_already_late() {
 }
 
 #[test]
+fn a_read_that_outlasts_an_outage_stalls_from_its_end() {
+    let mut run = with_target("stall_ms = 250");
+    run.fault(FaultKind::Pause, &[Grantor(0), Grantor(1)], (7, 8));
+    run.spoil((7, 8), |_| true, Answer::NoMajority);
+    kept(&mut run, 7_500 * MS, 7_600 * MS).for_each(|read| read.ended = 8_300 * MS);
+    let report = run.report();
+    assert_eq!(report.figures.faults[0].longest_stall_ms.round(), 300.0);
+    assert_eq!(report.checks[&Check::Targets], Verdict::Fail);
+}
+
+#[test]
 fn a_full_window_counts_as_stuck_only_while_one_of_its_peers_is_silent() {
     let mut run = with_target("stuck_window_pct = 0.5");
     run.fault(FaultKind::Pause, &[Device(0)], (6, 8));
