@@ -11,6 +11,7 @@ use countdown_model::{DeviceId, Position, Refusal, RunId, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::caps::WARMED_TOGETHER;
 use crate::lines::LineKey;
 use crate::table::Slot;
 
@@ -92,6 +93,16 @@ pub struct Effects {
     pub dismissed: Vec<(RunId, ShareId)>,
 }
 
+impl Step {
+    /// The leaf of a step that refills are made of.
+    fn leaf(&self) -> Option<Slot> {
+        match self {
+            Self::Settle { line, .. } | Self::Grant { line, .. } => Some(line.leaf),
+            _ => None,
+        }
+    }
+}
+
 impl Ledger {
     /// Whether `steps` are the next of the present epoch. Others must be left out.
     pub fn is_next(&self, steps: &Steps) -> bool {
@@ -106,10 +117,15 @@ impl Ledger {
         }
         self.last_entry = steps.serial;
         let (mut rest, mut effects) = (&steps.encoded[..], Effects::default());
+        let mut next = Vec::new();
         while !rest.is_empty() {
-            let step;
-            (step, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-            self.apply(&step, &mut effects);
+            while !rest.is_empty() && next.len() < WARMED_TOGETHER {
+                let step;
+                (step, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                next.push(step);
+            }
+            self.caps.warm(next.iter().filter_map(Step::leaf));
+            next.drain(..).for_each(|step| self.apply(&step, &mut effects));
         }
         Ok(())
     }

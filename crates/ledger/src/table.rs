@@ -1,9 +1,10 @@
 //! Arrays in copy-on-write pages: indexing costs no search, and a clone costs one pointer a page.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+// The standard `Arc` pays an atomic exchange for each write, to keep out weak references.
+use triomphe::Arc;
 
 const PAGE: usize = 256;
 const SLOT_BITS: u32 = 26;

@@ -1,6 +1,5 @@
 //! Answering one run's batch.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use countdown_model::limits::LINES_HELD;
@@ -10,14 +9,13 @@ use countdown_model::{DeviceId, RunId, ShareId};
 use super::Allocator;
 use super::outbox::Out;
 use super::parking::Wish;
+use crate::caps::WARMED_TOGETHER;
 use crate::lines::{LineKey, MAX_TOTAL};
 use crate::steps::Step;
 use crate::table::{Found, Slot};
 
 /// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
 const LINES_PER_RUN: usize = 8;
-/// Leaves whose records fit the first-level cache together.
-const WARMED_TOGETHER: usize = 32;
 
 /// The run whose batch is being answered, and the answer so far.
 struct Reporter {
@@ -72,7 +70,8 @@ impl Allocator {
         let first_entry = self.outbox.serial();
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
-            self.warm(reports);
+            let caps = &self.ledger.caps;
+            caps.warm(reports.iter().filter_map(|report| caps.slot(report.cap).ok()));
             reports.iter().for_each(|report| self.report(&mut reporter, report));
         }
         // A successor takes a logged sequence to mean that all of that batch's advance is logged.
@@ -109,17 +108,6 @@ impl Allocator {
                 if let Found::At(leaf) = self.ledger.caps.find(cap) {
                     self.log(&Step::Claim { line: LineKey { leaf, run, id }, before, units });
                 }
-            }
-        }
-    }
-
-    /// Reads the records of the reports' leaves. Changing one is a chain of cache misses between
-    /// atomic operations. Here nothing comes in between, so the misses overlap.
-    fn warm(&self, reports: &[Report]) {
-        for report in reports {
-            if let Found::At(leaf) = self.ledger.caps.find(report.cap) {
-                let cap = &self.ledger.caps[leaf];
-                black_box((cap.units(), cap.holder, cap.lines().first().map(|line| line.totals)));
             }
         }
     }
