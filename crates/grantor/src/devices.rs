@@ -17,10 +17,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::access::Required;
 use crate::node::Node;
-use crate::office::Outbox;
+use crate::office::{Coalescer, Outbox};
 use crate::replica::Replica;
 
-/// With more calls or bytes of calls than this unanswered, the connection is not read.
+/// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
 const OPEN_CALLS: usize = 512;
 const OPEN_BYTES: usize = 1 << 20;
 /// With more than this unsent, nothing more is taken on.
@@ -116,12 +116,18 @@ impl Session<'_> {
             return Ok(refusal);
         }
         let (mut rare, mut received) = (self.rare_events(), reader.received());
-        let (mut calls, mut call_bytes) = (FuturesUnordered::new(), 0);
-        let mut watching = false;
+        let (mut calls, mut open_bytes) = (FuturesUnordered::new(), 0);
+        // Batches that wait for room in the office, and the turn of the first.
+        let (mut waiting, mut turn) = (VecDeque::<(Batch, Bytes)>::new(), FuturesUnordered::new());
+        let (mut coalescer, mut deferred, mut near) = (Coalescer::default(), 0, false);
+        let (office, mut watching) = (&replica.core.office, false);
         loop {
             let unsent = writer.pending();
             let can_send = unsent < UNSENT_BYTES;
-            let can_take = calls.len() < OPEN_CALLS && call_bytes < OPEN_BYTES;
+            let can_take = calls.len() + waiting.len() < OPEN_CALLS && open_bytes < OPEN_BYTES;
+            if turn.is_empty() && !waiting.is_empty() {
+                turn.push(office.turn());
+            }
             tokio::select! {
                 biased;
                 Some(event) = rare.next() => match event {
@@ -144,12 +150,26 @@ impl Session<'_> {
                         }
                     }
                 },
-                Some(notice) = notices.recv(), if can_send => writer.push(&notice)?,
+                Some(message) = notices.recv(), if can_send => {
+                    writer.push(&message)?;
+                    // Only one waits, so the answer to a probe always leaves.
+                    if let FromGrantor::Notice { notice, .. } = &message
+                        && coalescer.may_wait(notice, near)
+                        && unsent == 0
+                    {
+                        deferred = writer.pending();
+                    }
+                }
                 Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
-                    call_bytes -= bytes;
+                    open_bytes -= bytes;
                     reply(writer, id, position, result)?;
                 }
-                flushed = writer.flush(), if unsent > 0 => flushed?,
+                Some(_turn) = turn.next(), if !turn.is_empty() => {
+                    if let Some((batch, frame)) = waiting.pop_front() {
+                        open_bytes -= frame.len();
+                        self.refill(&batch, frame);
+                    }
+                }
                 frame = reader.frame(), if can_send && can_take => {
                     if frame.is_err() {
                         // Closing thousands of connections in a row would hold up refills.
@@ -167,20 +187,34 @@ impl Session<'_> {
                         Ok(ToGrantor::Detach) => {
                             // The peer reports every line again where it has gone.
                             self.detach();
+                            open_bytes -= waiting.drain(..).map(|(_, it)| it.len()).sum::<usize>();
+                            turn.clear();
                         }
                         Ok(ToGrantor::Call { id, call }) => {
                             let bytes = frame.len();
-                            call_bytes += bytes;
+                            open_bytes += bytes;
                             let answer = replica.answer(device, call, bytes);
                             calls.push(answer.map(move |answer| (id, bytes, answer)));
                         }
                         Ok(ToGrantor::Refill(batch)) => {
-                            if let Err(refusal) = self.refill(&batch, frame).await {
+                            if let Err(refusal) = self.attach(batch.run).await {
                                 return Ok(refusal);
+                            }
+                            near = batch.near;
+                            if waiting.is_empty() && office.has_room() {
+                                self.refill(&batch, frame);
+                            } else {
+                                open_bytes += frame.len();
+                                waiting.push_back((batch, frame));
                             }
                         }
                         Err(refusal) => return Ok(refusal),
                     }
+                }
+                // Last, so that all that has arrived is answered in one write.
+                flushed = writer.flush(), if unsent > deferred => {
+                    flushed?;
+                    deferred = 0;
                 }
             }
         }
@@ -201,30 +235,35 @@ impl Session<'_> {
         }
     }
 
-    /// Answers a batch as the leader, or relays it to the leader. With no leader it is dropped, and
-    /// the peer is told to report again when there is one.
-    async fn refill(&mut self, batch: &Batch, frame: Bytes) -> Result<(), Refusal> {
+    /// Has the notices of `run` sent to this connection.
+    async fn attach(&mut self, run: RunId) -> Result<(), Refusal> {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
         // Once a batch has been let through, the device is known for good.
         if self.runs.is_empty() {
             replica.while_in_majority(replica.admit(device, Required::Known)).await?;
         }
-        if !self.runs.contains(&batch.run) {
-            office.attached.attach(device, batch.run, &self.outbox);
-            self.runs.push_back(batch.run);
+        if !self.runs.contains(&run) {
+            office.attached.attach(device, run, &self.outbox);
+            self.runs.push_back(run);
             if self.runs.len() > RUNS_PER_CONNECTION
                 && let Some(oldest) = self.runs.pop_front()
             {
                 office.attached.detach(device, oldest, &self.outbox);
             }
         }
+        Ok(())
+    }
+
+    /// Answers a batch as the leader, or relays it to the leader. With no leader it is dropped, and
+    /// the peer is told to report again when there is one.
+    fn refill(&self, batch: &Batch, frame: Bytes) {
+        let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
         if !office.refill(device, batch, None)
             && let Some(leader) = replica.leader.borrow().map(|leader| leader.device)
             && leader != replica.members.me()
         {
             office.batches.push(leader, device, batch.run, frame);
         }
-        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@
 //! of thread. The only queue is the allocator's open entry, which [`Office::next_entry`] empties.
 
 mod attached;
+mod coalesce;
 mod pace;
 mod relay;
 
@@ -17,17 +18,19 @@ use countdown_model::refill::{Batch, Notice};
 use countdown_model::{DeviceId, Position, Refusal, RunId};
 use countdown_wire::decode;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::stats::Counters;
 use attached::Attached;
 pub use attached::Outbox;
+pub use coalesce::Coalescer;
 use pace::Pace;
 use relay::Relay;
 pub use relay::Relayed;
 
-/// With this much uncommitted, commands wait. With eight times as much, batches are dropped.
+/// Commands may have this much uncommitted, and so may batches. Neither can keep the other out, and
+/// a revocation never has more than both to wait for.
 const UNCOMMITTED_BYTES: usize = 2 << 20;
 
 /// A command's result, and the position of its entry.
@@ -43,6 +46,8 @@ pub struct Office {
     due: Notify,
     /// An entry has committed, or the holder has changed.
     progress: Notify,
+    /// Its one permit goes in turn to the batches that wait for room.
+    turns: Semaphore,
     clock: fn() -> u64,
     counters: Arc<Counters>,
 }
@@ -62,17 +67,38 @@ struct Term {
     /// That of its latest committed entry.
     position: Position,
     pace: Pace,
-    /// Commands' results, by the serial of the entry that they wait for.
-    results: VecDeque<(u64, Result<Done, Refusal>, oneshot::Sender<Executed>)>,
+    /// The serial of the last entry that has gone to the log.
+    sent: u64,
+    /// Uncommitted commands, oldest first, and the sum of their bytes.
+    commands: VecDeque<Uncommitted>,
+    command_bytes: usize,
     /// The follower that each run is connected to, unless it is connected here.
     via: BTreeMap<(RunId, DeviceId), DeviceId>,
     out: Vec<(DeviceId, Notice)>,
 }
 
+/// A command that has been applied, and waits for the entry `serial` to commit.
+struct Uncommitted {
+    serial: u64,
+    bytes: usize,
+    result: Result<Done, Refusal>,
+    reply: oneshot::Sender<Executed>,
+}
+
 impl Office {
     pub fn new(clock: fn() -> u64, counters: Arc<Counters>) -> Self {
         let (attached, batches, notices, holder, due, progress) = Default::default();
-        Self { attached, batches, notices, holder, due, progress, clock, counters }
+        Self {
+            attached,
+            batches,
+            notices,
+            holder,
+            due,
+            progress,
+            turns: Semaphore::new(1),
+            clock,
+            counters,
+        }
     }
 
     /// Takes office once the epoch that is about to be proposed with `token` is applied.
@@ -89,8 +115,8 @@ impl Office {
     pub fn on_epoch(&self, token: u64, ledger: &Ledger) {
         if matches!(*self.holder.lock(), Holder::Candidate(own) if own == token) {
             let (allocator, position) = (Allocator::new(ledger.clone()), ledger.epoch());
-            let (pace, results, via, out) = Default::default();
-            let term = Term { allocator, position, pace, results, via, out };
+            let (pace, sent, commands, command_bytes, via, out) = Default::default();
+            let term = Term { allocator, position, pace, sent, commands, command_bytes, via, out };
             self.hand_to(Holder::This(Box::new(term)));
         } else if matches!(*self.holder.lock(), Holder::This(_)) {
             self.resign();
@@ -105,21 +131,35 @@ impl Office {
             term.position = position;
             term.pace.on_commit(Instant::now());
             term.allocator.on_commit(&mut term.out);
-            while let Some((_, result, reply)) =
-                term.results.pop_front_if(|(serial, ..)| *serial <= steps.serial)
-            {
-                let _ = reply.send((position, result));
+            while let Some(command) = term.commands.pop_front_if(|it| it.serial <= steps.serial) {
+                term.command_bytes -= command.bytes;
+                let _ = command.reply.send((position, command.result));
             }
         });
         self.progress.notify_waiters();
+    }
+
+    /// Whether a batch may be taken in now, without waiting for [`Self::turn`].
+    pub fn has_room(&self) -> bool {
+        self.turns.available_permits() > 0 && self.takes_batches()
+    }
+
+    /// Waits until one more batch may be taken in, and holds back later ones until the drop.
+    pub async fn turn(&self) -> impl Sized {
+        let turn = self.turns.acquire().await;
+        self.until(|| self.takes_batches()).await;
+        turn
     }
 
     /// Answers a batch that came from the follower `via`, or directly. Returns whether this replica
     /// holds office.
     pub fn refill(&self, by: DeviceId, batch: &Batch, via: Option<DeviceId>) -> bool {
         let refill = |term: &mut Term| {
-            let has_room = term.allocator.uncommitted_bytes() < 8 * UNCOMMITTED_BYTES;
-            if has_room && term.allocator.refill(by, batch, &mut term.out) {
+            // A follower cannot be made to wait, so its peer has to repeat the batch.
+            if via.is_some() && !term.takes_batches() {
+                return;
+            }
+            if term.allocator.refill(by, batch, &mut term.out) {
                 match via {
                     Some(follower) => term.via.insert((batch.run, by), follower),
                     None => term.via.remove(&(batch.run, by)),
@@ -143,26 +183,23 @@ impl Office {
         (by, id, command): (DeviceId, RequestId, Command),
         position: impl Fn() -> Position,
     ) -> Option<Executed> {
-        loop {
-            let progress = self.progress.notified();
-            match &*self.holder.lock() {
-                Holder::Another => return None,
-                Holder::This(term) if term.allocator.uncommitted_bytes() < UNCOMMITTED_BYTES => {
-                    break;
-                }
-                _ => {}
-            }
-            progress.await;
-        }
+        self.until(|| match &*self.holder.lock() {
+            Holder::Another => true,
+            Holder::Candidate(_) => false,
+            Holder::This(term) => term.command_bytes < UNCOMMITTED_BYTES,
+        })
+        .await;
         let (reply, replied) = oneshot::channel();
         self.with_term(|term| {
             let request =
                 Request { position: position(), at_unix_ms: (self.clock)(), by, id, command };
+            let before = term.allocator.uncommitted_bytes();
             let (serial, result) = term.allocator.command(request, &mut term.out);
-            term.results.push_back((serial, result, reply));
-            term.pace.hurry();
+            let bytes = term.allocator.uncommitted_bytes() - before;
+            term.command_bytes += bytes;
+            term.commands.push_back(Uncommitted { serial, bytes, result, reply });
             self.counters.commands.add(1);
-        });
+        })?;
         replied.await.ok()
     }
 
@@ -198,7 +235,7 @@ impl Office {
                 Holder::This(term) => match term.due_at(now) {
                     Some(at) if at <= now => {
                         term.pace.on_send(now);
-                        return term.allocator.take_entry();
+                        return term.allocator.take_entry().inspect(|it| term.sent = it.serial);
                     }
                     due_at => due_at,
                 },
@@ -214,6 +251,19 @@ impl Office {
 
     pub fn parked(&self) -> usize {
         self.with_term(|term| term.allocator.parked()).unwrap_or(0)
+    }
+
+    /// A replica that holds no office takes any, since it keeps nothing.
+    fn takes_batches(&self) -> bool {
+        if let Holder::This(term) = &*self.holder.lock() { term.takes_batches() } else { true }
+    }
+
+    async fn until(&self, is_ready: impl Fn() -> bool) {
+        while let progress = self.progress.notified()
+            && !is_ready()
+        {
+            progress.await;
+        }
     }
 
     /// Runs `action`, and then sends what it has caused. The lock keeps each run's notices in order.
@@ -251,6 +301,11 @@ impl Office {
 
 impl Term {
     fn due_at(&self, now: Instant) -> Option<Instant> {
-        self.allocator.has_entry().then(|| self.pace.next_at(now))?
+        let command_waits = self.commands.back().is_some_and(|last| last.serial > self.sent);
+        self.allocator.has_entry().then(|| self.pace.next_at(now, command_waits))?
+    }
+
+    fn takes_batches(&self) -> bool {
+        self.allocator.uncommitted_bytes() - self.command_bytes < UNCOMMITTED_BYTES
     }
 }

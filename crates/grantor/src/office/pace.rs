@@ -17,27 +17,20 @@ pub struct Pace {
     /// When each uncommitted entry was sent.
     in_flight: VecDeque<Instant>,
     commit: RoundTrip,
-    /// A command waits.
-    hurried: bool,
 }
 
 impl Pace {
-    /// When the next entry may leave, unless that takes a commit.
-    pub fn next_at(&self, now: Instant) -> Option<Instant> {
+    /// When the next entry may leave, unless that takes a commit. It is `hurried` if a command waits.
+    pub fn next_at(&self, now: Instant, hurried: bool) -> Option<Instant> {
         match (self.in_flight.back(), self.in_flight.len()) {
             (None, _) => Some(now),
-            (_, count) if self.hurried => (count < SLOTS + SPARE_SLOTS).then_some(now),
+            (_, count) if hurried => (count < SLOTS + SPARE_SLOTS).then_some(now),
             (Some(last), count) => (count < SLOTS).then(|| *last + self.gap()),
         }
     }
 
-    pub fn hurry(&mut self) {
-        self.hurried = true;
-    }
-
     pub fn on_send(&mut self, now: Instant) {
         self.in_flight.push_back(now);
-        self.hurried = false;
     }
 
     pub fn on_commit(&mut self, now: Instant) {
@@ -52,7 +45,7 @@ impl Pace {
 impl Default for Pace {
     fn default() -> Self {
         let guess = Duration::from_millis(1);
-        Self { in_flight: VecDeque::new(), commit: RoundTrip::new(guess, guess), hurried: false }
+        Self { in_flight: VecDeque::new(), commit: RoundTrip::new(guess, guess) }
     }
 }
 
@@ -63,12 +56,11 @@ mod tests {
     #[test]
     fn commands_pass_refills_that_wait_for_a_slot() {
         let (mut pace, now) = (Pace::default(), Instant::now());
-        assert_eq!(pace.next_at(now), Some(now));
+        assert_eq!(pace.next_at(now, false), Some(now));
         pace.on_send(now);
-        assert!(pace.next_at(now) > Some(now));
+        assert!(pace.next_at(now, false) > Some(now));
         (1..SLOTS).for_each(|_| pace.on_send(now));
-        assert_eq!(pace.next_at(now), None);
-        pace.hurry();
-        assert_eq!(pace.next_at(now), Some(now));
+        assert_eq!(pace.next_at(now, false), None);
+        assert_eq!(pace.next_at(now, true), Some(now));
     }
 }
