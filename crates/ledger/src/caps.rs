@@ -1,6 +1,5 @@
 //! The forest of capabilities, and the ways to find one in it.
 
-use std::hint::black_box;
 use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
@@ -12,9 +11,6 @@ use crate::devices::DeviceRef;
 use crate::ids::Scramble;
 use crate::scopes::ScopeRef;
 use crate::table::{Found, Slot, Table};
-
-/// Leaves whose records fit the first-level cache together.
-pub const WARMED_TOGETHER: usize = 32;
 
 /// One capability.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -122,18 +118,6 @@ impl Caps {
 
     pub fn get(&self, slot: Slot) -> Option<&Cap> {
         self.table.get(slot)
-    }
-
-    /// Reads the records and lines of `leaves` into the processor's cache. Changing one is a chain
-    /// of misses. Here nothing comes in between, so the misses overlap.
-    pub fn warm(&self, leaves: impl Iterator<Item = Slot> + Clone) {
-        let caps = leaves.filter_map(|leaf| self.get(leaf));
-        for cap in caps.clone() {
-            black_box((cap.holder, cap.units().free, cap.subtree().served, cap.window()));
-        }
-        for line in caps.flat_map(Cap::lines) {
-            black_box((line.run, line.totals.served));
-        }
     }
 
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Cap)> {

@@ -11,8 +11,7 @@ use countdown_model::{DeviceId, Position, Refusal, RunId, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::caps::WARMED_TOGETHER;
-use crate::lines::LineKey;
+use crate::lines::{LineKey, WARMED_TOGETHER};
 use crate::table::Slot;
 
 /// The steps of one log entry. They count only if every earlier entry of their epoch came before.
@@ -124,7 +123,7 @@ impl Ledger {
                 (step, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
                 next.push(step);
             }
-            self.caps.warm(next.iter().filter_map(Step::leaf));
+            self.warm(next.iter().filter_map(Step::leaf));
             next.drain(..).for_each(|step| self.apply(&step, &mut effects));
         }
         Ok(())

@@ -155,9 +155,20 @@ impl<T> Index<u32> for Paged<T> {
 }
 
 impl<T: Clone> IndexMut<u32> for Paged<T> {
+    #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut Arc::make_mut(&mut self.0[index as usize / PAGE])[index as usize % PAGE]
+        let page = &mut self.0[index as usize / PAGE];
+        if !page.is_unique() {
+            unshare(page);
+        }
+        &mut Arc::get_mut(page).expect("no clone shares the page")[index as usize % PAGE]
     }
+}
+
+/// Kept out of line, so that an ordinary write is a few instructions.
+#[cold]
+fn unshare<T: Clone>(page: &mut Arc<Vec<T>>) {
+    Arc::make_mut(page);
 }
 
 impl<T> Index<Slot> for Table<T> {
@@ -169,6 +180,7 @@ impl<T> Index<Slot> for Table<T> {
 }
 
 impl<T: Clone> IndexMut<Slot> for Table<T> {
+    #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
         self.slots[slot].1.as_mut().expect("a slot in use")
     }

@@ -12,6 +12,7 @@ pub mod read;
 pub mod refill;
 
 mod backoff;
+mod encoding;
 mod ids;
 mod path;
 mod refusal;
@@ -19,6 +20,7 @@ mod round_trip;
 mod scope;
 
 pub use backoff::Backoff;
+pub use encoding::encode_into;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, Bytes, BytesMut};
-use countdown_model::{DeviceId, limits};
+use countdown_model::{DeviceId, encode_into, limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -152,8 +152,8 @@ impl FrameWriter {
         }
         let start = self.buffer.len();
         self.buffer.extend([0; HEADER_BYTES]);
-        let encoded = postcard::to_io(message, &mut self.buffer).map_err(io::Error::other);
-        let mut result = encoded.map(body);
+        let encoded = encode_into(&mut self.buffer, message).map_err(io::Error::other);
+        let mut result = encoded.map(|()| body(&mut self.buffer));
         let length = self.buffer.len() - start - HEADER_BYTES;
         if length > limits::FRAME_BYTES {
             result = Err(oversized());

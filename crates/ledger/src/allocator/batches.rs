@@ -9,8 +9,7 @@ use countdown_model::{DeviceId, RunId, ShareId};
 use super::Allocator;
 use super::outbox::Out;
 use super::parking::Wish;
-use crate::caps::WARMED_TOGETHER;
-use crate::lines::{LineKey, MAX_TOTAL};
+use crate::lines::{LineKey, MAX_TOTAL, WARMED_TOGETHER};
 use crate::steps::Step;
 use crate::table::{Found, Slot};
 
@@ -71,7 +70,7 @@ impl Allocator {
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
             let caps = &self.ledger.caps;
-            caps.warm(reports.iter().filter_map(|report| caps.slot(report.cap).ok()));
+            self.ledger.warm(reports.iter().filter_map(|report| caps.slot(report.cap).ok()));
             reports.iter().for_each(|report| self.report(&mut reporter, report));
         }
         // A successor takes a logged sequence to mean that all of that batch's advance is logged.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
-use countdown_model::{DeviceId, RunId};
+use countdown_model::{DeviceId, RunId, encode_into};
 use foldhash::fast::FixedState;
 
 use crate::query::{ANSWER_BYTES, encoded_size};
@@ -85,7 +85,7 @@ impl Outbox {
     pub fn push(&mut self, step: &Step) {
         let steps = &mut self.open().steps;
         let start = steps.len();
-        *steps = postcard::to_extend(step, std::mem::take(steps)).expect("a step encodes");
+        encode_into(steps, step).expect("a step encodes");
         let bytes = steps.len() - start;
         if start > 0 && steps.len() > ENTRY_BYTES {
             let steps = steps.split_off(start);
