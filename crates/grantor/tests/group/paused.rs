@@ -164,6 +164,49 @@ async fn a_ping_is_answered_while_batches_wait_for_the_disks() {
     assert_eq!(answers, sequences);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_batches_holds_up_no_revocation_and_loses_no_batch() {
+    const BATCHES: u64 = 100;
+    const REPORTS: u64 = 4_000;
+    const SYNC: Duration = Duration::from_millis(20);
+    let bed = Bed::new().await;
+    let (first, second) = (grant(&bed.group).await, grant(&bed.group).await);
+    let (mut asker, Connection { mut reader, mut writer, .. }) = bed.peer(0).await;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(SYNC));
+    let time_revocation = async |cap| {
+        let asked = Instant::now();
+        command(&bed.group, Command::Revoke { cap }).await;
+        asked.elapsed()
+    };
+    let alone = time_revocation(first).await;
+    let flood = async {
+        for start in (0..BATCHES).map(|number| 2 + number * REPORTS) {
+            let reports = (start..start + REPORTS).flat_map(|unit| asker.batch(unit).reports);
+            let batch = Batch { reports: reports.collect(), ..asker.batch(start) };
+            writer.send(&ToGrantor::Refill(batch)).await.unwrap();
+        }
+    };
+    let hear = async {
+        let mut granted = 1;
+        while granted <= BATCHES * REPORTS {
+            let FromGrantor::Notice { notice, .. } = reader.message().await.unwrap() else {
+                panic!("only notices are due");
+            };
+            for update in notice.updates {
+                granted += 1;
+                assert_eq!(update.granted, granted);
+            }
+        }
+    };
+    let revoke = async {
+        sleep(SYNC / 2).await;
+        time_revocation(second).await
+    };
+    let ((), (), in_flood) = tokio::join!(flood, hear, revoke);
+    // It may find one sync in progress.
+    assert!(in_flood <= 2 * alone, "{in_flood:?} against {alone:?}");
+}
+
 /// A peer at the leader has a logged refill after two round trips, if that waits for no other.
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_refills_takes_little_longer_than_one() {
