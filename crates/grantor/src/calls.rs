@@ -94,33 +94,18 @@ impl Replica {
         id: RequestId,
         command: Command,
     ) -> Result<Done, Refusal> {
-        let mut leaders = self.leader.subscribe();
-        let (position, result) = loop {
-            let leader = leaders.borrow_and_update().map(|leader| leader.device);
-            let attempt = async {
-                let (leader, command) = (leader?, command.clone());
-                if leader == self.members.me() {
-                    return self.execute_as_leader(by, id, command).await;
-                }
-                let request = Request::Command(by, id, command);
-                match self.members.call(leader, Channel::Control, request).await? {
-                    Response::Executed(position, result) => Some((position, result)),
-                    _ => None,
-                }
-            };
-            let attempt = async {
-                let executed = attempt.await;
-                if executed.is_none() {
-                    sleep(self.retry_pause()).await;
-                }
-                executed
-            };
-            tokio::select! {
-                biased;
-                executed = attempt => if let Some(executed) = executed { break executed },
-                _ = leaders.changed() => {}
+        let command = &command;
+        let execute = |leader| async move {
+            if leader == self.members.me() {
+                return self.execute_as_leader(by, id, command.clone()).await;
+            }
+            let request = Request::Command(by, id, command.clone());
+            match self.members.call(leader, Channel::Control, request).await? {
+                Response::Executed(position, result) => Some((position, result)),
+                _ => None,
             }
         };
+        let (position, result) = self.ask_leader(execute).await;
         // The device's next request here must see this one.
         let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
         result

@@ -2,32 +2,32 @@
 //!
 //! A leader sends a beacon at a fixed pace without awaiting an answer, so the gaps between beacons
 //! depend on neither distance nor disks. What does stretch them, such as a busy machine or lost
-//! packets, is learned from the longest recent gap.
+//! packets, is learned by the estimator that also times round trips.
 
 use std::time::Duration;
 
-use countdown_model::DeviceId;
+use countdown_model::{Backoff, DeviceId, RoundTrip};
 use tokio::time::Instant;
 
 pub const BEACON_EVERY: Duration = Duration::from_millis(15);
-const MIN_PATIENCE: Duration = Duration::from_millis(70);
-/// A longer gap was an outage, and says nothing about the next one.
-const MAX_HICCUP: Duration = Duration::from_millis(700);
-const HICCUP_HALF_LIFE: Duration = Duration::from_secs(5);
+pub const MIN_PATIENCE: Duration = Duration::from_millis(70);
 /// Outlasts an election, so that losing a leader sends no crowd of devices to other grantors.
 const MAJORITY_MEMORY: Duration = Duration::from_millis(700);
-const MIN_CAMPAIGN: Duration = Duration::from_millis(20);
-const MAX_DOUBLINGS: u64 = 6;
+/// What a campaign gets beyond its round trips and writes. It grows with each election that fails.
+const CAMPAIGN: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(1_280));
+/// Every long gap is sampled, but of the usual ones only one in this many. So patience rises at
+/// once, and falls over seconds.
+const BEACONS_PER_SAMPLE: u64 = 32;
 
 /// What one replica has heard from leaders.
 pub struct Detector {
     latest: Option<Beacon>,
-    /// The leader before that. If it turns out to be alive, this replica gave up on it too soon.
-    former: Option<Beacon>,
-    /// Whether the latest leader's connection has ended since its last beacon.
-    hung_up: bool,
-    hiccup: Duration,
-    hiccup_at: Instant,
+    beacons: u64,
+    gaps: RoundTrip,
+    /// Whether the latest leader has hung up, or a later term has begun, since its last beacon.
+    leader_is_gone: bool,
+    /// The term of the latest campaign, and its back-off.
+    campaign: (u64, Backoff),
     /// No campaign starts before this.
     hold_until: Instant,
 }
@@ -44,10 +44,10 @@ impl Detector {
     pub fn new(now: Instant) -> Self {
         Self {
             latest: None,
-            former: None,
-            hung_up: false,
-            hiccup: Duration::ZERO,
-            hiccup_at: now,
+            beacons: 0,
+            gaps: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
+            leader_is_gone: false,
+            campaign: (0, CAMPAIGN),
             hold_until: now + MIN_PATIENCE,
         }
     }
@@ -55,69 +55,68 @@ impl Detector {
     pub fn on_beacon(&mut self, now: Instant, from: DeviceId, term: u64) {
         match self.latest {
             Some(latest) if term < latest.term => return,
-            Some(latest) if term == latest.term => self.on_gap(now, now - latest.at),
-            latest => self.former = latest.filter(|_| !self.hung_up),
+            Some(latest) if !self.leader_is_gone => self.on_gap(now - latest.at),
+            _ => {}
         }
         self.latest = Some(Beacon { from, term, at: now });
-        (self.hung_up, self.hold_until) = (false, now);
+        (self.leader_is_gone, self.campaign, self.hold_until) = (false, (term, CAMPAIGN), now);
     }
 
-    /// Anything at all has come from a member.
-    pub fn on_contact(&mut self, now: Instant, from: DeviceId) {
-        if let Some(former) = self.former.take_if(|former| former.from == from) {
-            self.on_gap(now, now - former.at);
-        }
-    }
-
-    /// The connection that carried a member's beacons has ended, as when its process dies.
+    /// A member's last connection has ended, as when its process dies.
     pub fn on_hang_up(&mut self, from: DeviceId) {
-        self.hung_up |= self.latest.is_some_and(|latest| latest.from == from);
+        self.leader_is_gone |= self.leader() == Some(from);
     }
 
-    /// A campaign has begun, by this replica or with its vote. Allows it `cost`, which is what its
-    /// round trips and writes should take, doubled for each election that has failed already.
+    /// A candidate has begun `term`, which ends every earlier leader's, whoever wins.
+    pub fn on_candidate(&mut self, term: u64) {
+        self.leader_is_gone |= self.latest.is_some_and(|latest| latest.term < term);
+    }
+
+    /// A campaign for `term` has begun, by this replica or with its vote. `cost` is what its round
+    /// trips and writes should take. A pre-vote that fails uses up no term, so it is soon repeated.
     pub fn on_campaign(&mut self, now: Instant, term: u64, cost: Duration) {
-        let failed = self.latest.map_or(0, |latest| term.saturating_sub(latest.term + 1));
-        self.hold_until = now + cost + MIN_CAMPAIGN * (1 << failed.min(MAX_DOUBLINGS));
+        let (latest, backoff) = &mut self.campaign;
+        if term > *latest {
+            *latest = term;
+            backoff.next_delay();
+        }
+        self.hold_until = now + cost + backoff.current();
     }
 
     /// When to campaign, unless a beacon comes first.
-    pub fn campaign_at(&self, now: Instant) -> Instant {
+    pub fn campaign_at(&self) -> Instant {
         let Some(latest) = self.latest else { return self.hold_until };
-        let patience = if self.hung_up { Duration::ZERO } else { self.patience(now) };
+        let patience = if self.leader_is_gone { Duration::ZERO } else { self.gaps.silent_after() };
         self.hold_until.max(latest.at + patience)
     }
 
     /// Whether to refuse another replica's pre-vote.
     pub fn leader_seems_alive(&self, now: Instant) -> bool {
-        !self.hung_up && self.silence(now).is_some_and(|silence| silence < self.patience(now) / 2)
+        !self.leader_is_gone && self.has_beacon_within(now, self.gaps.silent_after() / 2)
     }
 
     /// Whether a leader with a majority has been heard lately.
     pub fn in_majority(&self, now: Instant) -> bool {
-        self.silence(now).is_some_and(|silence| silence < MAJORITY_MEMORY)
+        self.has_beacon_within(now, MAJORITY_MEMORY)
     }
 
     pub fn leader(&self) -> Option<DeviceId> {
         self.latest.map(|latest| latest.from)
     }
 
-    fn silence(&self, now: Instant) -> Option<Duration> {
-        self.latest.map(|latest| now - latest.at)
+    fn has_beacon_within(&self, now: Instant, limit: Duration) -> bool {
+        self.latest.is_some_and(|latest| now - latest.at < limit)
     }
 
-    fn patience(&self, now: Instant) -> Duration {
-        MIN_PATIENCE.max(2 * self.recent_hiccup(now))
-    }
-
-    fn on_gap(&mut self, now: Instant, gap: Duration) {
-        if gap <= MAX_HICCUP && gap > self.recent_hiccup(now) {
-            (self.hiccup, self.hiccup_at) = (gap, now);
+    fn on_gap(&mut self, gap: Duration) {
+        // A gap that outlasted the patience was a late leader or an outage. Taken at its length,
+        // each failure would slow the answer to the next.
+        let gap = if gap < self.gaps.silent_after() { gap } else { MIN_PATIENCE };
+        self.beacons += 1;
+        let is_long = gap > self.gaps.smoothed() + self.gaps.variation().max(BEACON_EVERY);
+        if is_long || self.beacons.is_multiple_of(BEACONS_PER_SAMPLE) {
+            self.gaps.sample(gap);
         }
-    }
-
-    fn recent_hiccup(&self, now: Instant) -> Duration {
-        self.hiccup.mul_f64(0.5_f64.powf((now - self.hiccup_at).div_duration_f64(HICCUP_HALF_LIFE)))
     }
 }
 
@@ -135,22 +134,31 @@ mod tests {
         (detector, move |ms| start + Duration::from_millis(ms))
     }
 
-    #[test]
-    fn a_hiccup_buys_patience_that_fades() {
-        let (mut detector, at) = following_a();
-        assert_eq!(detector.campaign_at(at(0)), at(70));
-        detector.on_beacon(at(200), A, 1);
-        assert_eq!(detector.campaign_at(at(200)), at(600));
-        detector.on_beacon(at(60_000), A, 1);
-        assert_eq!(detector.campaign_at(at(60_000)), at(60_070));
+    fn patience(detector: &Detector) -> u128 {
+        (detector.campaign_at() - detector.latest.unwrap().at).as_millis()
     }
 
     #[test]
-    fn replacing_a_leader_that_was_alive_buys_patience_too() {
+    fn a_long_gap_buys_patience_that_fades_over_seconds() {
         let (mut detector, at) = following_a();
-        detector.on_beacon(at(90), B, 2);
-        detector.on_contact(at(150), A);
-        assert_eq!(detector.campaign_at(at(150)), at(90 + 300));
+        assert_eq!(patience(&detector), 70);
+        let mut hear = |from: u64, until: u64| {
+            (from..until).step_by(15).for_each(|ms| detector.on_beacon(at(ms), A, 1));
+            patience(&detector)
+        };
+        assert!(hear(60, 61) > 100);
+        assert!(hear(160, 161) > 160);
+        assert!(hear(175, 1_200) > 100);
+        assert_eq!(hear(1_200, 6_000), 70);
+    }
+
+    #[test]
+    fn replacing_silent_leaders_buys_patience_but_never_a_quarter_of_a_second() {
+        let (mut detector, at) = following_a();
+        for term in 2..50 {
+            detector.on_beacon(at(300 * (term - 1)), B, term);
+            assert!((100..220).contains(&patience(&detector)), "{}", patience(&detector));
+        }
     }
 
     #[test]
@@ -160,13 +168,16 @@ mod tests {
         assert!(detector.leader_seems_alive(at(1)));
         detector.on_hang_up(A);
         assert!(!detector.leader_seems_alive(at(1)));
-        assert_eq!(detector.campaign_at(at(1)), at(0));
+        assert_eq!(detector.campaign_at(), at(0));
     }
 
     #[test]
-    fn failed_elections_back_off() {
+    fn failed_elections_back_off_and_failed_pre_votes_do_not() {
         let (mut detector, at) = following_a();
-        detector.on_campaign(at(1_000), 5, Duration::from_millis(300));
-        assert_eq!(detector.campaign_at(at(1_000)), at(1_000 + 300 + 160));
+        let allowed = [2, 2, 3, 4, 4].map(|term| {
+            detector.on_campaign(at(1_000), term, Duration::from_millis(300));
+            (detector.campaign_at() - at(1_300)).as_millis()
+        });
+        assert_eq!(allowed, [20, 20, 40, 80, 80]);
     }
 }

@@ -1,50 +1,35 @@
 //! Beacons and campaigns. Time decides only when to ask for votes; Raft decides who gets them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use countdown_model::DeviceId;
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
-use openraft::{Instant as _, TokioInstant};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::detector::BEACON_EVERY;
 use crate::members::Channel;
-use crate::members::protocol::Request;
+use crate::members::protocol::{Request, Response};
 use crate::raft::Types;
 use crate::replica::Replica;
 
-/// A leader that no majority has answered for this long falls silent, so that it can be replaced.
-const QUORUM_MEMORY: Duration = Duration::from_millis(800);
 /// How much later each replica campaigns than the one before it, beyond a round trip.
 const STAGGER: Duration = Duration::from_millis(12);
-/// After a stall of this process, beacons may be waiting unread in its sockets.
-const OWN_STALL: Duration = Duration::from_millis(10);
 
 impl Replica {
-    /// Sends beacons whenever this replica leads with a majority.
+    /// Sends beacons whenever this replica leads.
     pub async fn send_beacons(&self) {
         let mut leaders = self.leader.subscribe();
         loop {
             let leader = *leaders.borrow_and_update();
-            let beacons = async {
-                let Some(leader) = leader.filter(|leader| leader.device == self.members.me())
-                else {
-                    return std::future::pending().await;
-                };
-                let elected = Instant::now();
-                loop {
-                    let memory = QUORUM_MEMORY + self.election_cost();
-                    if self.quorum_silence().unwrap_or_else(|| elected.elapsed()) < memory {
-                        self.beacon(leader.term);
-                    }
-                    sleep(BEACON_EVERY).await;
-                }
-            };
+            let own = leader.filter(|leader| leader.device == self.members.me());
             tokio::select! {
                 biased;
                 _ = leaders.changed() => {}
-                () = beacons => {}
+                () = self.send_beacons_in(own.map_or(0, |own| own.term)), if own.is_some() => {}
             }
         }
     }
@@ -55,21 +40,20 @@ impl Replica {
         loop {
             let now = Instant::now();
             let stagger = self.stagger(spread);
-            let due = self.detector.lock().campaign_at(now) + stagger;
+            let due = self.detector.lock().campaign_at() + stagger;
             if now < due {
                 tokio::select! {
                     biased;
                     () = self.alarm.notified() => {}
-                    () = sleep_until(due) => if due.elapsed() > OWN_STALL {
-                        sleep(BEACON_EVERY).await;
-                    }
+                    // If this process was stalled, beacons may be waiting unread in its sockets.
+                    () = sleep_until(due) => sleep(due.elapsed().min(BEACON_EVERY)).await,
                 }
                 continue;
             }
+            self.allow_for_campaign(self.term() + 1);
             if self.lift_lease().await {
                 let _ = self.raft.trigger().elect(true).await;
             }
-            self.allow_for_campaign(self.term());
             spread = self.members.network.random();
         }
     }
@@ -87,7 +71,12 @@ impl Replica {
     pub async fn vote(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
         self.lift_lease().await;
         let term = request.vote.leader_id.term;
-        self.yield_to(term, self.raft.vote(request).await.ok()?)
+        let response = self.raft.vote(request).await.ok()?;
+        if !response.vote_granted {
+            self.detector.lock().on_candidate(term);
+            self.alarm.notify_one();
+        }
+        self.yield_to(term, response)
     }
 
     fn yield_to(&self, term: u64, response: VoteResponse<Types>) -> Option<VoteResponse<Types>> {
@@ -97,23 +86,52 @@ impl Replica {
         Some(response)
     }
 
-    fn beacon(&self, term: u64) {
-        self.detector.lock().on_beacon(Instant::now(), self.members.me(), term);
-        for member in self.members.others() {
-            if let Some(link) = self.members.link(member, Channel::Control) {
-                link.tell(Request::Beacon { term });
+    /// Answers a beacon. Returns whether this replica knows of no later term.
+    pub fn hear_beacon(&self, from: DeviceId, term: u64, has_majority: bool) -> bool {
+        let is_current = self.term() <= term;
+        if has_majority && is_current {
+            let mut detector = self.detector.lock();
+            let due = detector.campaign_at();
+            detector.on_beacon(Instant::now(), from, term);
+            if detector.campaign_at() < due {
+                self.alarm.notify_one();
             }
+        }
+        is_current
+    }
+
+    /// Each beacon says whether a majority still answers. If not, it keeps nobody from campaigning,
+    /// so a leader that can send but not hear is replaced.
+    async fn send_beacons_in(&self, term: u64) {
+        let (mut answers, mut declined) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            while let Some(Some((member, answer))) = answers.next().now_or_never() {
+                match answer {
+                    Some(Response::Done) => declined.remove(&member),
+                    _ => declined.insert(member),
+                };
+            }
+            let mut answering = BTreeSet::from([self.members.me()]);
+            let link = |member| Some((member, self.members.link(member, Channel::Control)?));
+            let links: Vec<_> = self.members.others().into_iter().filter_map(link).collect();
+            let heard = links.iter().filter(|(_, link)| link.round_trip().is_some());
+            answering.extend(heard.map(|(member, _)| *member).filter(|it| !declined.contains(it)));
+            let has_majority = self.is_majority(&answering);
+            self.hear_beacon(self.members.me(), term, has_majority);
+            for (member, link) in links.into_iter().filter(|(_, link)| link.has_room()) {
+                let answer = link.call(Request::Beacon { term, has_majority });
+                answers.push(answer.map(move |answer| (member, answer)));
+            }
+            sleep(BEACON_EVERY).await;
         }
     }
 
-    /// How long ago a majority last answered this leader, if one has yet.
-    fn quorum_silence(&self) -> Option<Duration> {
+    /// While the members change, it takes a majority of both the old and the new.
+    fn is_majority(&self, members: &BTreeSet<DeviceId>) -> bool {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
-        if metrics.membership_config.voter_ids().eq([self.members.me()]) {
-            return Some(Duration::ZERO);
-        }
-        metrics.last_quorum_acked.map(|acked| TokioInstant::now().saturating_duration_since(*acked))
+        let mut groups = metrics.membership_config.membership().get_joint_config().iter();
+        groups.all(|voters| 2 * voters.intersection(members).count() > voters.len())
     }
 
     /// Lets a follower vote and campaign now. Returns false on a leader.

@@ -9,8 +9,8 @@ use openraft::impls::ProgressResponder;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::entry::Proposal;
-use crate::members::Channel;
 use crate::members::protocol::Request;
+use crate::members::{Channel, RETRY};
 use crate::office::{Executed, Relayed};
 use crate::replica::Replica;
 
@@ -23,9 +23,12 @@ impl Replica {
         loop {
             let leader = leaders.borrow_and_update().map(|leader| leader.device);
             let term = async {
-                self.hold_office().await;
-                self.core.office.resign();
-                sleep(self.retry_pause()).await;
+                let mut retry = RETRY;
+                loop {
+                    self.hold_office().await;
+                    self.core.office.resign();
+                    sleep(retry.next_delay()).await;
+                }
             };
             tokio::select! {
                 biased;

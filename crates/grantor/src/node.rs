@@ -1,8 +1,10 @@
 //! What all tasks of one grantor share, in every phase of its life.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use countdown_model::DeviceId;
 use countdown_model::group::{ReplicaStatus, Role, Roster};
 use countdown_wire::Throttle;
 use parking_lot::Mutex;
@@ -28,6 +30,8 @@ pub struct Node {
     pub counters: Arc<Counters>,
     /// For closing the connections of devices that have hung up.
     pub departures: Throttle,
+    /// How many connections for calls each other grantor has open to this one.
+    pub callers: Mutex<BTreeMap<DeviceId, usize>>,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
@@ -70,6 +74,7 @@ impl Node {
             queries,
             counters: Arc::default(),
             departures: Throttle::default(),
+            callers: Mutex::default(),
             phase: watch::Sender::new(phase),
             joining: Default::default(),
         }

@@ -1,8 +1,7 @@
 //! Linearizable reads: all queries that wait share one ReadIndex round. No lease is trusted.
 
-use countdown_model::Position;
+use countdown_model::{DeviceId, Position};
 use openraft::{LinearizerOption, ReadPolicy};
-use tokio::time::sleep;
 
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
@@ -23,37 +22,25 @@ impl Replica {
     }
 
     pub async fn run_read_rounds(&self) {
-        let (mut asked, mut leaders) = (self.rounds.asked.subscribe(), self.leader.subscribe());
-        let mut last = 0;
+        let (mut asked, mut last) = (self.rounds.asked.subscribe(), 0);
         loop {
             let Ok(request) = asked.wait_for(|asked| *asked > last).await.map(|asked| *asked)
             else {
                 return;
             };
-            let leader = leaders.borrow_and_update().map(|leader| leader.device);
-            let round = async {
-                match leader? {
-                    leader if leader == self.members.me() => self.read_index().await,
-                    leader => {
-                        match self.members.call(leader, Channel::Control, Request::ReadIndex).await
-                        {
-                            Some(Response::Position(position)) => Some(position),
-                            _ => None,
-                        }
-                    }
-                }
-            };
-            tokio::select! {
-                biased;
-                _ = leaders.changed() => {}
-                position = round => match position {
-                    Some(position) => {
-                        last = request;
-                        self.rounds.answered.send_replace((request, position));
-                    }
-                    None => sleep(self.retry_pause()).await,
-                }
-            }
+            let position = self.ask_leader(|leader| self.read_index_at(leader)).await;
+            self.rounds.answered.send_replace((request, position));
+            last = request;
+        }
+    }
+
+    async fn read_index_at(&self, leader: DeviceId) -> Option<Position> {
+        if leader == self.members.me() {
+            return self.read_index().await;
+        }
+        match self.members.call(leader, Channel::Control, Request::ReadIndex).await? {
+            Response::Position(position) => Some(position),
+            _ => None,
         }
     }
 

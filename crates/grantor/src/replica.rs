@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use countdown_model::group::{ReplicaStatus, Role};
 use countdown_model::{DeviceId, Position};
@@ -11,11 +10,11 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
-use crate::members::Members;
+use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
 use crate::raft::log::{Log, load_state};
@@ -114,9 +113,30 @@ impl Replica {
         self.vouched.store(false, Relaxed);
     }
 
-    /// How long to wait before asking the leader again.
-    pub fn retry_pause(&self) -> Duration {
-        Duration::from_millis(if self.in_majority() { 5 } else { 50 })
+    /// Repeats `ask` until it is answered, and starts over at each change of leader.
+    pub async fn ask_leader<T, F>(&self, ask: impl Fn(DeviceId) -> F) -> T
+    where
+        F: Future<Output = Option<T>>,
+    {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = leaders.borrow_and_update().map(|leader| leader.device);
+            let until_answered = async {
+                let Some(leader) = leader else { return std::future::pending().await };
+                let mut retry = RETRY;
+                loop {
+                    match ask(leader).await {
+                        Some(answer) => return answer,
+                        None => sleep(retry.next_delay()).await,
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                answer = until_answered => return answer,
+                _ = leaders.changed() => {}
+            }
+        }
     }
 
     pub fn status(&self) -> ReplicaStatus {

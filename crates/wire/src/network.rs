@@ -1,6 +1,7 @@
 //! The seam between Countdown and its transport.
 
 use std::io;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use countdown_model::DeviceId;
@@ -43,6 +44,18 @@ pub enum Rank {
     Device,
     /// A device that is waiting at another listener too.
     Spare,
+}
+
+impl Rank {
+    /// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after
+    /// a second. Grantors try again this soon, on a further socket. So do peers, which are many.
+    pub fn connect_again_after(self) -> Option<Duration> {
+        match self {
+            Self::Grantor => Some(Duration::from_millis(40)),
+            Self::Peer => Some(Duration::from_millis(160)),
+            Self::Device | Self::Spare => None,
+        }
+    }
 }
 
 /// A listening address. Dropping it stops the listening.

@@ -1,26 +1,33 @@
 //! One standing connection to another grantor, shared by many calls.
+//!
+//! After a cut, TCP can take seconds to try an old connection again. So a new one is dialed beside a
+//! connection that has fallen silent, and whichever speaks first is kept.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::GroupId;
 use countdown_model::group::Endpoint;
-use countdown_wire::{Connection, Network};
+use countdown_model::{Backoff, GroupId, RoundTrip};
+use countdown_wire::{Connection, Liveness, Network, Step};
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::protocol::{self, Opening, Request, Response};
+use crate::detector::MIN_PATIENCE;
 
 const QUEUED_REQUESTS: usize = 256;
 const UNSENT_BYTES: usize = 1 << 20;
-const PING_EVERY: Duration = Duration::from_millis(250);
-/// Counted in pings rather than by the clock, so that a pause of this process ends no connection.
-const SILENT_PINGS: u32 = 12;
-const FIRST_REST: Duration = Duration::from_millis(10);
-const MAX_REST: Duration = Duration::from_millis(200);
+/// Keeps the round trip known on a link that has no work.
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// The delays between tries at reaching another grantor. The last is a small part of a failover.
+pub const RETRY: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(40));
+/// A ping and its deadline together take as long as a follower waits for a beacon.
+const MIN_SILENCE: Duration = MIN_PATIENCE.checked_div(2).unwrap();
 const PING_ID: u64 = 0;
 
 type Queued = (Request, Option<oneshot::Sender<Response>>);
@@ -30,24 +37,34 @@ type Queued = (Request, Option<oneshot::Sender<Response>>);
 #[derive(Clone)]
 pub struct Link {
     queue: mpsc::Sender<Queued>,
-    round_trips: Arc<Mutex<[Duration; 2]>>,
-    lost: Arc<Notify>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    round_trip: Mutex<Option<Duration>>,
+    lost: Notify,
 }
 
 struct Driver {
     queue: mpsc::Receiver<Queued>,
-    round_trips: Arc<Mutex<[Duration; 2]>>,
-    lost: Arc<Notify>,
+    shared: Arc<Shared>,
+    route: Route,
+}
+
+#[derive(Clone)]
+struct Route {
+    network: Arc<dyn Network>,
+    group: GroupId,
+    to: Endpoint,
 }
 
 impl Link {
     pub fn open(network: Arc<dyn Network>, group: GroupId, to: Endpoint) -> Self {
         let (queue, queued) = mpsc::channel(QUEUED_REQUESTS);
-        let link = Self { queue, round_trips: Arc::default(), lost: Arc::default() };
-        let (round_trips, lost) = (link.round_trips.clone(), link.lost.clone());
-        let driver = Driver { queue: queued, round_trips, lost };
-        tokio::spawn(driver.run(network, group, to));
-        link
+        let (shared, route) = (Arc::<Shared>::default(), Route { network, group, to });
+        tokio::spawn(Driver { queue: queued, shared: shared.clone(), route }.run());
+        Self { queue, shared }
     }
 
     /// Sends `request` at once, without waiting to be polled.
@@ -59,82 +76,134 @@ impl Link {
 
     /// Sends a request that has no response, unless others are still waiting to leave.
     pub fn tell(&self, request: Request) {
-        if self.queue.capacity() > QUEUED_REQUESTS / 2 {
+        if self.has_room() {
             let _ = self.queue.try_send((request, None));
         }
     }
 
-    /// Returns when the connection next fails, or cannot be made.
-    pub async fn lost(&self) {
-        self.lost.notified().await;
+    /// Whether few requests are waiting to leave.
+    pub fn has_room(&self) -> bool {
+        self.queue.capacity() > QUEUED_REQUESTS / 2
     }
 
-    /// The lesser of the last two, so that one hiccup is not taken for distance.
-    pub fn round_trip(&self) -> Duration {
-        let [last, before] = *self.round_trips.lock();
-        last.min(before)
+    /// Returns when the connection next fails, or cannot be made. One that is replaced by a working
+    /// one has not failed.
+    pub async fn lost(&self) {
+        self.shared.lost.notified().await;
+    }
+
+    /// `None` while the other grantor is out of reach or silent.
+    pub fn round_trip(&self) -> Option<Duration> {
+        *self.shared.round_trip.lock()
     }
 }
 
 impl Driver {
-    async fn run(mut self, network: Arc<dyn Network>, group: GroupId, to: Endpoint) {
-        let mut rest = FIRST_REST;
+    async fn run(mut self) {
+        let mut retry = RETRY;
         while !self.queue.is_closed() {
-            let outcome = match protocol::open(&*network, &to, Opening::Calls(group)).await {
-                Ok(connection) => {
-                    rest = FIRST_REST;
-                    self.pump(connection).await
-                }
-                Err(error) => Err(error),
-            };
-            if let Err(error) = outcome {
-                tracing::debug!(%to, %error, "no connection to a grantor");
+            if let Err(error) = self.connect_and_pump(&mut retry).await {
+                tracing::debug!(to = %self.route.to, %error, "no connection to a grantor");
             }
-            *self.round_trips.lock() = Default::default();
-            self.lost.notify_waiters();
+            *self.shared.round_trip.lock() = None;
+            self.shared.lost.notify_waiters();
             while self.queue.try_recv().is_ok() {}
-            sleep(rest).await;
-            rest = (2 * rest).min(MAX_REST);
+            sleep(retry.next_delay()).await;
         }
     }
 
-    async fn pump(&mut self, connection: Connection) -> io::Result<()> {
+    async fn connect_and_pump(&mut self, retry: &mut Backoff) -> io::Result<()> {
+        let began = Instant::now();
+        let mut connection = self.route.dial().await?;
+        retry.reset();
+        // A dial takes three round trips.
+        let mut round_trip = RoundTrip::new(began.elapsed() / 3, MIN_SILENCE);
+        loop {
+            let mut liveness = Liveness::new(Instant::now(), round_trip, HEARTBEAT);
+            let Some(replacement) = self.pump(connection, &mut liveness).await? else {
+                return Ok(());
+            };
+            // The ping may only have waited behind a large frame, which gets more time next.
+            liveness.end_ping(Instant::now());
+            (connection, round_trip) = (replacement, liveness.round_trip);
+        }
+    }
+
+    /// Returns the connection that replaces this one, or `None` once the link is dropped.
+    async fn pump(
+        &mut self,
+        connection: Connection,
+        liveness: &mut Liveness,
+    ) -> io::Result<Option<Connection>> {
         let Connection { mut reader, mut writer, .. } = connection;
         let mut waiting = BTreeMap::<u64, oneshot::Sender<Response>>::new();
-        let mut pings = interval(PING_EVERY);
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut id, mut pinged, mut received, mut silent) = (PING_ID, None::<Instant>, 0, 0);
+        let (mut timer, mut redial) = (pin!(sleep_until(Instant::now())), pin!(Fuse::terminated()));
+        // A ping leaves soon, since the guess at the round trip may include a cut.
+        let (mut id, mut received, mut owed_since) = (PING_ID, 0, Some(Instant::now()));
         loop {
             let unsent = writer.pending();
             tokio::select! {
                 biased;
                 queued = self.queue.recv(), if unsent < UNSENT_BYTES => {
-                    let Some((request, reply)) = queued else { return Ok(()) };
+                    let Some((request, reply)) = queued else { return Ok(None) };
                     id += 1;
                     writer.push(&(id, request))?;
                     waiting.extend(reply.map(|reply| (id, reply)));
+                    owed_since.get_or_insert_with(Instant::now);
+                    if !self.queue.is_empty() {
+                        continue;
+                    }
                 }
                 flushed = writer.flush(), if unsent > 0 => flushed?,
                 message = reader.message::<(u64, Response)>() => {
-                    let (id, response) = message?;
-                    if let Some(reply) = waiting.remove(&id) {
-                        let _ = reply.send(response);
-                    } else if let Some(sent) = pinged.take() {
-                        let mut round_trips = self.round_trips.lock();
-                        *round_trips = [sent.elapsed(), round_trips[0]];
+                    match message? {
+                        (PING_ID, _) => liveness.end_ping(Instant::now()),
+                        (id, response) => {
+                            liveness.on_answer();
+                            let _ = waiting.remove(&id).map(|reply| reply.send(response));
+                        }
                     }
+                    owed_since.take_if(|_| waiting.is_empty());
                 }
-                _ = pings.tick() => {
-                    let heard = std::mem::replace(&mut received, reader.received()) != received;
-                    silent = if heard { 0 } else { silent + 1 };
-                    if silent > SILENT_PINGS {
-                        return Err(io::ErrorKind::TimedOut.into());
-                    }
-                    if pinged.is_none() {
-                        pinged = Some(Instant::now());
-                        writer.push(&(PING_ID, Request::Ping))?;
-                    }
+                replacement = &mut redial, if !redial.is_terminated() => return Ok(Some(replacement)),
+                () = &mut timer => {}
+            }
+            let now = Instant::now();
+            if std::mem::replace(&mut received, reader.received()) != received {
+                liveness.on_bytes(now);
+            }
+            let due = loop {
+                match liveness.poll(now, owed_since) {
+                    Step::WaitUntil(due) => break due,
+                    Step::Ping => writer.push(&(PING_ID, Request::Ping))?,
+                    Step::Close => return Err(io::ErrorKind::TimedOut.into()),
                 }
+            };
+            // Waking early is harmless, and cheaper than moving the timer for every message.
+            if timer.is_elapsed() || due < timer.deadline() {
+                timer.as_mut().reset(due);
+            }
+            let silent = liveness.is_silent();
+            *self.shared.round_trip.lock() = (!silent).then(|| liveness.round_trip.smoothed());
+            if silent == redial.is_terminated() {
+                let dial = silent.then(|| self.route.clone().dial_until_connected().fuse());
+                redial.set(dial.unwrap_or_else(Fuse::terminated));
+            }
+        }
+    }
+}
+
+impl Route {
+    async fn dial(&self) -> io::Result<Connection> {
+        protocol::open(&*self.network, &self.to, Opening::Calls(self.group)).await
+    }
+
+    async fn dial_until_connected(self) -> Connection {
+        let mut retry = RETRY;
+        loop {
+            match self.dial().await {
+                Ok(connection) => return connection,
+                Err(_) => sleep(retry.next_delay()).await,
             }
         }
     }

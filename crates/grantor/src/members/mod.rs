@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-pub use link::Link;
+pub use link::{Link, RETRY};
 use protocol::{Opening, Request, Response};
 
 use crate::recovery::rule::{self, LogEnd, Report};
@@ -95,7 +95,7 @@ impl Members {
     pub fn round_trip(&self) -> Duration {
         let links = self.links.lock();
         let control = links.iter().filter(|((_, channel), _)| *channel == Channel::Control);
-        control.map(|(_, link)| link.round_trip()).max().unwrap_or_default()
+        control.filter_map(|(_, link)| link.round_trip()).max().unwrap_or_default()
     }
 
     /// Asks every other member about its disk, and learns of the members that a log newer than

@@ -67,8 +67,8 @@ pub struct GroupInfo {
 pub enum Request {
     /// `Done`.
     Ping,
-    /// None. The sender leads in `term`, and a majority answers it.
-    Beacon { term: u64 },
+    /// `Done`, unless the receiver knows of a later term. The sender leads in `term`.
+    Beacon { term: u64, has_majority: bool },
     /// `Appended`.
     Append(AppendEntriesRequest<Types>),
     /// `Voted`.

@@ -8,7 +8,7 @@ use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::task::unconstrained;
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{interval, timeout};
 
 use super::protocol::{self, Opening, Request, Response, VERSION};
 use crate::node::{Node, REMOVED};
@@ -39,12 +39,9 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
     match opening {
         Opening::Calls(group) => {
             let Connection { reader, writer, .. } = connection;
-            let mut beacons = false;
-            let ended = serve_calls(node, group, from, reader, writer, &mut beacons).await;
-            if let Some(replica) = node.replica().filter(|_| beacons) {
-                replica.detector.lock().on_hang_up(from);
-                replica.alarm.notify_one();
-            }
+            *node.callers.lock().entry(from).or_default() += 1;
+            let ended = serve_calls(node, group, from, reader, writer).await;
+            on_calls_ended(node, from);
             ended
         }
         Opening::InstallSnapshot(_, vote) => install_snapshot(node, connection, vote).await,
@@ -118,7 +115,6 @@ async fn serve_calls(
     from: DeviceId,
     mut reader: FrameReader,
     mut writer: FrameWriter,
-    beacons: &mut bool,
 ) -> io::Result<()> {
     let mut open = FuturesUnordered::new();
     let (mut checks, mut received) = (interval(SILENCE_LIMIT), None);
@@ -140,15 +136,12 @@ async fn serve_calls(
                 }
                 admitted.map_err(io::Error::other)?;
                 let replica = node.replica();
-                if let Some(replica) = &replica {
-                    hear(replica, from, &request);
-                }
-                *beacons |= matches!(request, Request::Beacon { .. });
-                if matches!(request, Request::Beacon { .. } | Request::Batches(_) | Request::Notices(_)) {
+                if matches!(request, Request::Batches(_) | Request::Notices(_)) {
+                    replica.inspect(|replica| relay(replica, from, &request));
                     continue;
                 }
                 let mut answer = Box::pin(async move {
-                    let response = answer(node, replica.as_deref(), request).await;
+                    let response = answer(node, replica.as_deref(), from, request).await;
                     (id, response.unwrap_or(Response::Declined))
                 });
                 // Taking each first step here hands appends and commands on in their order.
@@ -158,35 +151,43 @@ async fn serve_calls(
                 }
             }
             _ = checks.tick() => if received.replace(reader.received()) == Some(reader.received()) {
-                *beacons = false;
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }
     }
 }
 
-fn hear(replica: &Replica, from: DeviceId, request: &Request) {
+/// A member that replaces a silent connection opens the new one first, so it has not hung up.
+fn on_calls_ended(node: &Node, from: DeviceId) {
+    let mut callers = node.callers.lock();
+    callers.entry(from).and_modify(|open| *open -= 1);
+    if callers.extract_if(from..=from, |_, open| *open == 0).next().is_some()
+        && let Some(replica) = node.replica()
+    {
+        replica.detector.lock().on_hang_up(from);
+        replica.alarm.notify_one();
+    }
+}
+
+fn relay(replica: &Replica, from: DeviceId, request: &Request) {
     match request {
         Request::Batches(batches) => replica.core.office.on_relayed_batches(from, batches),
         Request::Notices(notices) => replica.core.office.on_relayed_notices(notices),
         _ => {}
     }
-    let (mut detector, now) = (replica.detector.lock(), Instant::now());
-    detector.on_contact(now, from);
-    if let Request::Beacon { term } = request {
-        let due = detector.campaign_at(now);
-        detector.on_beacon(now, from, *term);
-        if detector.campaign_at(now) < due {
-            replica.alarm.notify_one();
-        }
-    }
 }
 
 /// With no `replica`, the grantor is held back: it shows its disk, and takes part in nothing.
-async fn answer(node: &Node, replica: Option<&Replica>, request: Request) -> Option<Response> {
+async fn answer(
+    node: &Node,
+    replica: Option<&Replica>,
+    from: DeviceId,
+    request: Request,
+) -> Option<Response> {
     Some(match request {
-        Request::Ping | Request::Beacon { .. } | Request::Batches(_) | Request::Notices(_) => {
-            Response::Done
+        Request::Ping | Request::Batches(_) | Request::Notices(_) => Response::Done,
+        Request::Beacon { term, has_majority } => {
+            replica?.hear_beacon(from, term, has_majority).then_some(Response::Done)?
         }
         Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::*;
 use crate::paused::{Bed, Port};
 
-const MAX_STALL: Duration = Duration::from_millis(250);
+pub const MAX_STALL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -29,14 +29,14 @@ enum Fault {
 }
 
 /// A peer that asks for one refill at a time.
-struct Peer {
+pub struct Peer {
     link: RefillLink,
     asker: Asker,
     moves: u32,
 }
 
 impl Peer {
-    async fn new(bed: &Bed, port: &(impl Network + Clone)) -> Self {
+    pub async fn new(bed: &Bed, port: &(impl Network + Clone)) -> Self {
         let link = Group::new(Arc::new(port.clone()), bed.group.roster()).refills();
         let mut peer = Self { link, asker: Asker::new(bed.run, bed.cap), moves: 0 };
         peer.longest_of(10).await;
@@ -44,7 +44,7 @@ impl Peer {
     }
 
     /// The longest wait of `count` refills.
-    async fn longest_of(&mut self, count: u32) -> Duration {
+    pub async fn longest_of(&mut self, count: u32) -> Duration {
         let mut longest = Duration::ZERO;
         for _ in 0..count {
             let asked = Instant::now();
@@ -92,7 +92,7 @@ impl Network for Cuttable {
     }
 }
 
-async fn bed() -> (Bed, Port) {
+pub async fn bed() -> (Bed, Port) {
     let bed = Bed::new().await;
     let port = bed.own_port();
     for port in [&bed.admin, &port] {
@@ -101,7 +101,7 @@ async fn bed() -> (Bed, Port) {
     (bed, port)
 }
 
-fn key(bed: &Bed, index: usize) -> DeviceId {
+pub fn key(bed: &Bed, index: usize) -> DeviceId {
     bed.grantors[index].0.endpoint().device
 }
 

@@ -12,7 +12,7 @@ use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrant
 use countdown_model::refill::{Batch, Report, Verdict};
 use countdown_model::{CapId, DeviceId, Hash, RunId};
 use countdown_storage::SimDrive;
-use countdown_wire::{Connection, Group, Listener, Network, async_trait};
+use countdown_wire::{Connection, Group, Listener, Network, Rank, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -46,6 +46,15 @@ impl Network for Port {
     }
 
     async fn dial(&self, to: &Endpoint) -> io::Result<Connection> {
+        self.dial_as(to, Rank::Device).await
+    }
+
+    /// Gets through a cut no sooner than the real transport's next socket would.
+    async fn dial_as(&self, to: &Endpoint, rank: Rank) -> io::Result<Connection> {
+        let ways = [[self.device, to.device], [to.device, self.device]];
+        while ways.iter().any(|way| self.conditions.borrow().cut.contains(way)) {
+            sleep(rank.connect_again_after().unwrap_or(Duration::from_secs(1))).await;
+        }
         let (near, far) = tokio::io::duplex(1 << 16);
         let listener = self.listeners.lock()[&to.device].clone();
         listener.unbounded_send(Connection::new(self.device, far)).map_err(io::Error::other)?;
@@ -63,17 +72,22 @@ impl Network for Port {
     }
 }
 
+impl Port {
+    /// Starts a grantor on this network, with this device as its founder.
+    pub async fn start_grantor(&self, device: DeviceId, drive: &SimDrive) -> Grantor {
+        let (port, drive) = (Arc::new(Port { device, ..self.clone() }), drive.clone());
+        let config = GrantorConfig::new(port, "here:1", Box::new(move || Ok(drive.mount())));
+        Grantor::start(GrantorConfig { founder: Some(self.device), ..config }).await.unwrap()
+    }
+}
+
 impl Bed {
     pub async fn new() -> Self {
         let admin = Port { device: DeviceId([9; 32]), ..Port::default() };
         let mut grantors = Vec::new();
         for number in 1..=3 {
-            let port = Arc::new(Port { device: DeviceId([number; 32]), ..admin.clone() });
             let drive = SimDrive::new(number.into());
-            let mounted = drive.clone();
-            let config = GrantorConfig::new(port, "here:1", Box::new(move || Ok(mounted.mount())));
-            let config = GrantorConfig { founder: Some(admin.device), ..config };
-            grantors.push((Grantor::start(config).await.unwrap(), drive));
+            grantors.push((admin.start_grantor(DeviceId([number; 32]), &drive).await, drive));
         }
         let members = grantors.iter().map(|(grantor, _)| grantor.endpoint()).collect();
         let roster = found(Arc::new(admin.clone()), members, name("admin")).await.unwrap();

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
+use countdown_model::{Backoff, DeviceId};
 use countdown_wire::{
     Connection, FrameReader, FrameWriter, Identity, Listener, Network, Tls, async_trait,
 };
@@ -21,6 +21,9 @@ pub struct Conditions {
     pub held: BTreeSet<DeviceId>,
     /// Only the frames that these send wait.
     pub muted: BTreeSet<DeviceId>,
+    /// Packets from the first of each pair to the second are dropped. A frame is then sent again
+    /// when TCP would do so.
+    pub cut: BTreeSet<[DeviceId; 2]>,
     /// A frame that passes this test is lost, with all that follow it on its connection.
     pub lost: Option<FrameTest>,
 }
@@ -93,6 +96,10 @@ async fn relay(
         while let Some((due, frame)) = queued.recv().await {
             if due > Instant::now() {
                 sleep_until(due).await;
+            }
+            let mut retransmit = Backoff::new(Duration::from_millis(200), Duration::from_secs(120));
+            while conditions.borrow().cut.contains(&ends) {
+                sleep(retransmit.next_delay()).await;
             }
             let free = |now: &Conditions| {
                 !now.muted.contains(&ends[0]) && ends.iter().all(|end| !now.held.contains(end))

@@ -10,7 +10,7 @@ use countdown_model::group::{
 use countdown_model::{GroupId, Position, Refusal};
 use tokio::time::{Instant, timeout};
 
-use super::health::GIVE_UP;
+use crate::liveness::GIVE_UP;
 use crate::{Connection, Network, Rank};
 
 /// A connection that a grantor has welcomed.

@@ -177,7 +177,7 @@ impl Driver {
             }
             FromGrantor::Welcome { roster, position } => self.learn(roster, position),
             FromGrantor::Reply { id, result: Err(Refusal::NoMajority), .. } if is_current => {
-                self.calls.retry(id, now + health.round_trip.silent_after());
+                self.calls.retry(id, now + health.liveness.round_trip.silent_after());
             }
             // A grantor that was left may still be the first to answer.
             FromGrantor::Reply { id, position, result } if result != Err(Refusal::NoMajority) => {
@@ -278,7 +278,7 @@ impl Driver {
             _ if is_idle && self.shared.store.is_none() => Want::Only(None),
             None if !has_work && self.shared.store.is_none() => Want::Only(None),
             None => Want::Search(rank),
-            Some(health) if health.silent && has_work => Want::Search(rank),
+            Some(health) if health.liveness.is_silent() && has_work => Want::Search(rank),
             Some(health) if !health.in_majority || self.progress.is_stalled() => {
                 Want::Search(Rank::Spare)
             }

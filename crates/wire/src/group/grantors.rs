@@ -12,11 +12,11 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use super::dial::Dialed;
-use super::health::{Health, MIN_SILENCE, Step};
-use crate::{Connection, Rank, decode};
+use super::health::{Health, MIN_SILENCE};
+use crate::{Connection, Rank, Step, decode};
 
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
-/// A peer that lacks the grantor that it needs dials this many times as often, since reads wait.
+/// A link whose work waits for a grantor dials it this many times as often.
 const URGENCY: u32 = 5;
 /// Each further dial that a device has open waits this many times as long as the one before.
 const STAGGER_GROWTH: u32 = 8;
@@ -97,7 +97,7 @@ impl Grantors {
 
     /// Whether some grantor answers, and has a majority.
     pub fn any_works(&self) -> bool {
-        self.connections().any(|open| !open.health.silent && open.health.in_majority)
+        self.connections().any(|open| !open.health.liveness.is_silent() && open.health.in_majority)
     }
 
     /// Sends the pings that are due, and closes dead connections. Returns when to call again.
@@ -108,10 +108,10 @@ impl Grantors {
             let open = grantor.open.as_mut()?;
             let received = open.connection.reader.received();
             if std::mem::replace(&mut open.received, received) != received {
-                open.health.heard = now;
+                open.health.liveness.on_bytes(now);
             }
             loop {
-                match open.health.poll(now, owes.map(|(_, since)| since)) {
+                match open.health.liveness.poll(now, owes.map(|(_, since)| since)) {
                     Step::WaitUntil(due) => return Some(due),
                     Step::Ping => open.send(&ToGrantor::Ping),
                     Step::Close => break,
@@ -176,11 +176,13 @@ impl Grantors {
     }
 
     /// The grantor whose turn comes first, and when. After a cut, TCP can take seconds to try an old
-    /// connection again. So if every connection is silent, new ones are dialed beside them.
+    /// connection again. So a new one is dialed beside a silent one that is needed.
     fn next_to_dial(&self, now: Instant, want: Want) -> Option<(Instant, usize)> {
-        let all_silent = self.connections().all(|open| open.health.silent);
+        let next_dial = self.next_dial.unwrap_or(now);
         let due = |(at, grantor): (usize, &Grantor)| {
-            if grantor.dial.is_some() || (grantor.open.is_some() && !all_silent) {
+            let is_stuck =
+                |open: &Open| open.health.liveness.is_silent() && self.is_needed(grantor);
+            if grantor.dial.is_some() || !grantor.open.as_ref().is_none_or(is_stuck) {
                 return None;
             }
             let failure = grantor.failure;
@@ -188,7 +190,8 @@ impl Grantors {
             let due = match want {
                 Want::All if self.is_needed(grantor) => failed + delay / URGENCY,
                 Want::All => failed + delay,
-                _ => (failed + delay).max(self.next_dial.unwrap_or(now)),
+                Want::Search(Rank::Device) => (failed + delay / URGENCY).max(next_dial),
+                _ => (failed + delay).max(next_dial),
             };
             // Those that are neither silent nor have failed go first.
             Some((due.max(now), failure.is_some() || grantor.open.is_some(), at))

@@ -7,37 +7,23 @@ use countdown_model::group::Leader;
 use countdown_model::{Backoff, DeviceId, RoundTrip};
 use tokio::time::Instant;
 
+use crate::liveness::{GIVE_UP, Liveness};
+
 /// A healthy machine can be this late. A ping and its deadline together take twice as long, which
 /// is about an election, so a peer whose leader is paused usually moves only once.
 pub const MIN_SILENCE: Duration = Duration::from_millis(50);
-/// A dial, or a connection that has fallen silent, is given up after this long.
-pub const GIVE_UP: Duration = Duration::from_secs(3);
 /// Finds a grantor that has vanished while the link had no work for it.
 pub const HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// What is known about the grantor at the other end of one connection.
 pub struct Health {
     device: DeviceId,
-    pub round_trip: RoundTrip,
+    pub liveness: Liveness,
     /// Whom it takes for the leader.
     pub leader: Option<Leader>,
     pub in_majority: bool,
-    /// It missed a ping, and has answered nothing since.
-    pub silent: bool,
     /// When work was last overdue there.
     pub stalled_at: Option<Instant>,
-    /// When it last sent any bytes.
-    pub heard: Instant,
-    pinged: Instant,
-    owes_pong: bool,
-}
-
-/// What to do with a connection.
-#[derive(Debug, PartialEq)]
-pub enum Step {
-    Ping,
-    Close,
-    WaitUntil(Instant),
 }
 
 /// Tells when a grantor that answers pings is nevertheless getting no work done.
@@ -55,40 +41,16 @@ impl Health {
     pub fn new(device: DeviceId, now: Instant, round_trip: Duration) -> Self {
         Self {
             device,
-            round_trip: RoundTrip::new(round_trip, MIN_SILENCE),
+            liveness: Liveness::new(now, RoundTrip::new(round_trip, MIN_SILENCE), HEARTBEAT),
             leader: None,
             in_majority: true,
-            silent: false,
             stalled_at: None,
-            heard: now,
-            pinged: now,
-            owes_pong: false,
         }
     }
 
     pub fn on_pong(&mut self, now: Instant, in_majority: bool) {
-        if std::mem::take(&mut self.owes_pong) {
-            self.round_trip.sample(now - self.pinged);
-        }
-        (self.silent, self.in_majority) = (false, in_majority);
-    }
-
-    /// `waiting_since` is given if this grantor owes an answer.
-    pub fn poll(&mut self, now: Instant, waiting_since: Option<Instant>) -> Step {
-        let silent_at = |since: Instant| since.max(self.heard) + self.round_trip.silent_after();
-        if !self.owes_pong {
-            let heartbeat = self.pinged + HEARTBEAT;
-            let due = waiting_since.map_or(heartbeat, |since| silent_at(since).min(heartbeat));
-            if now < due {
-                return Step::WaitUntil(due);
-            }
-            (self.pinged, self.owes_pong) = (now, true);
-            return Step::Ping;
-        }
-        let silent_at = silent_at(self.pinged);
-        self.silent |= now >= silent_at;
-        let due = if self.silent { silent_at + GIVE_UP } else { silent_at };
-        if now < due { Step::WaitUntil(due) } else { Step::Close }
+        self.liveness.end_ping(now);
+        self.in_majority = in_majority;
     }
 
     /// The best connection has the greatest merit. A newer term exposes a leader that was replaced,
@@ -96,7 +58,7 @@ impl Health {
     pub fn merit(&self) -> impl Ord + use<> {
         let leads = self.leader.is_some_and(|leader| leader.device == self.device);
         let turn = self.in_majority.then_some(Reverse(self.stalled_at));
-        (!self.silent, self.leader.map(|leader| leader.term), leads, turn)
+        (!self.liveness.is_silent(), self.leader.map(|leader| leader.term), leads, turn)
     }
 }
 
@@ -121,10 +83,11 @@ impl Progress {
             self.waits.sample(now - since);
             // A busy grantor is seldom pinged, so its answers have to undo one slow pong.
             if std::mem::take(&mut self.from_request) {
-                grantor.round_trip.sample_at_most(now - since);
+                grantor.liveness.round_trip.sample_at_most(now - since);
             }
         }
-        (grantor.silent, grantor.in_majority, grantor.stalled_at) = (false, true, None);
+        grantor.liveness.on_answer();
+        (grantor.in_majority, grantor.stalled_at) = (true, None);
         self.overdue.reset();
     }
 
@@ -152,6 +115,7 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Step;
 
     const MS: Duration = Duration::from_millis(1);
 
@@ -161,33 +125,33 @@ mod tests {
         Health { leader, ..Health::new(DeviceId([own; 32]), Instant::now(), MS) }
     }
 
-    #[test]
-    fn a_silent_grantor_is_pinged_and_passed_over_and_at_last_hung_up_on() {
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_grantor_is_pinged_and_passed_over_and_at_last_hung_up_on() {
         let mut health = grantor(1, 1, 1);
-        let start = health.heard;
-        assert_eq!(health.poll(start, None), Step::WaitUntil(start + HEARTBEAT));
-        assert_eq!(health.poll(start, Some(start)), Step::WaitUntil(start + 50 * MS));
-        assert_eq!(health.poll(start + 50 * MS, Some(start)), Step::Ping);
-        health.poll(start + 99 * MS, Some(start));
+        let start = Instant::now();
+        assert_eq!(health.liveness.poll(start, None), Step::WaitUntil(start + HEARTBEAT));
+        assert_eq!(health.liveness.poll(start, Some(start)), Step::WaitUntil(start + 50 * MS));
+        assert_eq!(health.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
+        health.liveness.poll(start + 99 * MS, Some(start));
         assert!(health.merit() > grantor(2, 1, 1).merit());
-        health.poll(start + 100 * MS, Some(start));
+        health.liveness.poll(start + 100 * MS, Some(start));
         assert!(health.merit() < grantor(2, 1, 1).merit());
-        assert_eq!(health.poll(start + 100 * MS + GIVE_UP, None), Step::Close);
+        assert_eq!(health.liveness.poll(start + 100 * MS + GIVE_UP, None), Step::Close);
     }
 
     #[test]
     fn a_ping_that_sat_out_a_cut_does_not_hide_the_next_failure() {
         let (mut health, mut progress) = (grantor(1, 1, 1), Progress::new());
-        let start = health.heard;
-        assert_eq!(health.poll(start + 50 * MS, Some(start)), Step::Ping);
+        let start = Instant::now();
+        assert_eq!(health.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
         health.on_pong(start + 3_000 * MS, true);
-        assert!(health.round_trip.silent_after() <= 150 * MS);
+        assert!(health.liveness.round_trip.silent_after() <= 150 * MS);
         for at in (301..310).map(|tens| start + 10 * tens * MS) {
             progress.on_request(at);
             progress.on_answer(at + 2 * MS, &mut health);
             progress.on_idle();
         }
-        assert_eq!(health.round_trip.silent_after(), MIN_SILENCE);
+        assert_eq!(health.liveness.round_trip.silent_after(), MIN_SILENCE);
     }
 
     #[test]
@@ -206,7 +170,7 @@ mod tests {
     #[test]
     fn answers_that_are_always_slow_are_not_overdue() {
         let (mut health, mut progress) = (grantor(1, 1, 1), Progress::new());
-        let mut now = health.heard;
+        let mut now = Instant::now();
         progress.on_request(now);
         assert_eq!(progress.overdue_at(), Some(now + 100 * MS));
         for _ in 0..20 {

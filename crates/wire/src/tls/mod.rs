@@ -26,9 +26,7 @@ use limiter::HandshakeLimiter;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 4_096;
-/// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after a
-/// second. Grantors try again sooner, on further sockets. So do peers, which are many, but less often.
-const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(40);
+/// The sockets that one dial may open. See [`Rank::connect_again_after`].
 const MAX_CONNECTS: u32 = 25;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
@@ -83,11 +81,8 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
     ) -> io::Result<Connection> {
-        let (tries, spacing) = match rank {
-            Rank::Grantor => (MAX_CONNECTS, CONNECT_AGAIN_AFTER),
-            Rank::Peer => (MAX_CONNECTS, 4 * CONNECT_AGAIN_AFTER),
-            Rank::Device | Rank::Spare => (1, Duration::ZERO),
-        };
+        let (tries, spacing) =
+            rank.connect_again_after().map_or((1, Duration::ZERO), |after| (MAX_CONNECTS, after));
         let connect = async |turn: u32| {
             if turn > 0 {
                 sleep(spacing * turn).await;

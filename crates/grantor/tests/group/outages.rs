@@ -1,0 +1,214 @@
+//! How long refills and commands stall when packets are dropped or grantors stop, on a paused clock.
+//! Each hop takes a millisecond, and each durable write up to two.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::DeviceId;
+use countdown_model::command::Command;
+use countdown_storage::SimDrive;
+use countdown_wire::{Group, Network};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+use crate::link::{MAX_STALL, Peer, key};
+use crate::paused::{Bed, Port};
+
+const MS: Duration = Duration::from_millis(1);
+/// They end at many points of TCP's back-off, and of every timer in the group.
+const OUTAGES_MS: [u32; 10] = [130, 250, 470, 650, 900, 1_450, 2_100, 3_150, 3_400, 5_300];
+
+/// The grantors, and a device with a peer's link and a command's.
+struct World {
+    bed: Bed,
+    port: Port,
+    /// The first leader's key, and then the followers'.
+    keys: [DeviceId; 3],
+    peer: Peer,
+    commands: Group,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Cut {
+    BothWays,
+    CannotHear,
+    CannotSend,
+}
+
+impl World {
+    async fn new() -> Self {
+        let (bed, port) = crate::link::bed().await;
+        bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(2 * MS));
+        let commands = Group::new(Arc::new(port.clone()), bed.group.roster());
+        assert!(is_live(&commands, bed.cap).await);
+        let (keys, peer) = ([0, 1, 2].map(|at| key(&bed, at)), Peer::new(&bed, &port).await);
+        Self { bed, port, keys, peer, commands }
+    }
+
+    /// Cuts the grantor `at` from the others, and perhaps from the device.
+    fn cut(&self, at: usize, cut: Cut, from_device: bool) {
+        let target = self.keys[at];
+        let others = self.keys.into_iter().chain(from_device.then(|| self.port.device()));
+        let pairs: Vec<_> = others
+            .flat_map(|other| match cut {
+                Cut::BothWays => vec![[other, target], [target, other]],
+                Cut::CannotHear => vec![[other, target]],
+                Cut::CannotSend => vec![[target, other]],
+            })
+            .collect();
+        for port in [&self.bed.admin, &self.port] {
+            port.conditions.send_modify(|now| now.cut.extend(&pairs));
+        }
+    }
+
+    fn heal_after(&self, outage: Duration) -> impl Future<Output = ()> + use<> {
+        let ports = [self.bed.admin.clone(), self.port.clone()];
+        async move {
+            sleep(outage).await;
+            ports.iter().for_each(|port| port.conditions.send_modify(|now| now.cut.clear()));
+        }
+    }
+
+    async fn stop(&mut self, at: usize) -> (DeviceId, SimDrive) {
+        let index = (0..).find(|index| key(&self.bed, *index) == self.keys[at]).unwrap();
+        let (grantor, drive) = self.bed.grantors.remove(index);
+        grantor.stop().await;
+        (self.keys[at], drive)
+    }
+
+    /// The longest waits of `count` refills, and of as many commands beside them.
+    async fn longest_of(&mut self, count: u32) -> [Duration; 2] {
+        let commands = async {
+            let mut longest = Duration::ZERO;
+            for _ in 0..count {
+                let asked = Instant::now();
+                command(&self.commands, Command::TopUp { cap: self.bed.cap, reads: 1 }).await;
+                longest = longest.max(asked.elapsed());
+                sleep(10 * MS).await;
+            }
+            longest
+        };
+        tokio::join!(self.peer.longest_of(count), commands).into()
+    }
+
+    fn term(&self) -> u64 {
+        self.bed.grantors.iter().map(|(grantor, _)| grantor.status().term).max().unwrap()
+    }
+}
+
+/// The worst stalls of each case. All are printed before any fails the test.
+#[derive(Default)]
+struct Stalls(Vec<(String, [Duration; 2])>);
+
+impl Stalls {
+    fn add(&mut self, case: String, waits: [Duration; 2], outage: Duration) {
+        let stalls = waits.map(|wait| wait.saturating_sub(outage));
+        match self.0.last_mut().filter(|(last, _)| *last == case) {
+            Some((_, worst)) => *worst = [0, 1].map(|kind| worst[kind].max(stalls[kind])),
+            None => self.0.push((case, stalls)),
+        }
+    }
+
+    fn check(self) {
+        for (case, [refill, command]) in &self.0 {
+            println!("{case}: a refill stalls {refill:?}, a command {command:?}");
+        }
+        assert!(self.0.iter().flat_map(|(_, stalls)| stalls).all(|stall| *stall <= MAX_STALL));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cut_of_one_grantor_stalls_for_250_ms_when_it_begins_or_heals() {
+    let mut stalls = Stalls::default();
+    for (at, role) in ["leader", "follower", "follower"].into_iter().enumerate() {
+        for cut in [Cut::BothWays, Cut::CannotHear, Cut::CannotSend] {
+            for (from_device, outage) in [(false, 470), (false, 1_450), (true, 470), (true, 1_450)]
+            {
+                let mut world = World::new().await;
+                let term = world.term();
+                world.cut(at, cut, from_device);
+                let heal = world.heal_after(outage * MS);
+                let (waits, ()) = tokio::join!(world.longest_of(150), heal);
+                stalls.add(format!("{role} {at} {cut:?}"), waits, Duration::ZERO);
+                assert_eq!(world.term() - term, u64::from(at == 0), "{role} {cut:?}");
+            }
+        }
+    }
+    stalls.check();
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_resumes_within_250_ms_of_a_heal_that_brings_the_majority_back() {
+    let mut stalls = Stalls::default();
+    for pair in [[0, 1], [1, 2]] {
+        for (cut, from_device) in [Cut::BothWays, Cut::CannotHear, Cut::CannotSend]
+            .into_iter()
+            .flat_map(|cut| [(cut, false), (cut, true)])
+        {
+            for outage in OUTAGES_MS.map(|ms| ms * MS) {
+                let mut world = World::new().await;
+                pair.into_iter().for_each(|at| world.cut(at, cut, from_device));
+                let heal = world.heal_after(outage);
+                let (waits, ()) = tokio::join!(world.longest_of(20), heal);
+                stalls.add(format!("{pair:?} {cut:?}, device too: {from_device}"), waits, outage);
+            }
+        }
+    }
+    stalls.check();
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_resumes_within_250_ms_of_a_restart_that_brings_the_majority_back() {
+    let mut stalls = Stalls::default();
+    for (down, returning) in [(&[1, 2][..], 1), (&[0, 1], 1), (&[0, 1, 2], 2), (&[0, 1, 2], 3)] {
+        for outage in OUTAGES_MS.map(|ms| ms * MS) {
+            let (mut world, mut stopped) = (World::new().await, Vec::new());
+            for at in down {
+                stopped.push(world.stop(*at).await);
+            }
+            let network = world.bed.admin.clone();
+            let restart = async {
+                sleep(outage).await;
+                let start = async |(key, drive): &(_, _)| network.start_grantor(*key, drive).await;
+                futures::future::join_all(stopped[..returning].iter().map(start)).await
+            };
+            let (waits, _running) = tokio::join!(world.longest_of(20), restart);
+            stalls.add(format!("{returning} of {down:?} return"), waits, outage);
+        }
+    }
+    stalls.check();
+}
+
+/// A cut must not teach the followers so much patience that the next failure takes longer.
+#[tokio::test(start_paused = true)]
+async fn one_failure_does_not_slow_the_answer_to_the_next() {
+    let (mut world, mut stalls) = (World::new().await, Stalls::default());
+    for round in 0..20 {
+        let leader = world.bed.grantors[0].0.status().leader.unwrap();
+        let leader = world.keys.iter().position(|key| *key == leader).unwrap();
+        world.cut((leader + [1, 0, 0, 2, 0][round % 5]) % 3, Cut::BothWays, false);
+        let heal = world.heal_after(600 * MS);
+        let (waits, ()) = tokio::join!(world.longest_of(100), heal);
+        stalls.add("a cut every two seconds".into(), waits, Duration::ZERO);
+    }
+    stalls.check();
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_slow_disks_nor_short_pauses_cause_an_election() {
+    let mut world = World::new().await;
+    let (term, network) = (world.term(), world.bed.admin.conditions.clone());
+    for latency in [50, 400, 1_500] {
+        world.bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(latency * MS));
+        world.peer.longest_of(5).await;
+    }
+    // The leader's pauses grow, as under a rising load. Followers may pause for any time.
+    let leader = [40, 50, 50, 60, 70, 80, 90, 100, 100].map(|ms| (0..1, ms));
+    for (paused, ms) in leader.into_iter().chain([(1..2, 500), (2..3, 4_000)]) {
+        network.send_modify(|now| now.held = world.keys[paused].iter().copied().collect());
+        sleep(ms * MS).await;
+        network.send_modify(|now| now.held.clear());
+        sleep(200 * MS).await;
+    }
+    assert_eq!(world.term(), term);
+}
