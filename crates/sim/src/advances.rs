@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::refill::{Batch, Epoch, Notice};
-use countdown_model::{CapId, DeviceId, RunId};
+use countdown_model::{CapId, RunId};
 
 use crate::net::{HostId, PeerRun};
 
@@ -16,37 +16,34 @@ pub struct Advances {
     pub epoch: Epoch,
     /// The leaves that may have had credit in each epoch.
     leaves: BTreeSet<(CapId, Epoch)>,
-    witnesses: BTreeMap<(RunId, Epoch), Witness>,
-    /// The epochs in which each run is known to have been in the log.
-    logged: BTreeSet<(DeviceId, Epoch, RunId)>,
+    /// Each with its last batch to the leader of that epoch.
+    witnesses: BTreeMap<(PeerRun, Epoch), u64>,
+    /// The first epoch in which each run is known to have been in the log.
+    logged: BTreeMap<PeerRun, Epoch>,
+    processes: BTreeMap<RunId, PeerRun>,
     /// The epoch of the last batch from each host.
     heard: BTreeMap<HostId, Epoch>,
 }
 
-struct Witness {
-    device: DeviceId,
-    process: PeerRun,
-    /// Its last batch to the leader of that epoch.
-    last_batch: u64,
-}
-
 impl Advances {
-    pub fn on_batch(&mut self, device: DeviceId, process: PeerRun, batch: &Batch) {
+    pub fn on_batch(&mut self, process: PeerRun, batch: &Batch) {
         self.heard.insert(process.0, batch.epoch);
-        let (key, last_batch) = ((batch.run, batch.epoch), batch.sequence);
+        self.processes.insert(batch.run, process);
+        let key = (process, batch.epoch);
         let asks = batch.reports.iter().filter(|it| batch.near && it.want > it.totals.granted);
         if asks.clone().next().is_some() || self.witnesses.contains_key(&key) {
-            self.witnesses.insert(key, Witness { device, process, last_batch });
+            self.witnesses.insert(key, batch.sequence);
         }
         self.leaves.extend(asks.map(|report| (report.cap, batch.epoch)));
     }
 
-    pub fn on_notice(&mut self, device: DeviceId, notice: &Notice) {
+    pub fn on_notice(&mut self, notice: &Notice) {
+        let Some(&process) = self.processes.get(&notice.run) else { return };
         if notice.logged > 0 {
-            self.logged.insert((device, notice.epoch, notice.run));
+            self.logged.entry(process).or_insert(notice.epoch);
         }
-        let earlier = (notice.run, 0)..(notice.run, notice.epoch);
-        self.witnesses.extract_if(earlier, |_, it| it.last_batch < notice.logged).for_each(drop);
+        let earlier = (process, 0)..(process, notice.epoch);
+        self.witnesses.extract_if(earlier, |_, last| *last < notice.logged).for_each(drop);
     }
 
     /// The epoch that the peer on `host` last spoke in.
@@ -55,9 +52,8 @@ impl Advances {
     }
 
     /// The newest run on `host` that has asked for advances and may have to claim them.
-    pub fn witness_on(&self, host: HostId) -> Option<RunId> {
-        let mut newest_first = self.witnesses.iter().rev();
-        newest_first.find(|(_, it)| it.process.0 == host).map(|((run, _), _)| *run)
+    pub fn witness_on(&self, host: HostId) -> Option<PeerRun> {
+        self.witnesses.keys().map(|(process, _)| *process).rfind(|process| process.0 == host)
     }
 
     /// In how many epochs the credit of `leaf` may have been forfeited.
@@ -68,9 +64,9 @@ impl Advances {
 
     /// A run that was superseded while its leader still led owes nothing.
     fn has_lost_a_witness(&self, epoch: Epoch, ended: &BTreeSet<PeerRun>) -> bool {
-        self.witnesses.iter().any(|(&(run, of), Witness { device, process, .. })| {
-            let mut runs = self.logged.range((*device, 0, 0)..=(*device, epoch, RunId::MAX));
-            of == epoch && ended.contains(process) && !runs.any(|(.., later)| *later > run)
+        self.witnesses.keys().any(|&(process @ (host, number), of)| {
+            let mut successors = self.logged.range((host, number + 1)..(host + 1, 0));
+            of == epoch && ended.contains(&process) && !successors.any(|(_, at)| *at <= epoch)
         })
     }
 }
@@ -82,7 +78,6 @@ mod tests {
     use super::*;
 
     const LEAF: CapId = CapId([1; 8]);
-    const PEER: DeviceId = DeviceId([2; 32]);
 
     /// Run 1 asks the leader of epoch 5 for units, and ends after `then`.
     fn losses(near: bool, then: impl FnOnce(&mut Advances)) -> u64 {
@@ -90,7 +85,8 @@ mod tests {
         let reports = vec![Report { cap: LEAF, line: 1, totals, need: 1, want: 1, reader: None }];
         let batch = Batch { run: 1, epoch: 5, sequence: 3, near, reports, ..Batch::default() };
         let mut advances = Advances { epoch: 9, ..Advances::default() };
-        advances.on_batch(PEER, (0, 0), &batch);
+        advances.on_batch((0, 0), &batch);
+        advances.on_batch((0, 1), &Batch { run: 2, ..Batch::default() });
         assert_eq!(advances.losses(LEAF, &BTreeSet::new()), 0);
         then(&mut advances);
         advances.losses(LEAF, &[(0, 0)].into())
@@ -100,7 +96,7 @@ mod tests {
     fn only_a_witness_that_dies_unheard_excuses_a_forfeit() {
         let told = |run, epoch, logged| {
             let notice = Notice { run, epoch, logged, ..Notice::default() };
-            losses(true, |advances| advances.on_notice(PEER, &notice))
+            losses(true, |advances| advances.on_notice(&notice))
         };
         assert_eq!(losses(true, |_| ()), 1);
         assert_eq!(losses(false, |_| ()), 0);

@@ -78,7 +78,7 @@ impl Wires {
                 if from == DIALER && !liar_dialled {
                     self.overheard.add(message);
                     if let Ok((ToGrantor::Refill(batch), _)) = decode(message) {
-                        checker.advances.on_batch(dialer.device, (host, dialer.run), &batch);
+                        checker.advances.on_batch((host, dialer.run), &batch);
                         checker.tally.count("advances claimed", batch.claims.len() as u64);
                     }
                 } else if from != DIALER {
@@ -87,7 +87,7 @@ impl Wires {
                             checker.position = checker.position.max(position);
                         }
                         Ok((FromGrantor::Notice { notice, .. }, _)) if !liar_dialled => {
-                            checker.advances.on_notice(dialer.device, &notice);
+                            checker.advances.on_notice(&notice);
                             checker.tally.count("advances", notice.advance.iter().count() as u64);
                         }
                         _ => {}
