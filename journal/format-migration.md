@@ -33,7 +33,7 @@ restarts, the units are forfeited and leave the window, while another seat's old
 voucher that it never reported. Giving each seat what it last reported fails in the same way. Giving each seat the whole
 amount overdraws the count.
 
-So a stand-in run holds them until every seat is proven dead (`joint.rs`). That is the only trace of rings in the live
+So a stand-in run holds them until every seat is proven dead (`stand_ins.rs`). That is the only trace of rings in the live
 ledger. Upgrading a peer restarts it, which is the proof. The price is up to 64 forfeited units for each leaf with a ring.
 
 ## Evidence

@@ -6,7 +6,7 @@ use std::fmt;
 use countdown_model::escape;
 
 /// Fewest numbered names that are worth folding.
-const SHORTEST: usize = 3;
+const MIN_FRAMES: usize = 3;
 
 /// One line of a folded listing.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,7 +52,7 @@ pub fn fold<'a>(files: impl IntoIterator<Item = (&'a str, u64)>) -> Vec<Row<'a>>
                 |frame: &Frame| frame.digits.len() == width || !frame.digits.starts_with('0');
             let frames: Vec<Frame>;
             (frames, rest) = rest.into_iter().partition(fits);
-            if frames.len() < SHORTEST {
+            if frames.len() < MIN_FRAMES {
                 rows.extend(
                     frames.iter().map(|one| Row::File { name: one.name, bytes: one.bytes }),
                 );

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Result, bail};
-use countdown_grantor::Powers;
+use countdown_grantor::MemberRights;
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{Name, Refusal};
 use countdown_storage::FileDisk;
@@ -44,8 +44,8 @@ impl Restore {
             Refusal::BadInput(format!("cannot read `{}`: {error}", shown(&self.backup)))
         })?;
         let (backup, network) = (countdown_grantor::read_backup(disk).await?, context.network()?);
-        let devices = backup.powers();
-        let is_named = |device: &&Powers| {
+        let devices = backup.member_rights();
+        let is_named = |device: &&MemberRights| {
             self.trust_all || device.key == network.device() || self.trust.contains(&device.name)
         };
         let trusted: BTreeSet<&Name> = devices.iter().filter(is_named).map(|it| &it.name).collect();
@@ -57,7 +57,8 @@ impl Restore {
         let rows = devices.iter().map(|device| row(device, is_trusted(&device.name)));
         let lines = table(&["NAME", "KEY", "KEEPS", "LOSES"], rows);
         if self.dry_run {
-            let described = |it: &Powers| json!({"device": it, "trusted": is_trusted(&it.name)});
+            let described =
+                |it: &MemberRights| json!({"device": it, "trusted": is_trusted(&it.name)});
             context.out.lines(&devices.iter().map(described).collect::<Vec<Value>>(), lines)?;
             return Ok(None);
         }
@@ -69,7 +70,7 @@ impl Restore {
     }
 }
 
-fn row(device: &Powers, trusted: bool) -> Vec<String> {
+fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
     let mirrors = device.mirrors.iter().map(|share| format!("mirror of {share}"));
     let owns = device.owns.iter().map(|share| format!("owner of {share}"));
     let admin = device.admin.then(|| "admin".into());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_ledger::{Ledger, Powers, Standing};
+use countdown_ledger::{Ledger, MemberRights, Standing};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
@@ -60,8 +60,8 @@ pub async fn restore(
     backup: &Ledger,
     trusted: impl Fn(&Name) -> bool,
 ) -> Result<Roster, Refusal> {
-    let is_me = |it: &Powers| it.key == network.device() && it.admin && trusted(&it.name);
-    if !backup.powers().iter().any(is_me) {
+    let is_me = |it: &MemberRights| it.key == network.device() && it.admin && trusted(&it.name);
+    if !backup.member_rights().iter().any(is_me) {
         return Err(Refusal::Denied("this device is no administrator in the backup".into()));
     }
     establish(&*network, members, |group| backup.restored_as(group, trusted)).await

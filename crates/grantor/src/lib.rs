@@ -56,7 +56,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use config::{GrantorConfig, OpenDisk, SaveRoster};
-pub use countdown_ledger::Powers;
+pub use countdown_ledger::MemberRights;
 pub use founding::{add, found, read_backup, remove, restore};
 use node::Node;
 pub use recovery::rule as recovery_rule;

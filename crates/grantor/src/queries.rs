@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::from_fn;
 use std::time::Duration;
 
-use countdown_ledger::Atlas;
+use countdown_ledger::RouteTable;
 use countdown_model::query::{Answer, Query};
 use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
@@ -60,8 +60,8 @@ impl Queries {
             }
             let (searches, held) = self.look_up(state);
             let started = Instant::now();
-            for (atlas, path, reply) in searches {
-                let _ = reply.send(Ok(Answer::Routes(atlas.routes(&path))));
+            for (table, path, reply) in searches {
+                let _ = reply.send(Ok(Answer::Routes(table.routes(&path))));
             }
             rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
             if rest < MIN_REST {
@@ -74,14 +74,14 @@ impl Queries {
 
     /// Does what needs the state, and says how long it held that. A busy ledger lets go of it only
     /// between entries, so one visit serves several queries.
-    fn look_up(&self, state: &RwLock<State>) -> (Vec<(Atlas, SharePath, Replier)>, Duration) {
+    fn look_up(&self, state: &RwLock<State>) -> (Vec<(RouteTable, SharePath, Replier)>, Duration) {
         let ledger = &state.read().ledger;
         let (started, mut searches) = (Instant::now(), Vec::new());
         for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
             match (judge(ledger, by, Required::Member), query) {
                 (Err(refusal), _) => drop(reply.send(Err(refusal))),
-                (_, Query::Routes { cap, path }) => match ledger.atlas(by, cap) {
-                    Ok(atlas) => searches.push((atlas, path, reply)),
+                (_, Query::Routes { cap, path }) => match ledger.route_table(by, cap) {
+                    Ok(table) => searches.push((table, path, reply)),
                     Err(refusal) => drop(reply.send(Err(refusal))),
                 },
                 (_, query) => drop(reply.send(ledger.query(by, &query))),

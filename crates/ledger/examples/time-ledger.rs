@@ -58,8 +58,8 @@ fn main() {
     timed("routes, 2 folders of 5,000, 100 times", || {
         (0..100).for_each(|_| drop(world.query("bob", query.clone()).unwrap()))
     });
-    timed("their atlas, 100 times", || {
-        (0..100).for_each(|_| drop(world.ledger.atlas(key("bob"), narrow[0]).unwrap()))
+    timed("their table, 100 times", || {
+        (0..100).for_each(|_| drop(world.ledger.route_table(key("bob"), narrow[0]).unwrap()))
     });
     ask("audit, one page", "admin", Query::Audit { cap: Some(leaves[0]), device: None, cursor: 0 });
 

@@ -20,7 +20,6 @@ mod devices;
 mod fair;
 mod ids;
 mod issue;
-mod joint;
 mod lines;
 mod lookalikes;
 mod owners;
@@ -34,6 +33,7 @@ mod runs;
 mod scopes;
 mod shares;
 mod snapshot;
+mod stand_ins;
 mod steps;
 mod table;
 
@@ -41,7 +41,7 @@ use countdown_model::{DeviceId, GroupId, Name};
 use serde::{Deserialize, Serialize};
 
 pub use allocator::Allocator;
-pub use routes::Atlas;
+pub use routes::RouteTable;
 pub use steps::{Request, Steps};
 
 /// The whole replicated state. A clone shares its pages with the original until either changes
@@ -55,7 +55,7 @@ pub struct Ledger {
     scopes: scopes::Scopes,
     caps: caps::Caps,
     runs: table::Table<runs::Run>,
-    stand_ins: joint::StandIns,
+    stand_ins: stand_ins::StandIns,
     credits: credit::Credits,
     /// The serial of the epoch's last entry.
     last_entry: u64,
@@ -77,7 +77,7 @@ pub enum Standing {
 
 /// What a member can reach without being granted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Powers {
+pub struct MemberRights {
     pub name: Name,
     pub key: DeviceId,
     pub admin: bool,
@@ -119,7 +119,7 @@ impl Ledger {
 
     /// This ledger as the start of another group. Devices, shares and the audit trail are kept. No
     /// capability, run or invitation is: the backup may predate its revocation or use. It may
-    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`Powers`].
+    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`MemberRights`].
     pub fn restored_as(&self, group: GroupId, trusted: impl Fn(&Name) -> bool) -> Self {
         let mut ledger = Self::empty(group);
         ledger.devices = self.devices.restored();
@@ -145,14 +145,14 @@ impl Ledger {
     }
 
     /// Every device that was not removed, in the order of joining.
-    pub fn powers(&self) -> Vec<Powers> {
+    pub fn member_rights(&self) -> Vec<MemberRights> {
         let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
         let powers = |device| {
             let devices::Device { name, key, admin, .. } = self.devices[device].clone();
             let mirrors = self.shares.mirrored_by(device).map(|s| self.shares[s].name.clone());
             let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
             let owns = owned.filter(|share| share.publisher != device).map(|s| s.name.clone());
-            Powers { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }
+            MemberRights { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }
         };
         members.map(powers).collect()
     }

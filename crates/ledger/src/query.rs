@@ -42,9 +42,11 @@ impl Ledger {
                 let device = self.devices.named(name)?;
                 Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
-            Query::Routes { cap, path } => Answer::Routes(self.atlas(key, *cap)?.routes(path)),
+            Query::Routes { cap, path } => {
+                Answer::Routes(self.route_table(key, *cap)?.routes(path))
+            }
             Query::StoppedPeers { cap, path } => {
-                Answer::Names(self.atlas(key, *cap)?.stopped_peers(path))
+                Answer::Names(self.route_table(key, *cap)?.stopped_peers(path))
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Shares { cursor } => {

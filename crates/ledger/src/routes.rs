@@ -28,7 +28,7 @@ const COMPARISONS_PER_ANSWER: usize = 1 << 22;
 
 /// All that one capability's routes depend on. It takes little to copy and shares no page that
 /// refills change, so the ledger can move on while the routes are worked out.
-pub struct Atlas {
+pub struct RouteTable {
     cap: CapId,
     terms: Terms,
     published_unix_ms: u64,
@@ -40,18 +40,18 @@ pub struct Atlas {
 ///
 /// A job names a few shots and a mirror holds hundreds, so comparing the two lists for each mirror
 /// would be most of an answer's work. The index already says who holds the few items that matter.
-struct Clipper<'a> {
+struct ScopeClipper<'a> {
     allowed: &'a Scope,
     /// Every item that may meet `allowed`, unless there are more than the bits of a key below.
     items: Option<BTreeMap<&'a Item, &'a Peers>>,
     /// By which of the items a peer holds.
     clipped: BTreeMap<u128, Option<Scope>>,
-    effort: Effort,
+    effort: Comparisons,
 }
 
 /// The comparisons that one answer has taken so far.
 #[derive(Default)]
-struct Effort(Cell<usize>);
+struct Comparisons(Cell<usize>);
 
 /// A path, or a frame range under the path of its folder.
 type Item = (String, Option<Frames>);
@@ -61,7 +61,7 @@ type Peers = imbl::OrdSet<DeviceRef>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Mirrors(#[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<Item, Peers>);
 
-impl Effort {
+impl Comparisons {
     fn add(&self, comparisons: usize) {
         self.0.set(self.0.get().saturating_add(comparisons));
     }
@@ -88,7 +88,11 @@ impl Mirrors {
     }
 
     /// The items that cover all of `path`, nearest first.
-    fn covering<'a>(&'a self, path: &'a SharePath, effort: &Effort) -> Vec<(&'a Item, &'a Peers)> {
+    fn covering<'a>(
+        &'a self,
+        path: &'a SharePath,
+        effort: &Comparisons,
+    ) -> Vec<(&'a Item, &'a Peers)> {
         let mut found = Vec::new();
         let mut names = path.parts();
         for folder in path.lineage() {
@@ -109,7 +113,7 @@ impl Mirrors {
         &'a self,
         path: &'a SharePath,
         scope: &'a Scope,
-        effort: &'a Effort,
+        effort: &'a Comparisons,
     ) -> impl Iterator<Item = (&'a Item, &'a Peers)> {
         let whole = scope.covers(path);
         let parts = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
@@ -135,8 +139,8 @@ impl Mirrors {
 }
 
 impl Ledger {
-    /// The atlas of a capability that `by` holds.
-    pub fn atlas(&self, by: DeviceId, cap: CapId) -> Result<Atlas, Refusal> {
+    /// The table of a capability that `by` holds.
+    pub fn route_table(&self, by: DeviceId, cap: CapId) -> Result<RouteTable, Refusal> {
         let (by, slot) = (self.member(by)?, self.caps.slot(cap)?);
         if self.caps[slot].holder != by {
             return Err(Refusal::NotYours);
@@ -145,11 +149,11 @@ impl Ledger {
         let share = self.shares[terms.share].clone();
         let grant = self.caps.lineage(slot).last().unwrap_or(slot);
         let published_unix_ms = self.caps[grant].published_unix_ms;
-        Ok(Atlas { cap, terms, published_unix_ms, share, devices: self.devices.records() })
+        Ok(RouteTable { cap, terms, published_unix_ms, share, devices: self.devices.records() })
     }
 }
 
-impl Atlas {
+impl RouteTable {
     /// Some of the peers that are appointed to `path` and not running. It looks at every
     /// appointment, which is why [`Self::routes`] leaves them out.
     pub fn stopped_peers(&self, path: &SharePath) -> Vec<Name> {
@@ -165,11 +169,12 @@ impl Atlas {
     pub fn routes(self, path: &SharePath) -> Routes {
         let Self { cap, terms, published_unix_ms, share, devices } = self;
         let spread = u64::from_be_bytes(cap.0);
-        let (top, searching, narrowing) = (SharePath::root(), Effort::default(), Effort::default());
+        let (top, searching, narrowing) =
+            (SharePath::root(), Comparisons::default(), Comparisons::default());
         let near = share.mirrors.visible(&top, &terms.scope, &narrowing);
         let near: Vec<_> = near.take(u128::BITS as usize + 1).collect();
         let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
-        let mut clipper = Clipper::new(&terms.scope, all_near.then_some(near));
+        let mut clipper = ScopeClipper::new(&terms.scope, all_near.then_some(near));
         let covering = share.mirrors.covering(path, &searching);
         let must_name = covering.len();
         let (mut mirrors, mut seen, mut bytes) = (Vec::new(), BTreeSet::new(), 0);
@@ -205,10 +210,10 @@ impl Atlas {
     }
 }
 
-impl<'a> Clipper<'a> {
+impl<'a> ScopeClipper<'a> {
     fn new(allowed: &'a Scope, items: Option<Vec<(&'a Item, &'a Peers)>>) -> Self {
         let items = items.map(BTreeMap::from_iter);
-        Self { allowed, items, clipped: BTreeMap::new(), effort: Effort::default() }
+        Self { allowed, items, clipped: BTreeMap::new(), effort: Comparisons::default() }
     }
 
     fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
@@ -241,7 +246,7 @@ fn some_of(peers: &Peers, spread: u64) -> impl Iterator<Item = DeviceRef> {
 
 /// What both scopes cover, if anything. Once `effort` is spent it is all that is allowed, and the
 /// client learns the rest by asking.
-fn clip(appointed: &Scope, allowed: &Scope, effort: &Effort) -> Option<Scope> {
+fn clip(appointed: &Scope, allowed: &Scope, effort: &Comparisons) -> Option<Scope> {
     if effort.is_spent() {
         return Some(allowed.clone());
     }

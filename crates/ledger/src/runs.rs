@@ -136,7 +136,7 @@ impl Ledger {
         let runs = self.devices[device].runs.clone();
         runs.iter().for_each(|run| self.supersede(*run, effects));
         let mut forfeited = 0;
-        for stand_in in self.strike_off(device, &is_dead) {
+        for stand_in in self.drop_dead_runs(device, &is_dead) {
             forfeited += self.runs[stand_in].holding;
             self.forfeit(stand_in, effects);
         }

@@ -36,19 +36,19 @@ impl Ledger {
         stand_in
     }
 
-    /// Strikes off the dead runs of `device`. Returns the stand-ins that have none left, for the
+    /// Drops the dead runs of `device` from every stand-in. Returns those that have none left, for the
     /// caller to forfeit.
-    pub(crate) fn strike_off(
+    pub(crate) fn drop_dead_runs(
         &mut self,
         device: DeviceRef,
         is_dead: impl Fn(&Run) -> bool,
     ) -> Vec<Slot> {
-        let struck = |run: &Run| run.device == device && is_dead(run);
+        let is_gone = |run: &Run| run.device == device && is_dead(run);
         let mut ended = Vec::new();
         for (&stand_in, runs) in
-            self.stand_ins.0.clone().iter().filter(|(_, runs)| runs.iter().any(struck))
+            self.stand_ins.0.clone().iter().filter(|(_, runs)| runs.iter().any(is_gone))
         {
-            let left: Vec<Run> = runs.iter().filter(|run| !struck(run)).cloned().collect();
+            let left: Vec<Run> = runs.iter().filter(|run| !is_gone(run)).cloned().collect();
             if let Some(first) = left.first() {
                 self.runs[stand_in].device = first.device;
                 self.stand_ins.0.insert(stand_in, left);

@@ -31,7 +31,7 @@ pub const NOTHING_STRANDED: &str = "every unit is accounted for once the network
 /// Pauses that a healed network gets to become quiet.
 const HEALING_PAUSES: usize = 4;
 /// More batches than this with no read and no pause in between are a livelock.
-const MOST_EXCHANGES: usize = 100;
+const MAX_EXCHANGES: usize = 100;
 
 /// The size of a search. Each figure but `count` is the most in one history, over all peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -225,7 +225,7 @@ impl Refill {
 
     fn deliver_all(&self, state: &mut State) {
         for exchanges in 0.. {
-            assert!(exchanges < MOST_EXCHANGES, "peers and leader never fall quiet: {state:?}");
+            assert!(exchanges < MAX_EXCHANGES, "peers and leader never fall quiet: {state:?}");
             let mut notices = take(&mut state.notices);
             notices.sort_by_key(|notice| (notice.epoch, notice.serial));
             for notice in notices {

@@ -28,7 +28,7 @@ const FLUSH_BYTES: usize = 512 << 10;
 const TURN_BYTES: usize = 1 << 20;
 /// A read that misses the page cache takes about as much processor time as sending this.
 const COLD_READ_BYTES: usize = 256 << 10;
-const LONGEST_SHORT_READ: u32 = 64 << 10;
+const MAX_SHORT_READ: u32 = 64 << 10;
 /// A holder that takes no reply for this long is cut off, which frees its units.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// Naming a capability that is not known to be one's own costs the grantors a question. A
@@ -59,7 +59,7 @@ struct Request {
 
 impl Request {
     fn is_long(&self) -> bool {
-        matches!(self.operation, Operation::Read { length, .. } if length > LONGEST_SHORT_READ)
+        matches!(self.operation, Operation::Read { length, .. } if length > MAX_SHORT_READ)
     }
 }
 

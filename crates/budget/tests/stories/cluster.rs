@@ -16,7 +16,7 @@ use crate::world::MS;
 
 pub const PEERS: usize = 3;
 /// More messages than this with no read and no time in between are a livelock.
-const MOST_EXCHANGES: usize = 1_000;
+const MAX_EXCHANGES: usize = 1_000;
 
 pub struct Cluster {
     pub now: Time,
@@ -179,7 +179,7 @@ impl Cluster {
         self.poll();
         for exchanges in 0.. {
             let Some(message) = self.network.pop_front() else { return };
-            assert!(exchanges < MOST_EXCHANGES, "messages never end, such as {message:?}");
+            assert!(exchanges < MAX_EXCHANGES, "messages never end, such as {message:?}");
             self.deliver(message);
         }
     }

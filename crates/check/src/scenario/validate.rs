@@ -8,7 +8,7 @@ use super::{EventRule, Length, Mix, Names, Scenario, Trick, Verb};
 use crate::Error;
 
 /// Most devices, files, capabilities or agents in a scenario, and most repeats of an event.
-const MOST_ITEMS: u64 = 20_000_000;
+const MAX_ITEMS: u64 = 20_000_000;
 
 /// A table of the file, for errors.
 struct Place(String);
@@ -162,7 +162,7 @@ impl Scenario {
         let lasting = matches!(rule.verb, Revoke | Overdraw);
         place.needs(!lasting || rule.for_s.is_none(), "for_s", "this event cannot be undone")?;
         place.needs(rule.id.is_none() || rule.verb == Revoke, "id", "names only a `revoke`")?;
-        let often = rule.every_s.is_none_or(|every| self.duration_s / every <= MOST_ITEMS as f64);
+        let often = rule.every_s.is_none_or(|every| self.duration_s / every <= MAX_ITEMS as f64);
         place.needs(often, "every_s", "is too short")?;
         place.needs(
             rule.until_s.is_none() || rule.every_s.is_some(),
@@ -186,7 +186,7 @@ fn unique<'a>(
         let free = !matches!(name.as_str(), "grantors" | "all") && names.insert(name.as_str());
         place.needs(free, "name", "is taken")?;
         total = total.saturating_add(items);
-        let counted = items > 0 && total <= MOST_ITEMS;
+        let counted = items > 0 && total <= MAX_ITEMS;
         place.needs(
             counted,
             "name",

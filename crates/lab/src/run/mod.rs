@@ -44,7 +44,7 @@ use crate::net::probe;
 use crate::verdict::{self, Story};
 
 /// More threads in one part mostly wake each other.
-const MOST_THREADS: usize = 16;
+const MAX_THREADS: usize = 16;
 /// Time for the parts to start their agents.
 const LEAD_US: i64 = 300_000;
 /// After the last answer is due: time for the last probes, and for other hosts to finish too.
@@ -301,7 +301,7 @@ impl Machine<'_> {
     }
 
     fn launch(&self, number: usize, parts: usize) -> Result<Launch> {
-        let threads = (std::thread::available_parallelism()?.get() / parts).clamp(2, MOST_THREADS);
+        let threads = (std::thread::available_parallelism()?.get() / parts).clamp(2, MAX_THREADS);
         let Folders { disk, memory } = &self.scratch.folders;
         let (flag, hosts) = match &self.hosts {
             Hosts::One(block) => ("--block", block.0.to_string()),

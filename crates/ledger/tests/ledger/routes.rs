@@ -103,14 +103,14 @@ fn mirrors_are_clipped_alike_whether_few_items_or_many_meet_the_scope() {
 }
 
 #[test]
-fn an_atlas_answers_as_of_its_making_while_the_ledger_moves_on() {
+fn a_route_table_answers_as_of_its_making_while_the_ledger_moves_on() {
     let mut world = quiet_world();
     world.add_peer("early", scope(&["a/b", "a/c", "a2", "d"]));
     let cap =
         world.issued("owner", grant(Issue { scope: Some(scope(&["a"])), ..issue(&["ann"], 1) }))[0];
-    let atlas = world.ledger.atlas(key("ann"), cap).unwrap();
+    let table = world.ledger.route_table(key("ann"), cap).unwrap();
     world.ok("admin", remove("early", false));
-    assert_eq!(named(&atlas.routes(&Default::default())), [("early", scope(&["a/b", "a/c"]))]);
+    assert_eq!(named(&table.routes(&Default::default())), [("early", scope(&["a/b", "a/c"]))]);
     assert_eq!(named(&routes(&world, cap, "")), []);
 }
 
