@@ -23,3 +23,13 @@ It judged only reads that began in reach. After a majority returned it showed st
 Those now count as a stall from the outage's end. They stay out of the share of late reads, as they were late for a good reason.
 
 `error_ms` excuses both edges of a fault, and the 300 ms of our recorded power cuts would hide a whole stall of 250. `real-cuts.faults.toml` claims 50 ms, and `many-hosts.py` fails if a step comes later than that.
+
+## The first results
+
+`real-cuts` at 908203c, in namespaces on one shared host (load average 25 to 47), in a debug build, with about 2,900 reads a second. No window was stuck, and no read was refused.
+
+| Seed | Late | Longest stall, ms | When the majority returns, ms | Refill p99, ms |
+|---|---|---|---|---|
+| 1 (the generator ran 15 ms late at p99) | 0.015% | 244 | 244 | 23 |
+| 2 | None | 145 | 38 | 5 |
+| 3 | None | 146 | 15 | 9 |
