@@ -4,8 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::group::{FromGrantor, Hello};
-use countdown_model::{Refusal, limits};
+use countdown_model::group::Hello;
 use countdown_wire::{Connection, Listener};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -46,11 +45,6 @@ impl Node {
                 let serve = async move { members::server::serve(&self, connection).await };
                 task.spawn_on(serve, &consensus);
                 task.join_next().await.expect("the set has a task")?
-            }
-            Hello::Device { .. } if self.counters.connections() > limits::CONNECTIONS as u64 => {
-                let why = Refusal::over_limit("connections to a grantor", limits::CONNECTIONS);
-                let refusal = Refusal::Unavailable(why.to_string());
-                connection.writer.send(&FromGrantor::Closing(refusal)).await
             }
             Hello::Device { group, seen } => {
                 devices::serve(&self, connection, serial, group, seen).await

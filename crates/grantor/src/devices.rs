@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::access::Required;
 use crate::node::Node;
+use crate::occupancy::Slot;
 use crate::office::{Coalescer, Outbox};
 use crate::replica::Replica;
 
@@ -28,7 +29,7 @@ const UNSENT_BYTES: usize = 256 << 10;
 /// More than the largest batch within [`limits::BATCH_LINES`], with its claims.
 const REFILL_BYTES: usize = 1 << 20;
 const RUNS_PER_CONNECTION: usize = 8;
-/// A device hangs up when it has no work, so one that is silent for this long has vanished.
+/// An idle device still pings, so one that is silent for this long has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 const STATUS_WAIT: Duration = Duration::from_millis(50);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
@@ -51,15 +52,21 @@ pub async fn serve(
         (_, Some(replica)) => {
             let (outbox, notices) = Outbox::new(serial);
             let runs = VecDeque::new();
-            let mut session = Session { node, replica: &replica, device, outbox, runs };
+            let slot = node.occupancy.admit();
+            let mut session =
+                Session { node, replica: &replica, device, slot: &slot, outbox, runs };
             let mut phases = node.phase.subscribe();
             let this = |other: &Arc<Replica>| Arc::ptr_eq(other, &replica);
             let stopped = phases.wait_for(|phase| !phase.replica.as_ref().is_some_and(this));
             // The set polls it only once it is woken, and so spares a lock that all connections share.
             let mut stopped = FuturesUnordered::from_iter([stopped.map(drop)]);
+            let mut evicted = FuturesUnordered::from_iter([slot.evicted()]);
             tokio::select! {
                 biased;
                 _ = stopped.next() => return Ok(()),
+                _ = evicted.next() => {
+                    return timeout(FAREWELL_LIMIT, writer.send(&FromGrantor::Evicted)).await?;
+                }
                 ended = session.run(seen, reader, &mut writer, notices) => ended?,
             }
         }
@@ -86,6 +93,7 @@ struct Session<'a> {
     node: &'a Node,
     replica: &'a Replica,
     device: DeviceId,
+    slot: &'a Slot<'a>,
     outbox: Arc<Outbox>,
     /// The runs attached through this connection, oldest first.
     runs: VecDeque<RunId>,
@@ -191,12 +199,14 @@ impl Session<'_> {
                             turn.clear();
                         }
                         Ok(ToGrantor::Call { id, call }) => {
+                            self.slot.on_work();
                             let bytes = frame.len();
                             open_bytes += bytes;
                             let answer = replica.answer(device, call, bytes);
                             calls.push(answer.map(move |answer| (id, bytes, answer)));
                         }
                         Ok(ToGrantor::Refill(batch)) => {
+                            self.slot.on_work();
                             if let Err(refusal) = self.attach(batch.run).await {
                                 return Ok(refusal);
                             }

@@ -12,7 +12,7 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | Rules, with no I/O | `access`, `detector`, `removals`, `recovery::rule`, `digest::rule` |
+//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::rule`, `digest::rule` |
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
@@ -33,6 +33,7 @@ mod leading;
 mod lifecycle;
 mod members;
 mod node;
+mod occupancy;
 mod office;
 mod queries;
 mod raft;

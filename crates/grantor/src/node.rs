@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use countdown_model::DeviceId;
 use countdown_model::group::{ReplicaStatus, Role, Roster};
+use countdown_model::{DeviceId, limits};
 use countdown_wire::Throttle;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::config::GrantorConfig;
 use crate::members::Members;
+use crate::occupancy::Occupancy;
 use crate::raft::log::Log;
 use crate::replica::Replica;
 use crate::stats::{Counters, GrantorStats};
@@ -32,6 +33,7 @@ pub struct Node {
     pub departures: Throttle,
     /// How many connections for calls each other grantor has open to this one.
     pub callers: Mutex<BTreeMap<DeviceId, usize>>,
+    pub occupancy: Occupancy,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
@@ -75,6 +77,7 @@ impl Node {
             counters: Arc::default(),
             departures: Throttle::default(),
             callers: Mutex::default(),
+            occupancy: Occupancy::new(limits::CONNECTIONS),
             phase: watch::Sender::new(phase),
             joining: Default::default(),
         }

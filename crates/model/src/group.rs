@@ -80,6 +80,9 @@ pub enum FromGrantor {
     Pong { in_majority: bool, is_leader: bool },
     /// Whom this grantor takes for the leader. Only after [`ToGrantor::WatchLeader`].
     Leader(Option<Leader>),
+    /// The grantor is full, and closes this connection as its most idle. The device should not soon
+    /// come back without work.
+    Evicted,
 }
 
 /// The leader that a grantor last accepted. It may have died since.

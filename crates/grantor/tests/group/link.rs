@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::DeviceId;
 use countdown_model::command::Command;
-use countdown_model::group::{Endpoint, Role, Roster};
+use countdown_model::group::{Endpoint, FromGrantor, Role, Roster};
+use countdown_model::{DeviceId, limits};
 use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink, async_trait};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -205,4 +205,40 @@ async fn a_command_leaves_a_failed_grantor_within_250_ms() {
             assert!(stall <= MAX_STALL, "{role} {fault:?}: {stall:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_keep_out_neither_a_peer_nor_a_command() {
+    let (bed, port) = bed().await;
+    let (mut working, mut idle) = (Peer::new(&bed, &port).await, Vec::new());
+    // The idle ones send no heartbeats, so they must all come within a minute.
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::ZERO);
+    for count in 0..limits::CONNECTIONS + 1_000 {
+        idle.push(bed.connect(0).await);
+        if count % 1_000 == 0 {
+            working.longest_of(1).await;
+        }
+    }
+    assert_eq!((working.moves, attached(&bed)), (0, vec![key(&bed, 0)]));
+    assert_eq!(next(&mut idle[0]).await, FromGrantor::Evicted);
+    assert!(bed.grantors[0].0.stats().connections < limits::CONNECTIONS as u64 + 10);
+
+    let members = vec![bed.grantors[0].0.endpoint()];
+    let newcomer = Group::new(Arc::new(port), Roster { members, ..bed.group.roster() });
+    assert!(timeout(MAX_STALL, is_live(&newcomer, bed.cap)).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_peer_stays_away_until_it_has_work() {
+    let (bed, port) = bed().await;
+    let (mut peer, mut idle) = (Peer::new(&bed, &port).await, Vec::new());
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::ZERO);
+    for _ in 0..limits::CONNECTIONS {
+        idle.push(bed.connect(0).await);
+    }
+    // Its return would evict the first of them.
+    assert!(timeout(Duration::from_secs(10), next(&mut idle[0])).await.is_err());
+    assert_eq!(attached(&bed), []);
+    assert!(peer.longest_of(10).await <= MAX_STALL);
+    assert_eq!(attached(&bed), [key(&bed, 0)]);
 }

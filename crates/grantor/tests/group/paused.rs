@@ -105,7 +105,7 @@ impl Bed {
         Port { conditions: Default::default(), ..self.admin.clone() }
     }
 
-    async fn connect(&self, index: usize) -> Connection {
+    pub async fn connect(&self, index: usize) -> Connection {
         let mut peer = self.admin.dial(&self.grantors[index].0.endpoint()).await.unwrap();
         let hello = Hello::Device { group: self.group.roster().group, seen: 0 };
         peer.writer.send(&hello).await.unwrap();

@@ -101,6 +101,10 @@ impl Driver {
 
     fn on_work(&mut self, work: Work) {
         self.last_work = Instant::now();
+        // An idle peer answers each move with an empty batch.
+        if !matches!(&work, Work::Refill(batch) if batch.reports.is_empty()) {
+            self.grantors.on_work();
+        }
         match work {
             Work::Call { call, asked, reply } => self.calls.add(call, asked, reply),
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
@@ -140,6 +144,10 @@ impl Driver {
             }
             Event::Dialed(Ok(Err(refusal))) | Event::Message(FromGrantor::Closing(refusal)) => {
                 (Some(refusal), false)
+            }
+            Event::Message(FromGrantor::Evicted) => {
+                self.grantors.all[at].evicted = self.calls.is_empty().then_some(now);
+                (None, false)
             }
             Event::Message(message) => return self.on_message(at, message, now),
             Event::Dialed(Err(error)) | Event::Lost(error) => {

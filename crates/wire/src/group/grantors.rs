@@ -18,6 +18,8 @@ use crate::{Connection, Rank, Step, decode};
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 /// A link whose work waits for a grantor dials it this many times as often.
 const URGENCY: u32 = 5;
+/// How long a link with no work stays away from a full grantor, where it would only evict another.
+const AFTER_EVICTION: Duration = Duration::from_secs(60);
 /// Each further dial that a device has open waits this many times as long as the one before.
 const STAGGER_GROWTH: u32 = 8;
 
@@ -36,6 +38,8 @@ pub struct Grantor {
     /// When it last failed, and how long to wait after that.
     failure: Option<(Instant, Duration)>,
     redial: Backoff,
+    /// When it evicted this link, unless there has been work since.
+    pub evicted: Option<Instant>,
 }
 
 /// A connection that its grantor has welcomed.
@@ -79,6 +83,7 @@ impl Grantors {
                     dial: None,
                     failure: None,
                     redial: REDIAL,
+                    evicted: None,
                 },
             });
         }
@@ -87,6 +92,11 @@ impl Grantors {
 
     pub fn open(&mut self, device: Option<DeviceId>) -> Option<&mut Open> {
         self.all.iter_mut().find(|grantor| Some(grantor.endpoint.device) == device)?.open.as_mut()
+    }
+
+    /// The link has work, which is worth a place at a full grantor.
+    pub fn on_work(&mut self) {
+        self.all.iter_mut().for_each(|grantor| grantor.evicted = None);
     }
 
     /// The best open connection. `current` wins a tie.
@@ -193,6 +203,9 @@ impl Grantors {
                 Want::Search(Rank::Device) => (failed + delay / URGENCY).max(next_dial),
                 _ => (failed + delay).max(next_dial),
             };
+            // A peer must hear of revocations, so it keeps some connection.
+            let evicted = grantor.evicted.filter(|_| want != Want::All || self.any_works());
+            let due = evicted.map_or(due, |evicted| due.max(evicted + AFTER_EVICTION));
             // Those that are neither silent nor have failed go first.
             Some((due.max(now), failure.is_some() || grantor.open.is_some(), at))
         };
@@ -243,7 +256,7 @@ impl Grantor {
 
     fn on_frame(&mut self, frame: io::Result<Bytes>) -> Event {
         let message = frame.and_then(|frame| Ok(decode(&frame)?.0));
-        if matches!(message, Err(_) | Ok(FromGrantor::Closing(_))) {
+        if matches!(message, Err(_) | Ok(FromGrantor::Closing(_) | FromGrantor::Evicted)) {
             self.open = None;
         }
         message.map_or_else(Event::Lost, Event::Message)
