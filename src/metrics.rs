@@ -43,13 +43,13 @@ impl Listener {
     /// Answers requests for ever. `health` fails with what is wrong.
     pub async fn answer(
         &self,
-        page: impl Fn() -> String,
+        page: impl AsyncFn() -> String,
         health: impl AsyncFn() -> Result<(), String>,
     ) {
         let Some(listener) = &self.0 else { return std::future::pending().await };
         let respond = async |path: String| {
             let (status, body) = match path.as_str() {
-                "/metrics" => (StatusCode::OK, page()),
+                "/metrics" => (StatusCode::OK, page().await),
                 "/health" => match health().await {
                     Ok(()) => (StatusCode::OK, "ok\n".into()),
                     Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),

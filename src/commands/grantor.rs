@@ -129,7 +129,7 @@ impl Run {
                 biased;
                 () = stopped => Ok(()),
                 error = grantor.ended() => bail!(error),
-                () = scrapes.answer(|| metrics::of_grantor(&grantor.stats()), health) => Ok(()),
+                () = scrapes.answer(async || metrics::of_grantor(&grantor.stats()), health) => Ok(()),
             }
         };
         let result = running.await;

@@ -12,6 +12,7 @@ use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
 use countdown_peer::{MachineLock, Peer, PeerConfig};
 use serde_json::json;
+use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::context::Context;
@@ -76,8 +77,12 @@ impl Serve {
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
             let client = Client::new(group.clone());
             let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
-            let page =
-                || metrics::of_peer(&peer.stats(), library.problems().ok().map(|all| all.len()));
+            let page = async || {
+                // It reads the withdrawn files again, and their disk may hang.
+                let library = library.clone();
+                let withdrawn = spawn_blocking(move || Some(library.problems().ok()?.len())).await;
+                metrics::of_peer(&peer.stats(), withdrawn.ok().flatten())
+            };
             let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
             tokio::select! {
                 biased;
