@@ -6,7 +6,7 @@
 
 Each shot is on one peer only. A reader that is already running turns to one shot after another.
 Its first file there needs a connection and a refill, and its second shows what the interface costs.
-The four readers take turns at every shot, each under its own capability. Every answer is checked.
+The readers take turns at every shot, each under its own capability. Every answer is checked.
 """
 
 import argparse
@@ -70,12 +70,20 @@ def library(binary, cap):
 
 
 @contextmanager
-def mount(binary, cap):
-    run(binary, "agent-1", "mount", cap, "mnt")
+def mount(binary, cap, folder="mnt"):
+    run(binary, "agent-1", "mount", cap, folder)
     try:
-        yield timed(lambda path: Path("mnt", path).read_bytes())
+        yield timed(lambda path: Path(folder, path).read_bytes())
     finally:
-        run(binary, "agent-1", "unmount", "mnt")
+        run(binary, "agent-1", "unmount", folder)
+
+
+@contextmanager
+def listed_mount(binary, cap):
+    """It knows that the shots are folders, and so does not ask a peer on the way to a file."""
+    with mount(binary, cap, "listed") as read:
+        os.listdir("listed")
+        yield read
 
 
 @contextmanager
@@ -126,7 +134,7 @@ def set_up(binary, shots):
 def one_round(binary, shots, waits):
     with ExitStack() as stack:
         readers = []
-        for kind in [library, mount, gateway, python]:
+        for kind in [library, mount, listed_mount, gateway, python]:
             cap = run(binary, "admin", "grant", "reel", "--to", "agent-1", "--reads", "1k").strip()
             readers.append((kind.__name__, stack.enter_context(kind(binary, cap))))
         for shot in shots:
