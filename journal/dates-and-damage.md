@@ -48,6 +48,6 @@ was deleted, if only an old version has it. Such a read gets exit 7, and the nex
 
 ## Exit 6 or 7
 
-The client already ranked an unreachable peer above a corrupt copy, so we first looked for a bug there. There was none: a *killed* mirror gave 6.
+The client already ranked an unreachable peer above a corrupt copy, so a *killed* mirror gave 6.
 One that was stopped cleanly ends its run, and routes name only running peers, so the client never knew of it. Adding stopped peers to every
 routes answer would cost a pass over all appointments on a hot path. The client now asks for them only when it is about to say "corrupt".

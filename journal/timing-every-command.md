@@ -83,10 +83,10 @@ So we made threads take turns at a folder, asleep. Milliseconds, taking turns on
 With turns the spinning only moved: 62% of the time was then in `inode_wait_for_writeback`, under `fdatasync`. This ext4 has no journal, so the sync of
 a new file also writes its folder, and 64 of them fight over it. Allowing eight is a third faster here, and about level with curl. It was not kept: where
 a sync takes 5 ms, as on many real disks, eight would allow 1,600 files a second and 64 allow 12,800. That is arithmetic, not a measurement.
+[small-files.md](small-files.md) has what closed the gap.
 
 ## Still open
 
-- Small files in `get`, above.
 - Sharing 1 M unchanged files again takes 1.5 to 3 s. Half of that was on one thread, building the manifest and finding each file in it.
 - `mirror add` hashes what it fetched a second time, to build the trees.
 - `Capability::read` of a whole large file takes three to ten times as long as `stream`, as it holds the pieces and then copies them.
