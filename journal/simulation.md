@@ -25,7 +25,7 @@ own invariants (about a fifth of the time). The profile is otherwise flat.
 
 ## Can it fail?
 
-The first 100 seeds all passed, which proved nothing. `crates/sim/plant.py 60` at commit 26affd3:
+The first 100 seeds all passed, which proved nothing. `testing/sim/plant.py 60` at commit 26affd3:
 
 | Planted bug | Seeds of 60 that caught it |
 |---|---|

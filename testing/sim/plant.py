@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plants bugs in a copy of the source, and fails unless each of them is caught by the simulation.
 
-Usage: crates/sim/plant.py [SEEDS] [BUG...]. $THREADS limits the cores that it uses.
+Usage: testing/sim/plant.py [SEEDS] [BUG...]. $THREADS limits the cores that it uses.
 """
 
 import os

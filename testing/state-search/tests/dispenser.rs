@@ -1,9 +1,9 @@
 //! Searches of the rules for advances. `--nocapture` shows their sizes.
 
-use countdown_models::dispenser::{
+use countdown_state_search::dispenser::{
     Bounds, Bug, Dispenser, EXACT, PROMISE_2, PROMISE_3, WINDOW_COVERS,
 };
-use countdown_models::{counterexample, verify};
+use countdown_state_search::{counterexample, verify};
 
 const FAILOVER: Bounds =
     Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, idlings: 0, liar: false };

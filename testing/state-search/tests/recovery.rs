@@ -1,9 +1,9 @@
 //! Searches of replica recovery. `--nocapture` shows their sizes.
 
 use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
-use countdown_models::recovery::Survey::{self, AtOnce, OneByOne};
-use countdown_models::recovery::{Bounds, NOTHING_LOST, Recovery};
-use countdown_models::{counterexample, verify};
+use countdown_state_search::recovery::Survey::{self, AtOnce, OneByOne};
+use countdown_state_search::recovery::{Bounds, NOTHING_LOST, Recovery};
+use countdown_state_search::{counterexample, verify};
 
 const ONE_OLD_DISK: Bounds = Bounds {
     writes: 1,

@@ -1,7 +1,7 @@
 //! Searches of the refill protocol. `--nocapture` shows their sizes.
 
-use countdown_models::refill::{Bounds, Bug, NOTHING_STRANDED, PROMISE_2, PROMISE_3, Refill};
-use countdown_models::{counterexample, verify};
+use countdown_state_search::refill::{Bounds, Bug, NOTHING_STRANDED, PROMISE_2, PROMISE_3, Refill};
+use countdown_state_search::{counterexample, verify};
 
 const PLENTY: Bounds = Bounds {
     count: 1_000,
