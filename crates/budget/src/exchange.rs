@@ -119,9 +119,7 @@ impl Exchange {
             _ if urgency < Urgency::Soon => None,
             0 => Some(Time::ZERO),
             count if count < streams => Some(self.last_sent + path / streams),
-            count => (u64::from(count - streams) < countdown_model::trial!("T_EXTRA", 1)
-                && urgency == Urgency::Now)
-                .then_some(Time::ZERO),
+            count => (count == streams && urgency == Urgency::Now).then_some(Time::ZERO),
         }
     }
 
@@ -197,9 +195,10 @@ impl Exchange {
         {
             self.commit_time.sample(now.saturating_sub(sent));
         }
-        while let Some((_, advance)) = self.advances.pop_front_if(|(_, it)| it.sequence <= logged) {
-            self.advanced_lines -= advance.lines.len();
-        }
+        self.advances.retain(|(_, advance)| {
+            self.advanced_lines -= if advance.sequence <= logged { advance.lines.len() } else { 0 };
+            advance.sequence > logged
+        });
     }
 
     /// Keeps `advance` for a later leader. Without room for that, none of it may be taken.

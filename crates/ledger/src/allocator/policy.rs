@@ -10,10 +10,10 @@ const RESERVE: u64 = 16;
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
 /// Committed credit that is kept for reads that wait. Spare units come only from the rest.
-const CREDIT_FOR_NEEDS: u64 = 24;
-/// A line that can have advances gets no fewer spare units than this through the log, since it can
-/// take no further advance until those have committed.
-const MIN_LOGGED_SPARE: u64 = 12;
+const CREDIT_FOR_NEEDS: u64 = 32;
+/// The end of the window that credit never takes. If the leader falls and a peer stays silent, the
+/// leaf carries on with these.
+const BEYOND_CREDIT: u64 = 8;
 /// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
 const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
 
@@ -38,21 +38,19 @@ pub struct Ask {
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
     pub leftover: bool,
-    /// How many units the line could be told of at once.
-    pub advanceable: u64,
+    /// The leaf's committed credit, if it has credit and the line's run may have advances.
+    pub advanceable: Option<u64>,
 }
 
 /// The answer to an [`Ask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {
     pub units: u64,
-    /// The part of `units` to advance.
-    pub early: u64,
     /// The credit that the leaf should then have, if it is busy enough for any.
     pub credit: u64,
 }
 
-/// The most that one run, or the credit, may hold beside `others`. If it falls silent, a quarter of
+/// The most that one run may hold beside `others`. If it falls silent, a quarter of
 /// what it could have had is left.
 fn max_held(others: u64) -> u64 {
     ((WINDOW - others) * 3 / 4).max((WINDOW - others).min(1))
@@ -66,9 +64,8 @@ pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
 
 pub fn allow(ask: Ask) -> Allowance {
     let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
-    let early = needed.min(ask.advanceable);
     if ask.contended || needed < ask.need {
-        return Allowance { units: needed, early, credit: 0 };
+        return Allowance { units: needed, credit: 0 };
     }
 
     let by_window = (WINDOW - RESERVE).saturating_sub(ask.window + needed);
@@ -78,22 +75,11 @@ pub fn allow(ask: Ask) -> Allowance {
     let by_share = fair.saturating_sub(ask.held + needed);
     let spare = ask.want.saturating_sub(needed).min(by_window).min(by_count).min(by_share);
 
-    let early_spare = spare.min(
-        ask.advanceable
-            .saturating_sub(needed + countdown_model::trial!("T_FLOOR", CREDIT_FOR_NEEDS)),
-    );
-    let worth_logging = ask.advanceable == 0 || spare - early_spare >= MIN_LOGGED_SPARE;
-    let units = needed + if worth_logging { spare } else { early_spare };
-    let plenty = ask.surplus >= MIN_SURPLUS_FOR_CREDIT;
-    let credit = if plenty {
-        let left = WINDOW - ask.window - units;
-        match countdown_model::trial!("T_CREDIT", 3) {
-            4 => left.min(48),
-            5 => left.min(56),
-            quarters => left * quarters / 4,
-        }
-    } else {
-        0
-    };
-    Allowance { units, early: early + early_spare, credit }
+    // Spare units that wait for the log would hold up every advance to the line behind them.
+    let advanceable =
+        ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
+    let units = needed + spare.min(advanceable.unwrap_or(spare));
+    let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
+    let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(max_held(0)) } else { 0 };
+    Allowance { units, credit }
 }
