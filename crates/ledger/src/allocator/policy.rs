@@ -10,7 +10,7 @@ const RESERVE: u64 = 16;
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
 /// Committed credit that is kept for reads that wait. Spare units come only from the rest.
-const CREDIT_FOR_NEEDS: u64 = 32;
+const CREDIT_FOR_NEEDS: u64 = 24;
 /// The end of the window that credit never takes. If the leader falls and a peer stays silent, the
 /// leaf carries on with these.
 const BEYOND_CREDIT: u64 = 8;
