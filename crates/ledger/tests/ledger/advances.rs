@@ -94,7 +94,7 @@ fn an_advance_needs_committed_credit_and_a_committed_enrolment() {
         peer.give_back(cap);
         assert_eq!(world.refill_near(&mut peer, cap, 1), 0);
     }
-    assert_eq!(world.show(cap).units.outstanding, 1 + 47);
+    assert_eq!(world.show(cap).units.outstanding, 1 + 48);
     for more in [1, 2] {
         world.ask_for(&mut peer, cap, more);
         assert!(peer.advances.is_empty());
