@@ -31,7 +31,8 @@ const REFILL_BYTES: usize = 1 << 20;
 const RUNS_PER_CONNECTION: usize = 8;
 /// An idle device still pings, so one that is silent for this long has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
-const STATUS_WAIT: Duration = Duration::from_millis(50);
+/// How long a device waits at a grantor that is held back. Most restarts are over by then.
+const HELD_BACK_WAIT: Duration = Duration::from_millis(200);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 
 /// Serves a connection that began with `Hello::Device`.
@@ -43,12 +44,13 @@ pub async fn serve(
     seen: Position,
 ) -> io::Result<()> {
     let Connection { remote: device, mut reader, mut writer } = connection;
-    let refusal = match (node.members(), node.replica()) {
+    let first = wait_for_replica(node, &mut reader).await;
+    let refusal = match (node.members(), node.replica().filter(|_| first.is_none())) {
         (Some(members), _) if members.group != group => Refusal::Denied(format!(
             "the grantors now form the group {}, not {group}; ask an administrator how to join it",
             members.group
         )),
-        (_, None) => turn_away(node, &mut reader, &mut writer).await?,
+        (_, None) => turn_away(node, first, &mut writer)?,
         (_, Some(replica)) => {
             let (outbox, notices) = Outbox::new(serial);
             let runs = VecDeque::new();
@@ -74,16 +76,26 @@ pub async fn serve(
     timeout(FAREWELL_LIMIT, writer.send(&FromGrantor::Closing(refusal))).await?
 }
 
+/// Spares a device that comes a moment too early its back-off and a second handshake. Returns what
+/// the device sent meanwhile, which is a call for the status or nothing.
+async fn wait_for_replica(node: &Node, reader: &mut FrameReader) -> Option<ToGrantor> {
+    let mut phases = node.phase.subscribe();
+    tokio::select! {
+        biased;
+        _ = phases.wait_for(|phase| phase.replica.is_some()) => None,
+        first = timeout(HELD_BACK_WAIT, reader.message()) => first.ok()?.ok(),
+    }
+}
+
 /// A grantor that is held back gives no welcome, but answers a call for its status.
-async fn turn_away(
+fn turn_away(
     node: &Node,
-    reader: &mut FrameReader,
+    first: Option<ToGrantor>,
     writer: &mut FrameWriter,
 ) -> io::Result<Refusal> {
-    let first = timeout(STATUS_WAIT, reader.message()).await;
     let status = node.status();
     let Some(trouble) = status.trouble.clone() else { return Ok(Refusal::NoMajority) };
-    if let Ok(Ok(ToGrantor::Call { id, call: Call::Status })) = first {
+    if let Some(ToGrantor::Call { id, call: Call::Status }) = first {
         writer.push(&FromGrantor::Reply { id, position: 0, result: Ok(Reply::Status(status)) })?;
     }
     Ok(Refusal::Unavailable(format!("{}. One says: {trouble}", Refusal::NoMajority)))

@@ -46,7 +46,7 @@ fn all_reads(plan: &Plan) -> Vec<PlannedRead> {
 #[test]
 fn every_scenario_of_the_repository_can_be_planned_at_both_sizes() {
     let mut files = 0;
-    for folder in ["", "short", "speed"] {
+    for folder in ["", "faults", "short", "speed"] {
         let folder = format!("{}/../../scenarios/{folder}", env!("CARGO_MANIFEST_DIR"));
         let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         for path in paths.filter(|path| path.extension().is_some_and(|end| end == "toml")) {
