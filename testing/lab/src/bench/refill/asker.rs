@@ -3,6 +3,7 @@
 //! The accounts and the conversation are the product's own. Only the demand and the pace are not.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -20,6 +21,8 @@ use crate::host::clock::Alarm;
 const UNITS: u64 = 8;
 /// How long the last answers may take.
 const DRAIN: Duration = Duration::from_secs(10);
+/// A crowd takes about this long to return after an outage.
+const RUSH: Duration = Duration::from_secs(5);
 
 pub struct Asker {
     link: RefillLink,
@@ -40,12 +43,16 @@ pub struct Asker {
     urgent: bool,
     /// When refills count.
     span: Option<Span>,
+    /// When the group had a leader again after an outage.
+    elected: Arc<OnceLock<Instant>>,
     outcome: Outcome,
 }
 
 /// What one or more peers saw.
 pub struct Outcome {
     pub waits: Tally,
+    /// Of the refills that were due before the [`RUSH`] ended, timed from the election at the earliest.
+    pub after_election: Tally,
     /// Those of the refills that advances met in full.
     pub advances: u64,
     /// Batches answered inside the span.
@@ -73,11 +80,13 @@ struct Line {
 
 impl Outcome {
     pub fn new() -> Self {
-        Self { waits: Tally::new(), advances: 0, batches: 0, empty: 0, moves: 0, served: 0 }
+        let (waits, after_election) = (Tally::new(), Tally::new());
+        Self { waits, after_election, advances: 0, batches: 0, empty: 0, moves: 0, served: 0 }
     }
 
     pub fn absorb(&mut self, other: &Self) {
         self.waits.absorb(&other.waits);
+        self.after_election.absorb(&other.after_election);
         self.advances += other.advances;
         self.batches += other.batches;
         self.empty += other.empty;
@@ -108,6 +117,7 @@ impl Asker {
             queue: VecDeque::new(),
             urgent: false,
             span: None,
+            elected: Arc::default(),
             outcome: Outcome::new(),
         })
     }
@@ -123,11 +133,16 @@ impl Asker {
 
     /// With a `mean_gap`, refills fall due as a Poisson stream and are timed from then, however
     /// long they wait for a free line. Without, each line asks again as soon as it is answered.
-    pub async fn work(mut self, span: Span, mean_gap: Option<Duration>) -> Result<Outcome> {
+    pub async fn work(
+        mut self,
+        span: Span,
+        mean_gap: Option<Duration>,
+        elected: Arc<OnceLock<Instant>>,
+    ) -> Result<Outcome> {
         let gap = |mean: Duration| mean.mul_f64(-(1.0 - rand::random::<f64>()).ln());
         let (mut alarm, mut next_due) = (Alarm::new()?, Instant::now());
         next_due += mean_gap.map_or(Duration::ZERO, gap);
-        self.span = Some(span);
+        (self.span, self.elected) = (Some(span), elected);
         while let now = Instant::now()
             && now < span.until
         {
@@ -293,6 +308,9 @@ impl Asker {
         let is_met = line.is_met();
         let Some(due) = line.due.take_if(|_| is_met) else { return false };
         self.idle.push_back(index);
+        if let Some(&elected) = self.elected.get().filter(|elected| due < **elected + RUSH) {
+            self.outcome.after_election.record(now - due.max(elected));
+        }
         self.counts(now).then(|| self.outcome.waits.record(now - due)).is_some()
     }
 

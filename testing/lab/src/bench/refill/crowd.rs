@@ -1,6 +1,6 @@
 //! Thousands of devices that all join at once, and then all connect again at once.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -73,22 +73,25 @@ impl Crowd {
     }
 
     /// Prints how long each step took. With an `outage`, the grantors restart as the devices
-    /// return, and their new processes are the result.
+    /// return, and their new processes are the result. It is set to the time of their election.
     pub(super) async fn rush(
         mut self,
         bed: &Bed,
         span: Span,
-        outage: bool,
+        outage: Option<&OnceLock<Instant>>,
     ) -> Result<Vec<Process>> {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
         tokio::time::sleep_until(span.from.into()).await;
         let join = self.step().await?;
-        if outage {
+        if outage.is_some() {
             trials::kill_all(bed).await;
         }
-        let restart = async { if outage { trials::start_all(bed).await } else { Ok(Vec::new()) } };
+        let restart = async {
+            let Some(elected) = outage else { return Ok(Vec::new()) };
+            trials::start_all(bed).await.inspect(|_| _ = elected.set(Instant::now()))
+        };
         let (reconnect, restarted) = tokio::try_join!(self.step(), restart)?;
         println!("crowd join_s={join:.2} reconnect_s={reconnect:.2}");
         Ok(restarted)

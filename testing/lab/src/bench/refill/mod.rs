@@ -8,6 +8,7 @@ pub mod crowd;
 mod flood;
 mod trials;
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -124,15 +125,18 @@ async fn measure(args: &Args) -> Result<()> {
 
     let span = Span::after_warm_up(&args.common);
     let mean_gap = args.rate.map(|rate| Duration::from_secs_f64(peers.len() as f64 / rate as f64));
-    let tasks: Vec<_> =
-        askers.into_iter().map(|asker| tokio::spawn(asker.work(span, mean_gap))).collect();
+    let elected = Arc::new(OnceLock::new());
+    let tasks: Vec<_> = askers
+        .into_iter()
+        .map(|asker| tokio::spawn(asker.work(span, mean_gap, elected.clone())))
+        .collect();
     let grantors: Vec<_> = bed.grantors.iter().collect();
     let (busy, .., _restarted) = tokio::try_join!(
         async { Ok(span.busy_cores(&grantors).await) },
         trials::observe(&bed, span, args.fault),
         trials::revoke(&bed, span, &doomed),
         flood.pour(span, crowd_cores.clone()),
-        crowd.rush(&bed, span, args.fault == Some(Fault::Outage)),
+        crowd.rush(&bed, span, (args.fault == Some(Fault::Outage)).then_some(&*elected)),
     )?;
     let mut outcome = Outcome::new();
     for task in tasks {
@@ -159,6 +163,9 @@ fn print_figures(outcome: &Outcome, span: Span, busy: &[f64], memory: &[u64]) {
     let cost = grantors.iter().sum::<f64>() * 1e6 / batches;
     let longest = waits.longest_ms();
     println!("{batches:.0} batches/s cpu_us_each={cost:.1} moves={moves} longest_ms={longest:.1}");
+    if outcome.after_election.count() > 0 {
+        println!("from the election on {}", outcome.after_election.percentiles());
+    }
     let rate = waits.count() as f64 / span.seconds();
     let (waits, advances) = (waits.percentiles(), *advances as f64 / span.seconds());
     println!("{rate:.0} refills/s {waits} granted_nothing={empty} advances_per_s={advances:.0}");
