@@ -125,7 +125,7 @@ reader takes about 31 either way: a quarter is BLAKE3, and an eighth is the thre
 
 ## At `238ee08`
 
-[The current runs](../docs/performance.md#reads-from-one-server) call the new host fast and the old one slow. They leave 4 KiB, 64 KiB and four cores each
+[The current runs](performance-before-advances.md#reads-from-one-server) call the new host fast and the old one slow. They leave 4 KiB, 64 KiB and four cores each
 within the noise of its target, except that 64 KiB is short on the old host. The sections above have what was tried. One profile of each at 4 KiB
 on the new host (`perf record -g`, 2 s):
 
