@@ -30,7 +30,11 @@ BUGS = {
         )
     ],
     "wait for a removed member": [
-        ("grantor/src/recovery/rule.rs", "named.remove(removed);", "if !BUG { named.remove(removed); }")
+        (
+            "grantor/src/recovery/rule.rs",
+            "named.remove(removed);",
+            "if !BUG { named.remove(removed); }",
+        )
     ],
     "acknowledge before the write": [
         (

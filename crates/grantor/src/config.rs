@@ -14,7 +14,7 @@ pub type OpenDisk = Box<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>;
 /// Stores a grantor's roster durably.
 pub type SaveRoster = Box<dyn Fn(&Roster) -> io::Result<()> + Send + Sync>;
 
-/// What a [`Grantor`] needs.
+/// What a [`Grantor`](crate::Grantor) needs.
 pub struct GrantorConfig {
     pub network: Arc<dyn Network>,
     /// The address to listen on.
