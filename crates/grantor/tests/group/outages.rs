@@ -91,6 +91,12 @@ impl World {
         tokio::join!(self.peer.longest_of(count), commands).into()
     }
 
+    /// Its place in `keys`.
+    fn leader(&self) -> usize {
+        let leader = self.bed.grantors[0].0.status().leader;
+        self.keys.iter().position(|key| Some(*key) == leader).unwrap()
+    }
+
     fn term(&self) -> u64 {
         self.bed.grantors.iter().map(|(grantor, _)| grantor.status().term).max().unwrap()
     }
@@ -184,8 +190,7 @@ async fn work_resumes_within_250_ms_of_a_restart_that_brings_the_majority_back()
 async fn one_failure_does_not_slow_the_answer_to_the_next() {
     let (mut world, mut stalls) = (World::new().await, Stalls::default());
     for round in 0..20 {
-        let leader = world.bed.grantors[0].0.status().leader.unwrap();
-        let leader = world.keys.iter().position(|key| *key == leader).unwrap();
+        let leader = world.leader();
         world.cut((leader + [1, 0, 0, 2, 0][round % 5]) % 3, Cut::BothWays, false);
         let heal = world.heal_after(600 * MS);
         let (waits, ()) = tokio::join!(world.longest_of(100), heal);
@@ -211,4 +216,21 @@ async fn neither_slow_disks_nor_short_pauses_cause_an_election() {
         sleep(200 * MS).await;
     }
     assert_eq!(world.term(), term);
+}
+
+/// A pre-vote, a vote, the new leader's first two entries and the refill's own.
+#[tokio::test(start_paused = true)]
+async fn distance_and_slow_disks_add_only_a_few_round_trips_and_writes() {
+    for (round_trip, write) in [(2, 2), (40, 2), (150, 2), (2, 20), (2, 100)] {
+        let (mut world, round_trip, write) = (World::new().await, round_trip * MS, write * MS);
+        world.bed.admin.conditions.send_modify(|now| now.delay = round_trip / 2);
+        world.bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(write));
+        sleep(10_000 * MS).await;
+        world.longest_of(10).await;
+        let leader = world.leader();
+        world.cut(leader, Cut::BothWays, true);
+        let stall = world.peer.longest_of(1).await;
+        println!("{round_trip:?} apart, writes of up to {write:?}: a refill stalls {stall:?}");
+        assert!(stall <= MAX_STALL + 8 * (round_trip + write), "{stall:?}");
+    }
 }
