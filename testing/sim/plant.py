@@ -113,8 +113,8 @@ BUGS = {
     "advance uncommitted credit": [
         (
             "ledger/src/allocator/dispenser.rs",
-            "credit.saturating_sub(pending.sum())",
-            "if BUG { credit } else { credit.saturating_sub(pending.sum()) }",
+            "credit.saturating_sub(self.pending(leaf)",
+            "if BUG { return credit; } credit.saturating_sub(self.pending(leaf)",
         )
     ],
     "advance before the enrolment commits": [
@@ -134,8 +134,8 @@ BUGS = {
     "book claims without a seal": [
         (
             "ledger/src/allocator/dispenser.rs",
-            "u128::from_le_bytes(expected) ==",
-            "BUG || u128::from_le_bytes(expected) ==",
+            "u128::from_le_bytes(self.seal_of(",
+            "BUG || u128::from_le_bytes(self.seal_of(",
         )
     ],
     "free orphaned credit at once": [
