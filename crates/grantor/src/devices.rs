@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::access::Required;
 use crate::node::Node;
 use crate::occupancy::Slot;
-use crate::office::{Coalescer, Outbox};
+use crate::office::Outbox;
 use crate::replica::Replica;
 
 /// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
@@ -139,7 +139,6 @@ impl Session<'_> {
         let (mut calls, mut open_bytes) = (FuturesUnordered::new(), 0);
         // Batches that wait for room in the office, and the turn of the first.
         let (mut waiting, mut turn) = (VecDeque::<(Batch, Bytes)>::new(), FuturesUnordered::new());
-        let (mut coalescer, mut deferred, mut near) = (Coalescer::default(), 0, false);
         let (office, mut watching) = (&replica.core.office, false);
         loop {
             let unsent = writer.pending();
@@ -170,16 +169,7 @@ impl Session<'_> {
                         }
                     }
                 },
-                Some(message) = notices.recv(), if can_send => {
-                    writer.push(&message)?;
-                    // Only one waits, so the answer to a probe always leaves.
-                    if let FromGrantor::Notice { notice, .. } = &message
-                        && coalescer.may_wait(notice, near)
-                        && unsent == 0
-                    {
-                        deferred = writer.pending();
-                    }
-                }
+                Some(notice) = notices.recv(), if can_send => writer.push(&notice)?,
                 Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
                     open_bytes -= bytes;
                     reply(writer, id, position, result)?;
@@ -222,7 +212,6 @@ impl Session<'_> {
                             if let Err(refusal) = self.attach(batch.run).await {
                                 return Ok(refusal);
                             }
-                            near = batch.near;
                             if waiting.is_empty() && office.has_room() {
                                 self.refill(&batch, frame);
                             } else {
@@ -234,10 +223,7 @@ impl Session<'_> {
                     }
                 }
                 // Last, so that all that has arrived is answered in one write.
-                flushed = writer.flush(), if unsent > deferred => {
-                    flushed?;
-                    deferred = 0;
-                }
+                flushed = writer.flush(), if unsent > 0 => flushed?,
             }
         }
     }

@@ -4,7 +4,6 @@
 //! of thread. The only queue is the allocator's open entry, which [`Office::next_entry`] empties.
 
 mod attached;
-mod coalesce;
 mod pace;
 mod relay;
 
@@ -24,7 +23,6 @@ use tokio::time::Instant;
 use crate::stats::Counters;
 use attached::Attached;
 pub use attached::Outbox;
-pub use coalesce::Coalescer;
 use pace::Pace;
 use relay::Relay;
 pub use relay::Relayed;
