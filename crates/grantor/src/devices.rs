@@ -12,7 +12,7 @@ use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::Required;
@@ -52,7 +52,7 @@ pub async fn serve(
         )),
         (_, None) => turn_away(node, first, &mut writer)?,
         (_, Some(replica)) => {
-            let (outbox, notices) = Outbox::new(serial);
+            let outbox = Outbox::new(serial);
             let runs = VecDeque::new();
             let slot = node.occupancy.admit();
             let mut session =
@@ -69,7 +69,7 @@ pub async fn serve(
                 _ = evicted.next() => {
                     return timeout(FAREWELL_LIMIT, writer.send(&FromGrantor::Evicted)).await?;
                 }
-                ended = session.run(seen, reader, &mut writer, notices) => ended?,
+                ended = session.run(seen, reader, &mut writer) => ended?,
             }
         }
     };
@@ -127,9 +127,8 @@ impl Session<'_> {
         seen: Position,
         mut reader: FrameReader,
         writer: &mut FrameWriter,
-        mut notices: mpsc::Receiver<FromGrantor>,
     ) -> io::Result<Refusal> {
-        let (replica, device) = (self.replica, self.device);
+        let (replica, device, outbox) = (self.replica, self.device, self.outbox.clone());
         if *replica.core.position.borrow() < seen
             && let Err(refusal) = replica.while_in_majority(replica.catch_up().map(Ok)).await
         {
@@ -169,7 +168,7 @@ impl Session<'_> {
                         }
                     }
                 },
-                Some(notice) = notices.recv(), if can_send => writer.push(&notice)?,
+                notice = outbox.next(), if can_send => writer.push(&notice)?,
                 Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
                     open_bytes -= bytes;
                     reply(writer, id, position, result)?;
@@ -266,6 +265,7 @@ impl Session<'_> {
     /// the peer is told to report again when there is one.
     fn refill(&self, batch: &Batch, frame: Bytes) {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
+        self.outbox.expect_notice();
         if !office.refill(device, batch, None)
             && let Some(leader) = replica.leader.borrow().map(|leader| leader.device)
             && leader != replica.members.me()

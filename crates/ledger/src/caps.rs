@@ -182,6 +182,7 @@ impl Index<Slot> for Caps {
 }
 
 impl IndexMut<Slot> for Caps {
+    #[inline(always)]
     fn index_mut(&mut self, slot: Slot) -> &mut Cap {
         &mut self.table[slot]
     }

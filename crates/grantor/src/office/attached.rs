@@ -1,13 +1,15 @@
 //! Which connection gets each run's notices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 
 use countdown_model::group::FromGrantor;
 use countdown_model::refill::{Epoch, Notice};
 use countdown_model::{DeviceId, Position, RunId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 
 /// A peer that is this far behind has stopped reading.
 const UNSENT_NOTICES: usize = 2_048;
@@ -21,15 +23,51 @@ pub struct Attached(Mutex<BTreeMap<(RunId, DeviceId), Arc<Outbox>>>);
 pub struct Outbox {
     /// Rises with each connection.
     serial: u64,
-    notices: mpsc::Sender<FromGrantor>,
+    unsent: Mutex<Unsent>,
     /// The connection has missed a notice. It must close, so that its peer reports every line anew.
     pub broken: Notify,
 }
 
+#[derive(Default)]
+struct Unsent {
+    notices: VecDeque<FromGrantor>,
+    waker: Option<Waker>,
+}
+
 impl Outbox {
-    pub fn new(serial: u64) -> (Arc<Self>, mpsc::Receiver<FromGrantor>) {
-        let (notices, unsent) = mpsc::channel(UNSENT_NOTICES);
-        (Arc::new(Self { serial, notices, broken: Notify::new() }), unsent)
+    pub fn new(serial: u64) -> Arc<Self> {
+        Arc::new(Self { serial, unsent: Mutex::default(), broken: Notify::new() })
+    }
+
+    /// Waits for the next notice. Cancel-safe.
+    pub async fn next(&self) -> FromGrantor {
+        poll_fn(|context| {
+            let mut unsent = self.unsent.lock();
+            unsent.notices.pop_front().map(Poll::Ready).unwrap_or_else(|| {
+                unsent.waker.get_or_insert_with(|| context.waker().clone());
+                Poll::Pending
+            })
+        })
+        .await
+    }
+
+    /// The connection's task is about to cause a notice, and will then call [`Self::next`]. A task
+    /// that wakes itself would be run once more, and would rouse another thread to do that.
+    pub fn expect_notice(&self) {
+        self.unsent.lock().waker = None;
+    }
+
+    /// Returns whether there was room.
+    fn push(&self, notice: FromGrantor) -> bool {
+        let mut unsent = self.unsent.lock();
+        if unsent.notices.len() >= UNSENT_NOTICES {
+            return false;
+        }
+        unsent.notices.push_back(notice);
+        let waker = unsent.waker.take();
+        drop(unsent);
+        waker.into_iter().for_each(Waker::wake);
+        true
     }
 }
 
@@ -56,7 +94,7 @@ impl Attached {
     pub fn deliver(&self, device: DeviceId, position: Position, notice: Notice) {
         let (mut runs, key) = (self.0.lock(), (notice.run, device));
         let Some(outbox) = runs.get(&key) else { return };
-        if outbox.notices.try_send(FromGrantor::Notice { position, notice }).is_err() {
+        if !outbox.push(FromGrantor::Notice { position, notice }) {
             outbox.broken.notify_one();
             runs.remove(&key);
         }
@@ -88,6 +126,10 @@ mod tests {
 
     const PEER: DeviceId = DeviceId([1; 32]);
 
+    fn unsent(outbox: &Outbox) -> usize {
+        std::iter::from_fn(|| outbox.next().now_or_never()).count()
+    }
+
     fn deliver(attached: &Attached, count: usize) {
         (0..count).for_each(|_| attached.deliver(PEER, 1, Notice { run: 5, ..Notice::default() }));
     }
@@ -95,28 +137,28 @@ mod tests {
     #[test]
     fn another_device_cannot_claim_a_runs_notices() {
         let attached = Attached::default();
-        let ((own, own_notices), (thief, stolen)) = (Outbox::new(1), Outbox::new(2));
+        let (own, thief) = (Outbox::new(1), Outbox::new(2));
         attached.attach(PEER, 5, &own);
         attached.attach(DeviceId([2; 32]), 5, &thief);
         deliver(&attached, 1);
-        assert_eq!((own_notices.len(), stolen.len()), (1, 0));
+        assert_eq!((unsent(&own), unsent(&thief)), (1, 0));
     }
 
     #[test]
     fn a_late_frame_on_an_old_connection_does_not_take_the_run_back() {
         let attached = Attached::default();
-        let ((old, _), (new, new_notices)) = (Outbox::new(1), Outbox::new(2));
+        let (old, new) = (Outbox::new(1), Outbox::new(2));
         attached.attach(PEER, 5, &new);
         attached.attach(PEER, 5, &old);
         attached.detach(PEER, 5, &old);
         deliver(&attached, 1);
-        assert_eq!(new_notices.len(), 1);
+        assert_eq!(unsent(&new), 1);
     }
 
     #[test]
     fn a_connection_that_overflows_is_broken() {
         let attached = Attached::default();
-        let (outbox, _unread) = Outbox::new(1);
+        let outbox = Outbox::new(1);
         attached.attach(PEER, 5, &outbox);
         deliver(&attached, UNSENT_NOTICES);
         assert!(outbox.broken.notified().now_or_never().is_none());
