@@ -72,16 +72,7 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     let home = home.ok_or(Refusal::BadInput("this user has no data folder; pass --home".into()))?;
     let context = Context { home: Home::new(home), dial_from: cli.dial_from, out };
 
-    let runtime = {
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        if let Ok(ticks) = std::env::var("TRY_GLOBAL") {
-            builder.global_queue_interval(ticks.parse()?);
-        }
-        if let Ok(ticks) = std::env::var("TRY_EVENTS") {
-            builder.event_interval(ticks.parse()?);
-        }
-        builder.enable_all().build()?
-    };
+    let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(cli.command.run(&context));
     // A server may be in the middle of hashing a large file. That can simply be done again.
     runtime.shutdown_background();

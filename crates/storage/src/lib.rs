@@ -47,36 +47,3 @@ pub use recovery::Condition;
 pub use sim_disk::{Image, SimDrive};
 pub use snapshot::{Incoming, Snapshot, SnapshotInfo};
 pub use store::Store;
-
-/// Trial only: a number from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}
-
-/// Trial only: notes when an entry passes a stage.
-pub fn trace(stage: &str, key: u64) {
-    use std::io::Write;
-    static OUT: std::sync::OnceLock<Option<parking_lot::Mutex<std::io::BufWriter<std::fs::File>>>> =
-        std::sync::OnceLock::new();
-    let open = || {
-        Some(
-            std::io::BufWriter::new(
-                std::fs::File::create(format!(
-                    "{}/{}",
-                    std::env::var("TRY_TRACE").ok()?,
-                    std::process::id()
-                ))
-                .ok()?,
-            )
-            .into(),
-        )
-    };
-    if let Some(out) = OUT.get_or_init(open) {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
-        let _ = writeln!(out.lock(), "{stage} {key} {now}");
-    }
-}

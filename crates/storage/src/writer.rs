@@ -134,12 +134,9 @@ impl Writer {
             }
         }
         self.history.mark = format::seal_frame(&mut frame, self.salt, self.history.mark)?;
-        written.iter().for_each(|it| crate::trace("write", it.0));
         self.file.write_at(self.offset, &frame)?;
-        std::thread::sleep(std::time::Duration::from_millis(crate::knob!("TRY_SYNC_MS", 0)));
         self.file.sync()?;
         self.offset += frame.len() as u64;
-        written.iter().for_each(|it| crate::trace("synced", it.0));
         Ok(written)
     }
 

@@ -192,10 +192,7 @@ async fn answer(
         Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,
         Request::Append(append) => {
-            let indexes: Vec<_> = append.entries.iter().map(|it| it.log_id.index).collect();
-            indexes.iter().for_each(|it| countdown_storage::trace("got", *it));
             let result = replica?.raft.append_entries(append).await.ok()?;
-            indexes.iter().for_each(|it| countdown_storage::trace("reply", *it));
             Response::Appended(result.map_err(Into::into))
         }
         Request::PreVote(vote) => Response::Voted(replica?.pre_vote(vote).await?),

@@ -127,7 +127,6 @@ impl Office {
         self.with_term(|term| {
             assert_eq!(steps.epoch, term.allocator.epoch(), "a later epoch ends a term");
             term.position = position;
-            countdown_storage::trace("commit", position);
             term.pace.on_commit(Instant::now());
             term.allocator.on_commit(&mut term.out);
             while let Some(command) = term.commands.pop_front_if(|it| it.serial <= steps.serial) {
@@ -170,7 +169,6 @@ impl Office {
             let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
             self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
             self.counters.batches.add(1);
-            countdown_storage::trace("batch", term.sent + 1);
             self.counters.reports.add(batch.reports.len() as u64);
         };
         self.with_term(refill).is_some()
@@ -235,7 +233,6 @@ impl Office {
                 Holder::This(term) => match term.due_at(now) {
                     Some(at) if at <= now => {
                         term.pace.on_send(now);
-                        countdown_storage::trace("take", term.sent + 1);
                         return term.allocator.take_entry().inspect(|it| term.sent = it.serial);
                     }
                     due_at => due_at,

@@ -9,9 +9,7 @@ use std::time::Duration;
 use countdown_model::RoundTrip;
 use tokio::time::Instant;
 
-fn slots() -> usize {
-    countdown_storage::knob!("TRY_SLOTS", 4) as usize
-}
+const SLOTS: usize = 4;
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
 
@@ -26,8 +24,8 @@ impl Pace {
     pub fn next_at(&self, now: Instant, hurried: bool) -> Option<Instant> {
         match (self.in_flight.back(), self.in_flight.len()) {
             (None, _) => Some(now),
-            (_, count) if hurried => (count < slots() + SPARE_SLOTS).then_some(now),
-            (Some(last), count) => (count < slots()).then(|| *last + self.gap()),
+            (_, count) if hurried => (count < SLOTS + SPARE_SLOTS).then_some(now),
+            (Some(last), count) => (count < SLOTS).then(|| *last + self.gap()),
         }
     }
 
@@ -40,8 +38,7 @@ impl Pace {
     }
 
     fn gap(&self) -> Duration {
-        let commit = self.commit.smoothed();
-        (commit / 4).min(Duration::from_micros(500)).max(commit / slots() as u32)
+        self.commit.smoothed() / SLOTS as u32
     }
 }
 
@@ -62,7 +59,7 @@ mod tests {
         assert_eq!(pace.next_at(now, false), Some(now));
         pace.on_send(now);
         assert!(pace.next_at(now, false) > Some(now));
-        (1..slots()).for_each(|_| pace.on_send(now));
+        (1..SLOTS).for_each(|_| pace.on_send(now));
         assert_eq!(pace.next_at(now, false), None);
         assert_eq!(pace.next_at(now, true), Some(now));
     }

@@ -308,12 +308,6 @@ impl RaftLogStorage<Types> for Log {
     {
         self.store.room().await?;
         let entries: Vec<_> = entries.into_iter().collect();
-        for entry in &entries {
-            countdown_storage::trace("append", entry.log_id.index);
-            if let EntryPayload::Normal(Proposal::Steps(steps)) = &entry.payload {
-                countdown_storage::trace("serial", steps.serial);
-            }
-        }
         let encoded = entries.iter().map(|entry| Ok((entry.log_id.index, encode(entry)?.into())));
         let encoded = encoded.collect::<io::Result<Vec<_>>>()?;
         let mut index = self.index.lock();

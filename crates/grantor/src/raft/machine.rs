@@ -64,18 +64,7 @@ impl Core {
         {
             self.office.on_commit(position, steps);
         }
-        let mut entry = std::borrow::Cow::Borrowed(entry);
-        if countdown_storage::knob!("TRY_NO_REPLAY", 0) == 0 {
-            self.digests.on_entry(&entry, &state);
-        } else if let Some(Proposal::Steps(steps)) = proposal
-            && steps.encoded.first() == Some(&1)
-            && self.counters.reports.get() > 0
-        {
-            // Leaves the leader's ledger wrong. It only shows what its replay costs.
-            let steps = countdown_ledger::Steps { encoded: Default::default(), ..steps.clone() };
-            entry.to_mut().payload = EntryPayload::Normal(Proposal::Steps(steps));
-        }
-        let entry = &*entry;
+        self.digests.on_entry(entry, &state);
         state.apply(entry).inspect_err(|error| {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));

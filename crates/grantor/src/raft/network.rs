@@ -64,12 +64,9 @@ impl Client {
         link: &Link,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Reply<AppendResult<Types>>> + use<> {
-        request.entries.iter().for_each(|it| countdown_storage::trace("send", it.log_id.index));
-        let indexes: Vec<_> = request.entries.iter().map(|it| it.log_id.index).collect();
         let response = link.call(Request::Append(request));
         async move {
             let Some(Response::Appended(result)) = response.await else { return Err(no_answer()) };
-            indexes.iter().for_each(|it| countdown_storage::trace("acked", *it));
             Ok(result.map_err(Into::into))
         }
     }

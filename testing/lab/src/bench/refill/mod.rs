@@ -150,10 +150,7 @@ async fn measure(args: &Args) -> Result<()> {
         bail!("the group gave the wrong kind of answer");
     };
     let (counted, served) = (pool.subtree_served, outcome.served);
-    ensure!(
-        counted == served || std::env::var("TRY_NO_REPLAY").is_ok(),
-        "peers reported {served} reads but the ledger counted {counted}"
-    );
+    ensure!(counted == served, "peers reported {served} reads but the ledger counted {counted}");
     print_figures(&outcome, span, &busy, &memory);
     Ok(())
 }
