@@ -34,6 +34,17 @@ struct Unsent {
     waker: Option<Waker>,
 }
 
+/// Wakes its tasks when it is dropped. A thread that is woken under a lock may take the core from
+/// the lock's holder, only to wait for that lock.
+#[derive(Default)]
+pub struct Wakeups(Vec<Waker>);
+
+impl Drop for Wakeups {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(Waker::wake);
+    }
+}
+
 impl Outbox {
     pub fn new(serial: u64) -> Arc<Self> {
         Arc::new(Self { serial, unsent: Mutex::default(), broken: Notify::new() })
@@ -58,15 +69,13 @@ impl Outbox {
     }
 
     /// Returns whether there was room.
-    fn push(&self, notice: FromGrantor) -> bool {
+    fn push(&self, notice: FromGrantor, wakeups: &mut Wakeups) -> bool {
         let mut unsent = self.unsent.lock();
         if unsent.notices.len() >= UNSENT_NOTICES {
             return false;
         }
         unsent.notices.push_back(notice);
-        let waker = unsent.waker.take();
-        drop(unsent);
-        waker.into_iter().for_each(Waker::wake);
+        wakeups.0.extend(unsent.waker.take());
         true
     }
 }
@@ -91,10 +100,16 @@ impl Attached {
     }
 
     /// Passes a notice on, if its run is attached here.
-    pub fn deliver(&self, device: DeviceId, position: Position, notice: Notice) {
+    pub fn deliver(
+        &self,
+        device: DeviceId,
+        position: Position,
+        notice: Notice,
+        wakeups: &mut Wakeups,
+    ) {
         let (mut runs, key) = (self.0.lock(), (notice.run, device));
         let Some(outbox) = runs.get(&key) else { return };
-        if !outbox.push(FromGrantor::Notice { position, notice }) {
+        if !outbox.push(FromGrantor::Notice { position, notice }, wakeups) {
             outbox.broken.notify_one();
             runs.remove(&key);
         }
@@ -104,7 +119,12 @@ impl Attached {
     pub fn announce(&self, epoch: Epoch) {
         let runs: Vec<_> = self.0.lock().keys().copied().collect();
         for (run, device) in runs {
-            self.deliver(device, epoch, Notice { run, epoch, ..Notice::default() });
+            self.deliver(
+                device,
+                epoch,
+                Notice { run, epoch, ..Notice::default() },
+                &mut Wakeups::default(),
+            );
         }
     }
 
@@ -131,7 +151,14 @@ mod tests {
     }
 
     fn deliver(attached: &Attached, count: usize) {
-        (0..count).for_each(|_| attached.deliver(PEER, 1, Notice { run: 5, ..Notice::default() }));
+        (0..count).for_each(|_| {
+            attached.deliver(
+                PEER,
+                1,
+                Notice { run: 5, ..Notice::default() },
+                &mut Wakeups::default(),
+            )
+        });
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod relay;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
@@ -21,8 +22,8 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::stats::Counters;
-use attached::Attached;
 pub use attached::Outbox;
+use attached::{Attached, Wakeups};
 use pace::Pace;
 use relay::Relay;
 pub use relay::Relayed;
@@ -44,6 +45,8 @@ pub struct Office {
     due: Notify,
     /// An entry has committed, or the holder has changed.
     progress: Notify,
+    /// Batches have used up their room. Written under the lock, and read without it.
+    is_full: AtomicBool,
     /// Its one permit goes in turn to the batches that wait for room.
     turns: Semaphore,
     clock: fn() -> u64,
@@ -85,7 +88,7 @@ struct Uncommitted {
 
 impl Office {
     pub fn new(clock: fn() -> u64, counters: Arc<Counters>) -> Self {
-        let (attached, batches, notices, holder, due, progress) = Default::default();
+        let (attached, batches, notices, holder, due, progress, is_full) = Default::default();
         Self {
             attached,
             batches,
@@ -93,6 +96,7 @@ impl Office {
             holder,
             due,
             progress,
+            is_full,
             turns: Semaphore::new(1),
             clock,
             counters,
@@ -139,13 +143,13 @@ impl Office {
 
     /// Whether a batch may be taken in now, without waiting for [`Self::turn`].
     pub fn has_room(&self) -> bool {
-        self.turns.available_permits() > 0 && self.takes_batches()
+        self.turns.available_permits() > 0 && !self.is_full.load(Relaxed)
     }
 
     /// Waits until one more batch may be taken in, and holds back later ones until the drop.
     pub async fn turn(&self) -> impl Sized {
         let turn = self.turns.acquire().await;
-        self.until(|| self.takes_batches()).await;
+        self.until(|| !self.is_full.load(Relaxed)).await;
         turn
     }
 
@@ -164,7 +168,7 @@ impl Office {
                 };
             } else if let Some((_, notice)) = term.out.pop() {
                 // A stale batch says nothing about where its run is now.
-                self.send(via, by, term.position, notice);
+                self.send(via, by, term.position, notice, &mut Wakeups::default());
             }
             let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
             self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
@@ -212,7 +216,7 @@ impl Office {
     pub fn on_relayed_notices(&self, notices: &[Relayed]) {
         for Relayed { device, frame, .. } in notices {
             if let Ok((FromGrantor::Notice { position, notice }, _)) = decode(frame) {
-                self.attached.deliver(*device, position, notice);
+                self.attached.deliver(*device, position, notice, &mut Wakeups::default());
             }
         }
     }
@@ -251,11 +255,6 @@ impl Office {
         self.with_term(|term| term.allocator.parked()).unwrap_or(0)
     }
 
-    /// A replica that holds no office takes any, since it keeps nothing.
-    fn takes_batches(&self) -> bool {
-        if let Holder::This(term) = &*self.holder.lock() { term.takes_batches() } else { true }
-    }
-
     async fn until(&self, is_ready: impl Fn() -> bool) {
         while let progress = self.progress.notified()
             && !is_ready()
@@ -266,31 +265,47 @@ impl Office {
 
     /// Runs `action`, and then sends what it has caused. The lock keeps each run's notices in order.
     fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> Option<T> {
-        let Holder::This(term) = &mut *self.holder.lock() else { return None };
+        let mut wakeups = Wakeups::default();
+        let mut holder = self.holder.lock();
+        let Holder::This(term) = &mut *holder else { return None };
         let now = Instant::now();
         let was_due_at = term.due_at(now);
         let result = action(term);
         for (device, notice) in term.out.drain(..) {
             let via = term.via.get(&(notice.run, device)).copied();
-            self.send(via, device, term.position, notice);
+            self.send(via, device, term.position, notice, &mut wakeups);
         }
+        self.is_full.store(!term.takes_batches(), Relaxed);
         // Timers are coarse, so an arrival also sends what has fallen due.
         let due_at = term.due_at(now);
+        drop(holder);
         if due_at.is_some_and(|at| at <= now || due_at != was_due_at) {
             self.due.notify_one();
         }
         Some(result)
     }
 
-    fn send(&self, via: Option<DeviceId>, to: DeviceId, position: Position, notice: Notice) {
-        let Some(follower) = via else { return self.attached.deliver(to, position, notice) };
+    fn send(
+        &self,
+        via: Option<DeviceId>,
+        to: DeviceId,
+        position: Position,
+        notice: Notice,
+        wakeups: &mut Wakeups,
+    ) {
+        let Some(follower) = via else {
+            return self.attached.deliver(to, position, notice, wakeups);
+        };
         let (run, message) = (notice.run, FromGrantor::Notice { position, notice });
         let frame = postcard::to_stdvec(&message).expect("a notice is plain data");
         self.notices.push(follower, to, run, frame.into());
     }
 
     fn hand_to(&self, holder: Holder) {
-        let last = std::mem::replace(&mut *self.holder.lock(), holder);
+        let mut current = self.holder.lock();
+        let last = std::mem::replace(&mut *current, holder);
+        self.is_full.store(false, Relaxed);
+        drop(current);
         self.due.notify_one();
         self.progress.notify_waiters();
         drop(last);
