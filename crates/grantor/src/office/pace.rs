@@ -9,7 +9,10 @@ use std::time::Duration;
 use countdown_model::RoundTrip;
 use tokio::time::Instant;
 
-const SLOTS: usize = 4;
+const SLOTS: usize = 16;
+/// Entries that follow each other more closely than this save little and cost much, so only a
+/// commit of less than four times as long has them.
+const CLOSE: Duration = Duration::from_micros(500);
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
 
@@ -38,7 +41,8 @@ impl Pace {
     }
 
     fn gap(&self) -> Duration {
-        self.commit.smoothed() / SLOTS as u32
+        let commit = self.commit.smoothed();
+        (commit / SLOTS as u32).max(CLOSE.min(commit / 4))
     }
 }
 
