@@ -58,6 +58,13 @@ impl Replica {
         }
     }
 
+    /// Asks `heir` to take the lead. From now on Raft takes no entry in this term, even if the
+    /// request is lost, so this replica's beacons must no longer keep the others from campaigning.
+    pub async fn hand_over(&self, heir: DeviceId) {
+        *self.handing_over.lock() = Some(self.term());
+        let _ = self.raft.trigger().transfer_leader(heir).await;
+    }
+
     /// Answers a pre-vote, unless the leader seems alive from here.
     pub async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
         if self.detector.lock().leader_seems_alive(Instant::now()) {
@@ -116,7 +123,8 @@ impl Replica {
             let links: Vec<_> = self.members.others().into_iter().filter_map(link).collect();
             let heard = links.iter().filter(|(_, link)| link.round_trip().is_some());
             answering.extend(heard.map(|(member, _)| *member).filter(|it| !declined.contains(it)));
-            let has_majority = self.is_majority(&answering);
+            let stays = *self.handing_over.lock() != Some(term);
+            let has_majority = stays && self.is_majority(&answering);
             self.hear_beacon(self.members.me(), term, has_majority);
             for (member, link) in links.into_iter().filter(|(_, link)| link.has_room()) {
                 let answer = link.call(Request::Beacon { term, has_majority });

@@ -35,6 +35,8 @@ pub struct Replica {
     pub detector: Mutex<Detector>,
     /// The detector may now want a campaign sooner.
     pub alarm: Notify,
+    /// The term in which this replica has begun to hand over the lead.
+    pub handing_over: Mutex<Option<u64>>,
     /// An operator's word holds until the group has formed again.
     vouched: AtomicBool,
 }
@@ -88,6 +90,7 @@ impl Replica {
             rounds: ReadRounds::default(),
             leader: watch::Sender::new(None),
             detector: Mutex::new(Detector::new(Instant::now())),
+            handing_over: Mutex::default(),
             alarm: Notify::new(),
             vouched: (trust == Trust::Vouched).into(),
         }))

@@ -140,7 +140,7 @@ impl Replica {
             return Ok(());
         }
         if let Some(heir) = working.into_iter().max_by_key(|voter| reports[*voter].last) {
-            let _ = self.raft.trigger().transfer_leader(*heir).await;
+            self.hand_over(*heir).await;
         }
         Err(ASK_AGAIN)
     }

@@ -332,3 +332,24 @@ async fn a_parked_line_gets_a_top_up_unasked() {
     let update = next_notice(&mut peer).await.updates.remove(0);
     assert_eq!((update.line, update.granted), (2, 1));
 }
+
+/// openraft's leader takes no entry once it has begun to hand over, and sends the offer only once.
+#[tokio::test(start_paused = true)]
+async fn a_leader_is_removed_though_its_offer_to_hand_over_is_lost() {
+    const TAKE_OVER: u32 = 5;
+    let bed = Bed::new().await;
+    let (leader, admin) = (bed.grantors[0].0.endpoint().device, bed.admin.device);
+    let lost = Arc::new(AtomicU64::new(0));
+    let count = lost.clone();
+    let test = move |[from, to]: [DeviceId; 2], frame: &[u8]| {
+        let is_offer = matches!(postcard::from_bytes::<(u64, u32)>(frame), Ok((_, TAKE_OVER)));
+        let is_lost = from == leader && to != admin && is_offer && count.load(Relaxed) < 2;
+        count.fetch_add(is_lost.into(), Relaxed);
+        is_lost
+    };
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(test)));
+    let removal = countdown_grantor::remove(&bed.group, leader);
+    timeout(Duration::from_secs(3), removal).await.expect("a successor is elected").unwrap();
+    assert_eq!(lost.load(Relaxed), 2);
+    grant(&bed.group).await;
+}
