@@ -40,7 +40,7 @@ struct Beacon {
 }
 
 impl Detector {
-    /// A replica that has just started, and gives a sitting leader time to reach it.
+    /// A replica that has just started, and campaigns at once. Those who hear a leader will refuse.
     pub fn new(now: Instant) -> Self {
         Self {
             latest: None,
@@ -48,7 +48,7 @@ impl Detector {
             gaps: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
             leader_is_gone: false,
             campaign: (0, CAMPAIGN),
-            hold_until: now + MIN_PATIENCE,
+            hold_until: now,
         }
     }
 

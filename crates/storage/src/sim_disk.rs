@@ -38,7 +38,8 @@ struct Drive {
     renames: Vec<Rename>,
     witness: Option<[u8; 16]>,
     lanes: [VecDeque<Job>; 3],
-    latency: Duration,
+    /// The shortest and the longest wait of a job.
+    latency: (Duration, Duration),
     full: bool,
 }
 
@@ -69,7 +70,7 @@ impl SimDrive {
             renames: Vec::new(),
             witness: None,
             lanes: Default::default(),
-            latency: Duration::from_millis(1),
+            latency: (Duration::ZERO, Duration::from_millis(1)),
             full: false,
         })))
     }
@@ -156,7 +157,12 @@ impl SimDrive {
 
     /// Each job waits up to this long. The default is a millisecond.
     pub fn set_latency(&self, latency: Duration) {
-        self.0.lock().latency = latency;
+        self.0.lock().latency = (Duration::ZERO, latency);
+    }
+
+    /// Each job waits exactly this long, for tests that compare two waits.
+    pub fn set_exact_latency(&self, latency: Duration) {
+        self.0.lock().latency = (latency, latency);
     }
 }
 
@@ -198,8 +204,8 @@ impl Mount {
     async fn work(self, lane: Lane) {
         loop {
             let Ok(wait) = self.call().map(|mut drive| {
-                let latency = drive.latency;
-                latency.mul_f64(drive.random.random())
+                let (min, max) = drive.latency;
+                min + (max - min).mul_f64(drive.random.random())
             }) else {
                 return;
             };
