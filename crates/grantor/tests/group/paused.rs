@@ -186,7 +186,7 @@ async fn a_flood_of_batches_holds_up_no_revocation_and_loses_no_batch() {
     let bed = Bed::new().await;
     let (first, second) = (grant(&bed.group).await, grant(&bed.group).await);
     let (mut asker, Connection { mut reader, mut writer, .. }) = bed.peer(0).await;
-    bed.grantors.iter().for_each(|(_, drive)| drive.set_latency(SYNC));
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(SYNC));
     let time_revocation = async |cap| {
         let asked = Instant::now();
         command(&bed.group, Command::Revoke { cap }).await;
