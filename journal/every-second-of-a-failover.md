@@ -78,7 +78,8 @@ The evicted link stays away for a minute unless it has work, or each return woul
 
 The last one failed its gate of 0.1% late reads, with 74 to 115 of about 31,000. Without that wait the same seeds pass, on a busy machine: 199, 192 and 178 ms, and no read late.
 
-With real packet loss (`real-cuts.toml` with `grantor-cuts.faults.toml`, one run on a busy machine), the longest stall was 155 ms, and none of 145,882 reads was late.
+With real packet loss (`real-cuts.toml` with `grantor-cuts.faults.toml`, two seeds on a busy machine), the longest stalls were 155 and 190 ms, and none of 290,000 reads was late.
 
 `bench refill --crowd 30000 --fault outage --rate 2000` gave a refill p99 of 36, 44 and 42 ms in the five seconds from the election on. The election itself came a second after the start.
-`crowd-returns.toml` at 30,000 devices overran one machine: its generator was 2.4 s late.
+`crowd-returns.toml` at 30,000 devices overran one machine: its generator was 2.4 s late. At 3,000 it passes its checks with a refill p99 of 121 ms and no read refused,
+but 0.4% of reads were late, and the longest stall was 340 ms.
