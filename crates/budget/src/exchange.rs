@@ -20,7 +20,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// for each this much of it, and one of twenty times as much is distant.
 const NEAR: Duration = Duration::from_millis(5);
 const MAX_STREAMS: u32 = 8;
-/// On a near path, a batch that no read waits for leaves this many round trips after the last, so
+/// On a near path, a routine batch leaves this many round trips after the last, so
 /// that it can often share a packet with the next request. Packets are what limits a leader.
 const ROUND_TRIPS_HELD: u32 = 4;
 
@@ -31,7 +31,9 @@ pub enum Urgency {
     None,
     /// With the next batch, whenever that leaves.
     Along,
-    /// Soon after the path is clear.
+    /// Unless another batch leaves first, after a few round trips.
+    Routine,
+    /// As soon as the path is clear.
     Soon,
     /// A read waits, which is worth one more batch in flight.
     Now,
@@ -119,8 +121,8 @@ impl Exchange {
         let path = self.path.unwrap_or_default();
         let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         match self.unanswered.len() as u32 {
-            _ if urgency < Urgency::Soon => None,
-            0 if urgency == Urgency::Soon && path <= NEAR => {
+            _ if urgency < Urgency::Routine => None,
+            0 if urgency == Urgency::Routine && path <= NEAR => {
                 Some(self.last_sent + ROUND_TRIPS_HELD * self.answer_time.smoothed())
             }
             0 => Some(Time::ZERO),

@@ -39,6 +39,8 @@ pub struct Line<W> {
     pub timer: Option<Time>,
     told: Told,
     parked: bool,
+    /// Another line has waited for its units since it last got any.
+    recalled: bool,
     /// No unit may be taken, whatever the account says.
     barred: bool,
     /// The latest refusal, and when to ask again.
@@ -74,6 +76,7 @@ impl<W> Line<W> {
             timer: None,
             told: Told::default(),
             parked: false,
+            recalled: false,
             barred: false,
             refused: None,
             backoff: AFTER_REFUSAL,
@@ -102,6 +105,7 @@ impl<W> Line<W> {
     /// New units have come, so whatever the leader said before no longer holds.
     pub fn on_units(&mut self, now: Time) {
         (self.progressed, self.refused, self.barred, self.parked) = (now, None, false, false);
+        self.recalled = false;
         self.backoff.reset();
     }
 
@@ -122,6 +126,7 @@ impl<W> Line<W> {
                 return None;
             }
             Verdict::Recall => {
+                self.recalled = true;
                 self.demand.end_stay();
                 return None;
             }
@@ -191,11 +196,12 @@ impl<W> Line<W> {
         let runs_low = self.refused.is_none() && low_mark > expected.max(totals.granted);
         if may_ask && !repeats && need > self.told.need.max(totals.granted) {
             Urgency::Now
-        } else if self.told.in_doubt || withdraws || runs_low {
+        } else if self.told.in_doubt || withdraws || (runs_low && unreported == 0) {
             Urgency::Soon
-        } else if unreported > 0 && self.account.free() == 0 {
+        } else if runs_low || (unreported > 0 && self.account.free() == 0) {
             // These units fill the window, and may be all that keeps a read waiting.
-            Urgency::Soon
+            let awaited = self.recalled || self.barred || !self.waiters.is_empty();
+            if awaited { Urgency::Soon } else { Urgency::Routine }
         } else if unreported >= MIN_REPORT {
             Urgency::Along
         } else {

@@ -254,7 +254,8 @@ fn a_line_tops_its_stock_up_with_a_batch_that_leaves_anyway() {
         (after.batches - before.batches, after.refills - before.refills)
     };
     let (alone, refills) = batches_and_refills(&mut world, false);
-    assert!(alone <= 400 / 8 && refills <= alone, "{alone} {refills}");
+    // One batch may have been in flight at the start.
+    assert!(alone <= 400 / 10 && refills <= alone + 1, "{alone} {refills}");
     let (batches, refills) = batches_and_refills(&mut world, true);
     assert!(batches <= 100 + 2 && refills >= 400 / 8, "{batches} {refills}");
 }
