@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use countdown_model::limits::WINDOW;
 use countdown_model::query::CapView;
 use countdown_model::{CapId, Outcome, Refusal};
 use countdown_wire::Group;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, launch};
@@ -17,6 +19,7 @@ pub(crate) struct StatusCache {
     cap: CapId,
     group: Group,
     state: Arc<Mutex<State>>,
+    places: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -25,11 +28,21 @@ struct State {
     latest: Option<(Instant, Flight<CapView>)>,
     asking: bool,
     answered_at: Option<Instant>,
+    outage: Option<Outage>,
+}
+
+/// A spell in which the group answers, and yet reads find only peers without a majority.
+struct Outage {
+    began: Instant,
+    latest: Instant,
+    /// The client's count of served reads, which has stood still since.
+    served: u64,
 }
 
 impl StatusCache {
     pub fn new(cap: CapId, group: Group) -> Self {
-        Self { cap, group, state: Arc::default() }
+        let places = Arc::new(Semaphore::new(WINDOW as usize));
+        Self { cap, group, state: Arc::default(), places }
     }
 
     /// A recent status, or one that ends within [`SECOND_OPINION`]. It is fetched even if nobody
@@ -54,6 +67,25 @@ impl StatusCache {
         });
         (state.latest, state.asking) = (Some((now, flight.clone())), true);
         flight
+    }
+
+    /// Notes that a read has found only peers without a majority, and returns since when that has
+    /// been so while the group answered. `served` is the client's count of served reads.
+    pub fn peers_cut_off_since(&self, now: Instant, served: u64) -> Instant {
+        let mut state = self.state.lock();
+        let is_recent = |at: Instant| now < at + SECOND_OPINION;
+        let lasts = |it: &Outage| it.served == served && is_recent(it.latest);
+        let answers = state.answered_at.is_some_and(is_recent);
+        let began =
+            state.outage.take().filter(|it| answers && lasts(it)).map_or(now, |it| it.began);
+        state.outage = Some(Outage { began, latest: now, served });
+        began
+    }
+
+    /// One of the places for reads that sit out a lasting cut. More than a window of them would
+    /// only be a backlog when it heals.
+    pub fn waiting_place(&self) -> Option<OwnedSemaphorePermit> {
+        self.places.clone().try_acquire_owned().ok()
     }
 
     /// When the group last answered, which it does only with a majority. Asks again if that is due.

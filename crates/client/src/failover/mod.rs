@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Capability;
@@ -46,6 +47,7 @@ pub(crate) struct Failover<'a> {
     signs_of_life: Option<(u64, Option<Instant>)>,
     /// Since when it has had no new peer to ask, and has heard nothing new.
     stuck_since: Option<Instant>,
+    waiting_place: Option<OwnedSemaphorePermit>,
     refreshed_routes: bool,
     deadline: Instant,
 }
@@ -82,6 +84,7 @@ impl<'a> Failover<'a> {
             max_candidates: FIRST_CANDIDATES,
             signs_of_life: None,
             stuck_since: None,
+            waiting_place: None,
             refreshed_routes: false,
             deadline: started + PROGRESS_LIMIT,
         }

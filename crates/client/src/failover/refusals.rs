@@ -108,6 +108,7 @@ impl Failover<'_> {
                 let seen_at = self.capability.status_cache().majority_seen_at(now);
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
+                    && self.has_room_to_wait(now)
             }
             // Fresh routes may name another copy.
             Refusal::NotHere | Refusal::Corrupt(_) | Refusal::Unreadable(_) => {
@@ -136,6 +137,17 @@ impl Failover<'_> {
             _ => 2,
         });
         best.cloned().unwrap_or(Refusal::NoPeer)
+    }
+
+    /// Every read may wait through the start of a cut, and only a few through the rest of it.
+    fn has_room_to_wait(&mut self, now: Instant) -> bool {
+        let status = self.capability.status_cache();
+        let cut_at = status.peers_cut_off_since(now, self.capability.pool().served());
+        if now < cut_at + SECOND_OPINION {
+            return true;
+        }
+        self.waiting_place = self.waiting_place.take().or_else(|| status.waiting_place());
+        self.waiting_place.is_some()
     }
 
     fn may_recover(&self, stuck_since: Instant, now: Instant) -> bool {

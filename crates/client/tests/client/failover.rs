@@ -173,6 +173,22 @@ async fn a_read_is_not_refused_when_the_majority_is_back_before_its_peers_know()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lasting_cut_between_peers_and_the_group_piles_up_no_more_than_a_window_of_reads() {
+    let (world, capability, first, second) = warm().await;
+    for peer in [first, second] {
+        world.set(peer, Mood::Refusing(Refusal::NoMajority));
+    }
+    let heal = async {
+        sleep(ms(2_000)).await;
+        world.set(second, Mood::Well);
+    };
+    let reads = futures::future::join_all((0..500).map(|_| read(&capability)));
+    let outcomes = tokio::join!(reads, heal).0;
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 64);
+    assert!(outcomes.iter().all(|it| it.is_ok() || *it == Err(Refusal::NoMajority)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_move_to_a_peer_that_has_just_served_does_not_put_off_the_refusal() {
     let (world, capability, first, second) = warm().await;
     world.set(first, Mood::Paused);
