@@ -1,8 +1,8 @@
 //! Replicas that come back with an old or empty disk while the members change, over the grantor's
 //! own [`rule`].
 //!
-//! Raft is written out small in [`raft`], changes of members in [`members`], and a recovering
-//! replica's questions in [`survey`].
+//! Raft is written out small in `raft`, changes of members in `members`, and a recovering
+//! replica's questions in `survey`.
 //!
 //! An old disk holds any beginning of the replica's log. A removed member keeps its disk, and goes
 //! on acting as if it was never told. Left out: snapshots, vouching, the witness, whose restart
