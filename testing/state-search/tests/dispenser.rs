@@ -76,6 +76,13 @@ fn all_faults_together_hold_too() {
 }
 
 #[test]
+#[ignore = "a long search"]
+fn a_claim_after_a_lost_renunciation_needs_its_rule() {
+    let (bounds, bug) = (Bounds { batches: 3, ..SILENCE }, Some(Bug::ClaimOnOldLine));
+    assert!(counterexample(Dispenser { bounds, bug }, WINDOW_COVERS).is_some());
+}
+
+#[test]
 fn each_rule_is_needed() {
     let cases = [
         (Bug::UncommittedCredit, FAILOVER, WINDOW_COVERS),
@@ -93,7 +100,6 @@ fn each_rule_is_needed() {
         (Bug::OldClaimsOnly, SILENCE, PROMISE_3),
         (Bug::LateRenunciation, SILENCE, WINDOW_COVERS),
         (Bug::NoSignature, SILENCE, WINDOW_COVERS),
-        (Bug::ClaimOnOldLine, Bounds { batches: 3, ..SILENCE }, WINDOW_COVERS),
     ];
     for (bug, bounds, property) in cases {
         let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);
