@@ -139,11 +139,6 @@ impl<W> Budget<W> {
         self.exchange.owed_since().is_some_and(|since| since + self.exchange.patience() <= now)
     }
 
-    /// Whether the leader has answered nothing since the run last renounced.
-    pub fn is_renouncing(&self) -> bool {
-        self.exchange.is_renouncing()
-    }
-
     /// The unit's reply has been handed to the network, or its connection ended part way.
     pub fn spend(&mut self, now: Time, unit: Unit) {
         self.stats.served += 1;

@@ -76,7 +76,7 @@ pub struct Exchange {
     /// When the first batch after the latest answer left, on whichever connection.
     unanswered_since: Option<Time>,
     renouncing: bool,
-    /// The last batch that renounced. Until it is logged, a holder may yet bring it to a later
+    /// The last batch that renounced. Until it is logged, it may yet arrive at a later
     /// leader, which would take its claims for complete.
     renounced: u64,
 }
@@ -160,10 +160,6 @@ impl Exchange {
     pub fn renounce_if_unanswered(&mut self, now: Time) -> bool {
         let silence = self.answer_time.silent_after();
         self.renouncing |= self.unanswered_since.is_some_and(|since| since + silence <= now);
-        self.renouncing
-    }
-
-    pub fn is_renouncing(&self) -> bool {
         self.renouncing
     }
 

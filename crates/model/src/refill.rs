@@ -42,16 +42,6 @@ pub struct Batch {
     pub reports: Vec<Report>,
 }
 
-/// A batch that [renounces](Batch::renounces), signed for a holder to carry to the grantors.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Renunciation {
-    pub peer: DeviceId,
-    /// The encoded batch.
-    pub batch: Vec<u8>,
-    /// By the peer's key, over the group's id and `batch`.
-    pub signature: Vec<u8>,
-}
-
 /// A line's running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LineTotals {

@@ -12,7 +12,7 @@ use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_peer::{Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
-use countdown_wire::{Group, GroupStore, Identity, Network};
+use countdown_wire::{Group, GroupStore, Network};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -172,8 +172,7 @@ impl Machine {
                 process.runtime.spawn(run_grantor(config, job.grantor.clone(), stop.clone()))
             }
             Job::Peer(job) => {
-                let identity = self.net.identity(self.host);
-                let config = job.config(network, identity, self.home.clone(), self.location(job));
+                let config = job.config(network, self.home.clone(), self.location(job));
                 process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
             }
         };
@@ -258,7 +257,6 @@ impl PeerJob {
     fn config(
         &self,
         network: Arc<dyn Network>,
-        identity: Identity,
         home: Arc<Home>,
         location: RunLocation,
     ) -> PeerConfig {
@@ -266,7 +264,7 @@ impl PeerJob {
         let seen = *home.seen.lock();
         let group = Group::remembering(network, roster, seen, Box::new(Kept(home)));
         let source = self.source.clone();
-        PeerConfig { group, identity, source, listen: String::new(), advertise: None, location }
+        PeerConfig { group, source, listen: String::new(), advertise: None, location }
     }
 }
 

@@ -37,7 +37,6 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "lies: malformed frames",
         "lies: others' messages replayed",
         "lies: own messages replayed",
-        "lies: renunciations",
         "lies: runs started or ended",
         "lies: totals that shrink",
         "lies: totals too high",

@@ -1,23 +1,13 @@
-//! Peers that fall silent more than once, and the renunciations of those that are cut off.
+//! Peers that fall silent more than once, or all at once.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
 
 use crate::failover::{read, warm};
-use crate::world::{Mood, World, endpoint};
+use crate::world::{Mood, World};
 
 const MS: Duration = Duration::from_millis(1);
-
-#[tokio::test(start_paused = true)]
-async fn a_holder_carries_the_renunciation_of_a_peer_that_is_cut_off() {
-    let (world, capability, first, _) = warm().await;
-    world.set(first, Mood::Dark);
-    read(&capability).await.unwrap();
-    sleep(10 * MS).await;
-    let carried = world.state().carried.clone();
-    assert!(!carried.is_empty() && carried.iter().all(|peer| *peer == endpoint(first).device));
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_read_moves_to_a_mirror_that_was_cut_off_only_during_an_election() {

@@ -1,6 +1,5 @@
 //! Whole groups in one process, over TLS on loopback.
 
-mod carried;
 mod cluster;
 mod divergence;
 mod founding;
