@@ -71,8 +71,8 @@ pub enum Bug {
     OldClaimsOnly,
     /// A leader takes a renunciation after a later batch.
     LateRenunciation,
-    /// A leader takes a holder's word for a renunciation.
-    NoSignature,
+    /// A leader takes another device's word for a renunciation.
+    ForgedRenunciation,
     /// A successor overlooks that a claim comes after a renunciation which was never committed.
     ClaimOnOldLine,
 }

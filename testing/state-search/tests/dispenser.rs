@@ -99,7 +99,7 @@ fn each_rule_is_needed() {
         (Bug::AdvanceAfterRenouncing, SILENCE, WINDOW_COVERS),
         (Bug::OldClaimsOnly, SILENCE, PROMISE_3),
         (Bug::LateRenunciation, SILENCE, WINDOW_COVERS),
-        (Bug::NoSignature, SILENCE, WINDOW_COVERS),
+        (Bug::ForgedRenunciation, SILENCE, WINDOW_COVERS),
     ];
     for (bug, bounds, property) in cases {
         let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);

@@ -5,7 +5,7 @@ use super::leader::Entry;
 use super::ledger::{Advance, Totals};
 use super::{Batch, Bug, Dispenser, Notice, State};
 
-/// A signed batch that asks for nothing.
+/// A batch that asks for nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Renunciation {
     sequence: u8,
@@ -22,8 +22,8 @@ impl Dispenser {
         let mut claims = peer.claims.clone();
         claims.retain(|claim| claim.epoch < peer.epoch || self.bug != Some(Bug::OldClaimsOnly));
         peer.renunciation = Some(Renunciation { sequence, totals, claims });
-        // Without a signature, a holder can make one up, of which the peer knows nothing.
-        if self.bug != Some(Bug::NoSignature) {
+        // The peer knows nothing of one that another device has made up.
+        if self.bug != Some(Bug::ForgedRenunciation) {
             peer.sequence = sequence;
             peer.renounced = (self.bug != Some(Bug::AdvanceAfterRenouncing)).then_some(sequence);
             peer.totals = if self.bug == Some(Bug::LineLeftOpen) { peer.totals } else { totals };
