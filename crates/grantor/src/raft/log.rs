@@ -350,3 +350,34 @@ impl RaftLogStorage<Types> for Log {
 fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     postcard::to_stdvec(value).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::group::Roster;
+    use countdown_storage::SimDrive;
+
+    use super::*;
+
+    const OLD_LEDGER: &[u8] =
+        include_bytes!("../../../ledger/tests/ledger/stored/removed-owner.ledger");
+
+    /// A snapshot holds the converted ledger, on which the old log's tail could not be replayed.
+    #[tokio::test]
+    async fn no_snapshot_is_written_before_the_entry_that_upgrades_the_ledger() -> io::Result<()> {
+        let ledger = Upgradable::read_from(OLD_LEDGER)?;
+        let roster = Roster { group: ledger.group(), members: Vec::new() };
+        let head = State::genesis(&roster, (*ledger).clone())?.head;
+        let mut state = State { head, ledger };
+        let (log, _) = Log::open(SimDrive::new(1).mount()).await?;
+        let entry = |index, payload| Entry { log_id: LogId::new_term_index(1, index), payload };
+
+        state.apply(&entry(1, EntryPayload::Blank))?;
+        assert!(log.save_state(state.clone()).await.is_err());
+        assert!(log.head()?.is_none());
+
+        state.apply(&entry(2, EntryPayload::Normal(Proposal::Epoch { token: 0, key: [0; 32] })))?;
+        log.save_state(state).await?;
+        assert_eq!(log.head()?.map(|head| head.applied.index), Some(2));
+        Ok(())
+    }
+}
