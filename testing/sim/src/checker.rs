@@ -14,6 +14,9 @@ use crate::advances::Advances;
 use crate::net::PeerRun;
 use crate::{Tally, Verdict, ensure};
 
+/// The most of a leaf that the manual lets a fallen leader cost.
+const MAX_CREDIT: u64 = 48;
+
 /// Every capability that some holder has been told of.
 pub type Caps = BTreeMap<CapId, Cap>;
 
@@ -262,15 +265,15 @@ impl Checker {
     }
 
     /// A window for each leaf that draws on `id`, at each run that it used and that has ended,
-    /// and for each leader whose credit for it a dead run may have spent.
+    /// and a full credit for each leader whose credit for it a dead run may have spent.
     fn max_forfeited(&self, id: CapId) -> u64 {
         let draws = |leaf: CapId| sources(&self.caps, leaf).any(|source| source == id);
         let leaves = self.caps.iter().filter(|(leaf, _)| draws(**leaf));
-        let windows = leaves.map(|(leaf, cap)| {
+        let units = leaves.map(|(leaf, cap)| {
             let on_lines = cap.asked.intersection(&self.ended_runs).count() as u64;
-            on_lines + self.advances.losses(*leaf, &self.ended_runs)
+            WINDOW * on_lines + MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs)
         });
-        WINDOW * windows.sum::<u64>()
+        units.sum()
     }
 }
 
