@@ -161,6 +161,23 @@ class Round:
             self.wait()
 
     @kind
+    def deaf_peers_hear_late(self):
+        """They renounce grants that then arrive. The leader falls before it commits the last."""
+        deafen = (ips(self.cluster.grantors), ips(self.some_peers))
+        for cap in self.load.counted[:5]:
+            self.cluster.cut(deafen, both_ways=False)
+            self.load.rush([cap])
+            time.sleep(self.random.uniform(0.1, 0.4))
+            self.cluster.reconnect()
+            self.load.revoke(1)
+            self.wait(0.5)
+        self.cluster.cut(deafen, ([self.leader.ip], ips(self.followers)), both_ways=False)
+        self.load.rush(self.load.doomed)
+        self.wait(0.3)
+        self.stop([self.leader])
+        self.load.revoke()
+
+    @kind
     def faults_overlap(self):
         """Each step has little time to be recovered from, and a majority is often missing."""
         nodes = self.cluster.grantors + self.peers
