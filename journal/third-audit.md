@@ -103,3 +103,45 @@ Each was compared with its version at 8d05549.
 - **Hostile peers, clock jumps, listings, the gateway and the mount.** Replies are counted by the client library's observer,
   and one that is lost with its connection is not counted.
 - **Later code.** Run it again after any change to credit, claims or recovery.
+
+## Again, with late advances and renouncing
+
+Both came after the runs above, so the audit was repeated by someone who wrote neither them nor it. **Every check passed in
+all seven runs, each on its first try.** Debug builds, three or four runs side by side on ten cores. The two commits have the same product code.
+
+| Seed | Code | Served | Receipts | Worst leak | Most without a majority | Counts met exactly | Read p99 and longest, ms |
+|---|---|---|---|---|---|---|---|
+| 21 | 474edc8 | 175,760 | 557 | 49 | 56 | 126 | 179; 6,270 |
+| 22 | | 183,083 | 553 | 52 | 56 | 109 | 487; 6,370 |
+| 23 | | 182,827 | 555 | 51 | 56 | 119 | 181; 6,426 |
+| 24 | | 160,250 | 553 | 48 | 56 | 102 | 924; 6,377 |
+| 28 | cd1e65e | 157,389 | 584 | 45 | 56 | 114 | 673; 6,429 |
+| 29 | | 245,746 | 590 | 53 | 56 | 115 | 183; 6,345 |
+| 30 | | 187,098 | 585 | 36 | 56 | 116 | 182; 6,290 |
+
+The checks cover the five promises, but for promise 4's 200 ms. The faults had one gap: no round aimed at renouncing.
+`deaf_peers_hear_late` is the twentieth, from seed 25 on. Peers stop hearing for 0.1 to 0.4 s, five times, and then get the
+grants that they renounced. The sixth time the leader falls too. Played alone ten times, it passed on seeds 25 and 27.
+
+| Planted bug | What that round showed |
+|---|---|
+| A peer reports a renunciation and does not book it | A stall in the first round: the peer stayed cut off. No check failed |
+| The leader frees renounced grants that the peer can still use | One leaf in eight rounds was served 184 times and charged 182 |
+
+So the round reaches the rule, but one play of it would probably miss a bug there. The models and the budget's stories are the sharper checks.
+
+### More tests that changed with the code
+
+| Test | As strict? |
+|---|---|
+| Simulation, the bound on forfeits | Wider by design, since a fallen leader's credit can be lost. But it allowed 64 where the manual says 48: **tightened**. Seeds 21000 to 21999 pass with that at cd1e65e. Ordering runs by process is right, since run ids reuse slots |
+| Simulation, adding a lost member again | Stricter in faults: all founders but one may now go. Looser in recovery: a member whose roster cannot lead to all the others gets the documented `grantor add`. That happened 3 times in 400 seeds |
+| Simulation, boot ids | Yes. Real machines never share one, and copies in containers still do |
+| Grantor, a revocation in a flood | Yes. The ratio is the same, every sync now takes the longest time of before, and luck no longer decides |
+| Ledger, a credit of 48 for 47 | Yes. It is still an equality, and the checks that nothing is advanced early are unchanged |
+| Budget, a line tops up its stock | **No**, on cost alone: 400 steady reads may take 40 batches, where the last release allowed 25. Restoring it needs another stock rule |
+| Command, `full_disk`, `slow_disk`, `mirrors` | Yes. Each checks one exact code and the cause, and `damage` checks exit 7 |
+| Formats, `killed` | A unit test in the grantor's `raft/log.rs` now checks that no snapshot is written before the upgrade. That the snapshot task also waits, and so never meets this refusal, is not checked directly |
+
+A cluster of the last release was also killed during reads and opened with the new build. Its revocation stood, old and delegated
+grants read the right bytes, the 24 units on peers were forfeited, and the mirror was complete. It survived a second kill.
