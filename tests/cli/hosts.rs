@@ -210,7 +210,7 @@ fn assert_proven_dead(script: &str, meanwhile: fn(&std::path::Path)) {
 
     let mut first = serve_after(&sandbox, &admin, "hostname first");
     meanwhile(&lock);
-    let cap = strand_units(&admin, &mut first);
+    let cap = strand_units(&sandbox, &admin, &mut first);
     let _second = serve_after(&sandbox, &admin, script);
     let view = admin.json(&format!("show {cap}"));
     assert!(view["held_by"][0].is_null() && view["forfeited"] != 0, "{view}");
@@ -232,7 +232,7 @@ fn another_boot_id_in_a_container_proves_no_run_dead() {
         format!("{hide} && mount --bind {boot} /proc/sys/kernel/random/boot_id")
     };
 
-    let cap = strand_units(&admin, &mut serve_after(&sandbox, &admin, &container("one")));
+    let cap = strand_units(&sandbox, &admin, &mut serve_after(&sandbox, &admin, &container("one")));
     let _second = serve_after(&sandbox, &admin, &container("two"));
     let view = admin.json(&format!("show {cap}"));
     assert!(!view["held_by"][0].is_null() && view["forfeited"] == 0, "{view}");
@@ -246,11 +246,14 @@ fn serve_after(sandbox: &Sandbox, device: &Device, script: &str) -> Process {
 }
 
 /// Kills `peer` while it holds units of the capability that is returned.
-fn strand_units(admin: &Device, peer: &mut Process) -> String {
+fn strand_units(sandbox: &Sandbox, admin: &Device, peer: &mut Process) -> String {
+    // A lone read leaves no spare unit at its peer, so this file takes several.
+    write(sandbox.path("reel/long"), noise("long", 4 << 20));
+    admin.ok("share reel --name reel");
     let cap = admin.ok("grant reel --to admin --reads 1000");
     eventually("the paused peer holds units", || {
         kill_process(peer.pid(), Signal::CONT).unwrap();
-        admin.bytes(&format!("cat {cap} f"));
+        admin.bytes(&format!("cat {cap} long"));
         kill_process(peer.pid(), Signal::STOP).unwrap();
         // A report that it had already sent commits before this does.
         admin.ok("grant reel --to admin --reads 1");
