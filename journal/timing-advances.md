@@ -1,0 +1,52 @@
+# Timing the advances
+
+[advances.md](advances.md) has the choice of design, which was made on one machine. This entry has the runs on separate machines, what they changed, and the last
+comparison with 8d05549. The load is `scenarios/speed/bursts.toml` throughout. Waits are in ms.
+
+## The leader's packets
+
+The first runs on 20 machines, with two cores for each grantor, were far worse than on one. An advance should take one round trip of about 2 ms, yet the
+reads' p99 was 27 to 32. The leader's machine was 78% busy with 14,500 packets a second, and its host held it back for about 20 ms at a time.
+On these machines a packet costs far more than the work that it asks for. A visit to a peer made two batches: one asked for units, and one reported them.
+
+One run each, with 2 ms added to each sync, at 53297c7. The plain server had a p50 of 2.3 to 2.4 and a p99 of 6.3 to 8.7.
+
+| | p50 and p99 at 22,000 reads a second | At 11,200 |
+|---|---|---|
+| 8d05549, with vouchers | 5.1, 34.8 | 5.4, 32.3 |
+| Step 1 alone: no credit | 15.1, 44.0 | 13.6, 33.8 |
+| Advances | 4.9, 27.1; again 6.0, 31.7 | 4.4, 13.3 |
+| Advances through mergers | 6.3, 23.0 | |
+| The same, and reports held for 2 round trips | 7.0, 22.0 | |
+| Reports held for 3 | 4.5, 22.0 | |
+| **For 4** (the first run with the leader pinned to its cores) | 5.1, 19.5 | 4.2, 9.7 |
+| For 6, with two entries in flight | 4.5, 18.9 | |
+
+A held report shares the next request's packet, which cut batches from 0.27 a read to 0.20. Mergers gained about as much at the tail, but cost the median
+a hop, so they lost again. The first rule (c43c31e) held every report that no read waited for. But another peer may wait for recalled units, and a receipt for revoked ones, so only routine reports are held now.
+
+**The wrong guess** was that the disk was the whole gap. Step 1 alone was worse than 8d05549 here, because it gave up vouchers and put every packet on one machine.
+
+## On 20 machines
+
+Two cores were past half of the leader's capacity, so these runs give each grantor four. Nine machines hold 45 peers, and eight hold 40 agents. Old and new
+took turns. The new code is ac1dda3, except in the rows marked †, which are c43c31e. Neither has [renouncing](silent-peers.md).
+
+@TABLE@
+
+The median meets its target of twice the plain server's in most runs, and the p99 misses 1.5 times in nearly all. The trace says why. About 70% of the reads wait for an
+advance, and an advance takes what an empty round trip takes, at the median and at p99. So a read is two round trips where the plain server's is one, and its tail
+is the sum of two tails. Less than that needs units at the peer before the read arrives. Spare units do that only for a reader that stays, and a window of 64 cannot stock 45 peers.
+The remaining way is a unit that travels with the holder, and [vouchers](why-vouchers-went.md) show its price.
+
+With no delay added, 8d05549 has a slightly better median, for that reason.
+
+## On one machine
+
+@LOCAL@
+
+## A deep tree became slower
+
+With the new client, `deep-tree.toml` was void: its generator fell behind. The client let every read wait for seconds while the group answered and its
+peers did not, so a healed cut met a backlog that took two seconds to drain. Now every read may wait through the start of a cut, and only 64 through the rest of it. The scenario
+then passed, with 0.011% of its reads late.
