@@ -32,7 +32,19 @@ a hop, so they lost again. The first rule (c43c31e) held every report that no re
 Two cores were past half of the leader's capacity, so these runs give each grantor four. Nine machines hold 45 peers, and eight hold 40 agents. Old and new
 took turns. The new code is ac1dda3, except in the rows marked †, which are c43c31e. Neither has [renouncing](silent-peers.md).
 
-@TABLE@
+| Added to each sync | Seed | New: p50, p99 | Plain | 8d05549 |
+|---|---|---|---|---|
+| 0 | 3 † | 3.6, 8.5 | 1.9, 3.8 | 3.1, 12.3 |
+| | 4 † | 3.4, 7.2 | 2.0, 7.2 | 3.4, 18.4 |
+| | 5 | 3.7, 7.6 | 2.0, 4.2 | 3.3, 19.5 |
+| 2 | 3 † | 3.4, 7.0 | 1.9, 4.1 | 3.9, 33.8 |
+| | 4 | 4.0, 13.1 | 1.9, 4.9 | 4.2, 31.7 |
+| | 5 | 3.7, 8.1 | 2.0, 4.4 | 4.0, 36.9 |
+| 5 | 3 † | 3.6, 9.2 | 1.9, 3.9 | 8.1, 44.0 |
+| | 4 | 3.6, 7.8 | 1.9, 4.2 | 11.3, 44.0 |
+| | 5 | 4.4, 12.3 | 2.1, 4.6 | 11.5, 48.1 |
+
+A further series was started too early, found its ports taken, and gave no figures. Its set-up may have disturbed the last row.
 
 The median meets its target of twice the plain server's in most runs, and the p99 misses 1.5 times in nearly all. The trace says why. About 70% of the reads wait for an
 advance, and an advance takes what an empty round trip takes, at the median and at p99. So a read is two round trips where the plain server's is one, and its tail
@@ -43,7 +55,25 @@ With no delay added, 8d05549 has a slightly better median, for that reason.
 
 ## On one machine
 
-@LOCAL@
+An idle machine of 32 cores and the slow kind. Old and new took turns. The new code is 2e49fe2, and 474edc8 for the syncs of 20 and 50 ms.
+
+| | 8d05549 | New |
+|---|---|---|
+| Syncs 1 ms longer: read p50 | 0.9, 1.1, 1.1 | 1.1, 1.1, 1.0 |
+| Read p99 (plain: 3.0, 3.8, 4.2) | 11.3, 13.8, 13.8 | 2.5, 3.5, 3.7 |
+| Syncs 20 ms longer: read p50 | 66, 63, 65 | 1.1, 1.3, 1.1 |
+| Read p99 | 188, 176, 176 | 37, 37, 36 |
+| Refill p99 | 201, 184, 193 | 36, 36, 36 |
+| Syncs 50 ms longer: read p50 | No result within the 25 s allowed | 197, 209, 205 |
+| Reads that failed | | 9,667; 10,358; 10,497 |
+| Peak, M refills a second | 1.64, 1.38, 1.29 | 0.84, 0.85, 1.10; with advances 0.71, 0.68, 0.84 |
+| The storm's p99 | 11.3, 11.6, 13.7 | 21.1, 21.6, 28.1; with advances 19.3, 19.2, 28.2 |
+| One core, thousands of reads a second: 4 KiB | 68, 79, 93 | 90, 94, 111 |
+| 64 KiB | 16.1, 12.3, 15.1 | 14.4, 15.3, 14.9 |
+| 1 MiB | 1.17, 1.21, 1.21 | 1.17, 1.20, 1.25 |
+
+The peak and the storm are **losses**; [leader-cost.md](leader-cost.md) has their trace. With syncs of 50 ms, a unit takes over 100 ms to come round, so a window
+carries at most about 600 reads a second, and agents ask for up to 800. That explains a backlog, but we did not trace why the median logged refill takes five syncs there.
 
 ## A deep tree became slower
 
