@@ -39,6 +39,12 @@ struct Outage {
     served: u64,
 }
 
+impl Outage {
+    fn lasts(&self, now: Instant, served: u64) -> bool {
+        self.served == served && now < self.latest + SECOND_OPINION
+    }
+}
+
 impl StatusCache {
     pub fn new(cap: CapId, group: Group) -> Self {
         let places = Arc::new(Semaphore::new(WINDOW as usize));
@@ -73,13 +79,16 @@ impl StatusCache {
     /// been so while the group answered. `served` is the client's count of served reads.
     pub fn peers_cut_off_since(&self, now: Instant, served: u64) -> Instant {
         let mut state = self.state.lock();
-        let is_recent = |at: Instant| now < at + SECOND_OPINION;
-        let lasts = |it: &Outage| it.served == served && is_recent(it.latest);
-        let answers = state.answered_at.is_some_and(is_recent);
-        let began =
-            state.outage.take().filter(|it| answers && lasts(it)).map_or(now, |it| it.began);
+        let answers = state.answered_at.is_some_and(|at| now < at + SECOND_OPINION);
+        let outage = state.outage.take().filter(|it| answers && it.lasts(now, served));
+        let began = outage.map_or(now, |it| it.began);
         state.outage = Some(Outage { began, latest: now, served });
         began
+    }
+
+    /// Whether a read has lately found only peers without a majority, and none was served since.
+    pub fn is_in_outage(&self, now: Instant, served: u64) -> bool {
+        self.state.lock().outage.as_ref().is_some_and(|it| it.lasts(now, served))
     }
 
     /// One of the places for reads that sit out a lasting cut. More than a window of them would

@@ -75,6 +75,10 @@ impl Failover<'_> {
     /// Pings the mirrors that were unable to serve. An election makes all peers so for a moment, and
     /// one that has found the grantors again is ready as soon as it says that.
     pub(super) fn probe_unable(&self, now: Instant) {
+        // In an outage the refused reads ask those peers again anyway, and pings would only add load.
+        if self.capability.status_cache().is_in_outage(now, self.capability.pool().served()) {
+            return;
+        }
         let since = now.checked_sub(MIN_SILENCE).unwrap_or(now);
         self.for_each_candidate(now, |candidate| {
             if matches!(candidate.standing, Standing::Avoided(Fault::Unable, _)) {
