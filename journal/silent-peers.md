@@ -21,7 +21,7 @@ The generator ran 2 to 4 ms late at p99, and 5 to 8 in the last row, whose host 
 | The same, and credit leaves 24 units, not 8 | 0.09, 0.19, 0.03 | 0.06, 0.47, 0.06 | 0.08, 0.04, 0.09 | 0, 0, 0.01 | 0 |
 
 In the row that we kept, the reads' p99 was 63, 76 and 78 ms; 88, **109** and **104**; 61, 70 and **109**; and 76 three times. So three runs of twelve miss
-100 ms. The longest stall was 278 ms. The shares of its two changes were not measured apart. The full size of 200 peers was not run.
+100 ms. The switches are in 233e33e. The longest stall was 278 ms. The shares of its two changes were not measured apart. The full size of 200 peers was not run.
 
 The leader's rule still loses the first grant to each deaf peer. Carrying was built whole, and taken out, as it gained nothing here. It does free an
 earlier leader's credit that cut-off peers tie up, so it may matter with slow commits, where 8 units are too few. We did not measure that.

@@ -80,3 +80,22 @@ carries at most about 600 reads a second, and agents ask for up to 800. That exp
 With the new client, `deep-tree.toml` was void: its generator fell behind. The client let every read wait for seconds while the group answered and its
 peers did not, so a healed cut met a backlog that took two seconds to drain. Now every read may wait through the start of a cut, and only 64 through the rest of it. The scenario
 then passed, with 0.011% of its reads late.
+
+It came back with [the work on silent peers](silent-peers.md), and switches found the cause. Seed 1, one run each, some beside other work:
+
+| | Late or refused | The generator's lateness at p99 | Verdict |
+|---|---|---|---|
+| Before that work | 0.64% | 70 | Pass |
+| 474edc8, idle machine; again | 6.4%; 8.6% | Not kept; 377 | Void |
+| Without turns | 12.1% | 377 | Void |
+| Without renouncing | 3.9% | 279 | Pass |
+| Without pings to avoided mirrors | 0.33% | 84 | Pass |
+| **No such pings while all peers refuse** (c96be8a) | 0.012% | 72 | Pass |
+
+A read at a cut-off peer pinged every avoided mirror each 50 ms. That is right after an election. In a cut of five seconds it overloaded the clients, which then met the heal
+with a backlog. My first suspect was renouncing, as a quarter of the reads waited for the log. That was the backlog's effect. No test guards this but the scenario.
+
+## The other scenarios
+
+At 474edc8 on the idle machine, seed 1, all of these pass. Counting every second, the share of late or refused reads was 0 in `studio`, 0.04% in `hostile`, 0.38% in `hopping`,
+2.2% in `fan-out` and 18% in `laptops`. `refill-storm` passed at eef2324, with 138,892 refills a second at a p99 of 9 ms. Its first second had a read p99 of 1,638 ms, which we did not trace.
