@@ -119,7 +119,9 @@ impl Exchange {
             _ if urgency < Urgency::Soon => None,
             0 => Some(Time::ZERO),
             count if count < streams => Some(self.last_sent + path / streams),
-            count => (count == streams && urgency == Urgency::Now).then_some(Time::ZERO),
+            count => (u64::from(count - streams) < countdown_model::trial!("T_EXTRA", 1)
+                && urgency == Urgency::Now)
+                .then_some(Time::ZERO),
         }
     }
 

@@ -85,7 +85,10 @@ impl Demand {
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
-        let earned = self.served_in_stay.saturating_sub(1).min(2 * self.spent[0] + BURST);
+        let earned = self
+            .served_in_stay
+            .saturating_sub(countdown_model::trial!("T_STAY", 1))
+            .min(2 * self.spent[0] + BURST);
         earned.max(self.announced.into()).min(self.room(path, 0))
     }
 

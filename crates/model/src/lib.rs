@@ -17,6 +17,7 @@ mod path;
 mod refusal;
 mod round_trip;
 mod scope;
+mod trial;
 
 pub use backoff::Backoff;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};

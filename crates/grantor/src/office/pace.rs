@@ -9,7 +9,9 @@ use std::time::Duration;
 use countdown_model::RoundTrip;
 use tokio::time::Instant;
 
-const SLOTS: usize = 4;
+fn slots() -> usize {
+    countdown_model::trial!("T_SLOTS", 4) as usize
+}
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
 
@@ -26,8 +28,8 @@ impl Pace {
     pub fn next_at(&self, now: Instant) -> Option<Instant> {
         match (self.in_flight.back(), self.in_flight.len()) {
             (None, _) => Some(now),
-            (_, count) if self.hurried => (count < SLOTS + SPARE_SLOTS).then_some(now),
-            (Some(last), count) => (count < SLOTS).then(|| *last + self.gap()),
+            (_, count) if self.hurried => (count < slots() + SPARE_SLOTS).then_some(now),
+            (Some(last), count) => (count < slots()).then(|| *last + self.gap()),
         }
     }
 
@@ -45,7 +47,7 @@ impl Pace {
     }
 
     fn gap(&self) -> Duration {
-        self.commit.smoothed() / SLOTS as u32
+        self.commit.smoothed() / slots() as u32
     }
 }
 
@@ -66,7 +68,7 @@ mod tests {
         assert_eq!(pace.next_at(now), Some(now));
         pace.on_send(now);
         assert!(pace.next_at(now) > Some(now));
-        (1..SLOTS).for_each(|_| pace.on_send(now));
+        (1..slots()).for_each(|_| pace.on_send(now));
         assert_eq!(pace.next_at(now), None);
         pace.hurry();
         assert_eq!(pace.next_at(now), Some(now));

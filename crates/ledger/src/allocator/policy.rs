@@ -78,10 +78,22 @@ pub fn allow(ask: Ask) -> Allowance {
     let by_share = fair.saturating_sub(ask.held + needed);
     let spare = ask.want.saturating_sub(needed).min(by_window).min(by_count).min(by_share);
 
-    let early_spare = spare.min(ask.advanceable.saturating_sub(needed + CREDIT_FOR_NEEDS));
+    let early_spare = spare.min(
+        ask.advanceable
+            .saturating_sub(needed + countdown_model::trial!("T_FLOOR", CREDIT_FOR_NEEDS)),
+    );
     let worth_logging = ask.advanceable == 0 || spare - early_spare >= MIN_LOGGED_SPARE;
     let units = needed + if worth_logging { spare } else { early_spare };
     let plenty = ask.surplus >= MIN_SURPLUS_FOR_CREDIT;
-    let credit = if plenty { max_held(ask.window + units) } else { 0 };
+    let credit = if plenty {
+        let left = WINDOW - ask.window - units;
+        match countdown_model::trial!("T_CREDIT", 3) {
+            4 => left.min(48),
+            5 => left.min(56),
+            quarters => left * quarters / 4,
+        }
+    } else {
+        0
+    };
     Allowance { units, early: early + early_spare, credit }
 }

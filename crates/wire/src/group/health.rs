@@ -95,6 +95,8 @@ impl Health {
     /// long before that leader knows it. Followers with a majority take turns while work stalls.
     pub fn merit(&self) -> impl Ord + use<> {
         let leads = self.leader.is_some_and(|leader| leader.device == self.device);
+        // With T_MERGE, peers stay with followers, which merge their batches.
+        let leads = leads != (countdown_model::trial!("T_MERGE", 0) == 1);
         let turn = self.in_majority.then_some(Reverse(self.stalled_at));
         (!self.silent, self.leader.map(|leader| leader.term), leads, turn)
     }
