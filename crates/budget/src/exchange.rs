@@ -90,7 +90,11 @@ impl Exchange {
     }
 
     pub fn path(&self) -> Path {
-        Path { refill: self.commit_time.smoothed(), distant: self.path > Some(20 * NEAR) }
+        Path {
+            refill: self.commit_time.smoothed(),
+            near: self.is_near(),
+            distant: self.path > Some(20 * NEAR),
+        }
     }
 
     pub fn next_sequence(&self) -> u64 {
@@ -151,7 +155,7 @@ impl Exchange {
             run: self.run,
             epoch: self.epoch,
             sequence: self.sequence,
-            near: self.path.is_some_and(|path| path <= NEAR),
+            near: self.is_near(),
             closed: false,
             // A run that is owed something learns that the group works again only from a commit.
             confirm: confirm || self.owed_since.is_some(),
@@ -197,9 +201,10 @@ impl Exchange {
         {
             self.commit_time.sample(now.saturating_sub(sent));
         }
-        while let Some((_, advance)) = self.advances.pop_front_if(|(_, it)| it.sequence <= logged) {
-            self.advanced_lines -= advance.lines.len();
-        }
+        self.advances.retain(|(_, advance)| {
+            self.advanced_lines -= if advance.sequence <= logged { advance.lines.len() } else { 0 };
+            advance.sequence > logged
+        });
     }
 
     /// Keeps `advance` for a later leader. Without room for that, none of it may be taken.
@@ -211,6 +216,10 @@ impl Exchange {
             self.advances.push_back((self.epoch, advance.clone()));
         }
         fits
+    }
+
+    fn is_near(&self) -> bool {
+        self.path.is_some_and(|path| path <= NEAR)
     }
 
     fn oldest_in_flight(&self) -> Option<Time> {

@@ -24,6 +24,8 @@ const DISTANT_MIN_ROOM: u64 = 2;
 pub struct Path {
     /// How long a refill takes through the log.
     pub refill: Duration,
+    /// The leader answers at once, so a spare unit saves little.
+    pub near: bool,
     pub distant: bool,
 }
 
@@ -85,10 +87,9 @@ impl Demand {
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
-        let earned = self
-            .served_in_stay
-            .saturating_sub(countdown_model::trial!("T_STAY", 1))
-            .min(2 * self.spent[0] + BURST);
+        let earned = self.served_in_stay.saturating_sub(1)
+            / if path.near { countdown_model::trial!("T_STAY", 4) } else { 1 };
+        let earned = earned.min(2 * self.spent[0] + BURST);
         earned.max(self.announced.into()).min(self.room(path, 0))
     }
 

@@ -32,7 +32,7 @@ pub struct Batch {
     pub closed: bool,
     /// The run wants to hear when this batch is logged, even if there is nothing else to tell.
     pub confirm: bool,
-    /// Every advance of an earlier epoch that the run took and has not seen logged, oldest first.
+    /// Every advance of an earlier epoch that the run took and has not seen logged.
     pub claims: Vec<Advance>,
     pub reports: Vec<Report>,
 }
@@ -103,6 +103,8 @@ pub enum RunStatus {
 pub struct Advance {
     /// The batch that it answers.
     pub sequence: u64,
+    /// Orders that batch's advances: 0 with the answer, more for those whose credit committed later.
+    pub part: u64,
     pub lines: Vec<LineAdvance>,
     /// A hash of the epoch, the run and the rest, under a key that only grantors have.
     pub seal: [u8; 16],

@@ -1,10 +1,13 @@
 //! Answering one run's batch.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::sync::Arc;
 
 use countdown_model::limits::LINES_HELD;
-use countdown_model::refill::{Batch, LineAdvance, Notice, Report, RunStatus, Update, Verdict};
+use countdown_model::refill::{
+    Advance, Batch, LineAdvance, LineTotals, Notice, Report, RunStatus, Update, Verdict,
+};
 use countdown_model::{DeviceId, RunId, ShareId};
 
 use super::Allocator;
@@ -28,9 +31,17 @@ struct Reporter {
     may_open: bool,
     /// The share last asked about, and whether the run may serve it.
     appointed: Option<(ShareId, bool)>,
-    advanced: Vec<LineAdvance>,
-    at_once: Vec<Update>,
+    at_once: Part,
+    /// By the entry that they wait for.
+    deferred: BTreeMap<u64, Part>,
     follows: bool,
+}
+
+/// What one notice says before the batch is logged.
+#[derive(Default)]
+struct Part {
+    advanced: Vec<LineAdvance>,
+    updates: Vec<Update>,
 }
 
 impl Allocator {
@@ -59,8 +70,8 @@ impl Allocator {
             near: batch.near && !batch.closed,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
-            advanced: Vec::new(),
-            at_once: Vec::new(),
+            at_once: Part::default(),
+            deferred: BTreeMap::new(),
             follows: batch.confirm || superseded,
         };
         self.outbox.meet(id, by, record.sequence);
@@ -80,15 +91,20 @@ impl Allocator {
             self.withhold_advance(&mut reporter);
         }
 
-        let Reporter { advanced, at_once: updates, follows, .. } = reporter;
+        let Reporter { at_once, deferred, follows, .. } = reporter;
         let word = self.outbox.after_commit(id);
         (word.logged, word.confirm) = (batch.sequence, word.confirm || follows);
         word.status = if superseded { RunStatus::Superseded } else { word.status };
-        let advance = Some(advanced).filter(|lines| !lines.is_empty());
-        let advance = advance.map(|lines| self.dispenser.seal(epoch, id, batch.sequence, lines));
-        let answers = Some(batch.sequence);
-        let answer = Notice { run: id, answers, follows, advance, updates, ..Notice::default() };
+        let notice = |part, Part { advanced, updates }| {
+            let seal = |lines| self.dispenser.seal((epoch, id), (batch.sequence, part), lines);
+            let advance = Some(advanced).filter(|lines| !lines.is_empty()).map(seal);
+            Notice { run: id, advance, updates, ..Notice::default() }
+        };
+        let answer = Notice { answers: Some(batch.sequence), follows, ..notice(0, at_once) };
         self.outbox.send(answer, 0, out);
+        for (serial, part) in deferred {
+            self.outbox.advance_after(serial, notice(serial, part));
+        }
         self.follow_up(out);
         true
     }
@@ -98,13 +114,13 @@ impl Allocator {
         if !self.ledger.owes_claims(run) {
             return;
         }
-        let epoch = self.ledger.runs[run].enrolment.epoch;
-        let mut booked = self.ledger.runs[run].sequence;
-        for advance in &batch.claims {
-            if advance.sequence <= booked || !self.dispenser.is_genuine(epoch, batch.run, advance) {
-                continue;
-            }
-            booked = advance.sequence;
+        let record = &self.ledger.runs[run];
+        let is_due = |advance: &&Advance| {
+            advance.sequence > record.sequence
+                && self.dispenser.is_genuine((record.enrolment.epoch, batch.run), advance)
+        };
+        let due = batch.claims.iter().filter(is_due).map(|it| ((it.sequence, it.part), it));
+        for advance in due.collect::<BTreeMap<_, _>>().into_values() {
             for &LineAdvance { cap, line: id, before, units } in &advance.lines {
                 if let Found::At(leaf) = self.ledger.caps.find(cap) {
                     self.log(&Step::Claim { line: LineKey { leaf, run, id }, before, units });
@@ -144,7 +160,7 @@ impl Allocator {
         }
         let mut wish = Wish { line, run: reporter.id, reported, need, want, leftover: false };
         if !self.book(reporter, &wish) {
-            return reporter.at_once.push(bare(Verdict::Parked));
+            return reporter.at_once.updates.push(bare(Verdict::Parked));
         }
         let mut before = self.ledger.line_totals(line, reported);
         if revoked || !appointed {
@@ -161,20 +177,27 @@ impl Allocator {
 
         let (busy, may_advance) = self.standing(reporter, leaf, want > before.granted);
         let outcome = self.attend(wish, busy, may_advance);
-        if outcome.early > 0 {
-            let units = outcome.early as u8;
-            reporter.advanced.push(LineAdvance { cap, line: line.id, before, units });
+        let advance = |after: u64, units: u64| {
+            let before = LineTotals { granted: before.granted + after, ..before };
+            LineAdvance { cap, line: line.id, before, units: units as u8 }
+        };
+        reporter.at_once.advanced.extend((outcome.early > 0).then(|| advance(0, outcome.early)));
+        // An advance shows that the capability and the appointment are committed.
+        let early_terms = terms.take_if(|_| outcome.early > 0);
+        if let Some((units, serial)) = outcome.deferred {
+            let part = reporter.deferred.entry(serial).or_default();
+            part.advanced.push(advance(outcome.early, units));
+            let with = |terms| Update { terms: Some(terms), ..bare(Verdict::Open) };
+            part.updates.extend(terms.clone().map(with));
         }
         let (verdict, unheard) = (outcome.verdict, before.granted > reported.granted);
         let needs_commit = outcome.units > outcome.early || verdict == Verdict::Exhausted;
-        // An advance shows that the capability and the appointment are committed.
-        let early_terms = terms.take_if(|_| outcome.early > 0);
         if needs_commit || unheard || terms.is_some() {
             self.hold(reporter, Update { terms, ..self.update(line, verdict) });
         }
         let verdict = if verdict == Verdict::Exhausted { Verdict::Open } else { verdict };
         if verdict != Verdict::Open || early_terms.is_some() {
-            reporter.at_once.push(Update { terms: early_terms, ..bare(verdict) });
+            reporter.at_once.updates.push(Update { terms: early_terms, ..bare(verdict) });
         }
     }
 
@@ -223,7 +246,10 @@ impl Allocator {
 
     /// Tells the run of its advance only after the commit, like any other grant.
     fn withhold_advance(&mut self, reporter: &mut Reporter) {
-        for LineAdvance { cap, line, before, units } in std::mem::take(&mut reporter.advanced) {
+        reporter.deferred.clear();
+        for LineAdvance { cap, line, before, units } in
+            std::mem::take(&mut reporter.at_once.advanced)
+        {
             let (granted, verdict) = (before.granted + u64::from(units), Verdict::Open);
             self.hold(reporter, Update { cap, line, granted, verdict, terms: None });
         }

@@ -71,10 +71,17 @@ impl Dispenser {
 
     /// The committed part of the leaf's `credit`. The oldest units are the first to leave it.
     pub fn committed_credit(&self, leaf: Slot, credit: u64) -> u64 {
-        let top_ups = self.leaves.get(&leaf).into_iter().flat_map(|leaf| &leaf.top_ups);
-        let pending =
-            top_ups.filter(|(serial, _)| *serial > self.committed).map(|(_, units)| units);
-        credit.saturating_sub(pending.sum())
+        credit.saturating_sub(self.pending(leaf).map(|(_, units)| units).sum())
+    }
+
+    /// The serial of the entry whose commit leaves `units` of the leaf's `credit` committed.
+    pub fn entry_covering(&self, leaf: Slot, credit: u64, units: u64) -> u64 {
+        let mut later = 0;
+        let needed = self.pending(leaf).rev().find(|(_, added)| {
+            later += added;
+            later + units > credit
+        });
+        needed.map_or(self.committed, |(serial, _)| serial)
     }
 
     /// Whether the run's enrolment for `share` has committed, or `None` if it has none.
@@ -105,25 +112,32 @@ impl Dispenser {
         idle
     }
 
+    /// `number` is the batch's sequence and the advance's part.
     pub fn seal(
         &self,
-        epoch: Epoch,
-        run: RunId,
-        sequence: u64,
+        run: (Epoch, RunId),
+        number: (u64, u64),
         lines: Vec<LineAdvance>,
     ) -> Advance {
-        Advance { sequence, seal: self.seal_of(epoch, run, sequence, &lines), lines }
+        let advance = Advance { sequence: number.0, part: number.1, lines, seal: [0; 16] };
+        Advance { seal: self.seal_of(run, &advance), ..advance }
     }
 
-    /// Whether the leader of `epoch` gave `advance` to `run`.
-    pub fn is_genuine(&self, epoch: Epoch, run: RunId, advance: &Advance) -> bool {
-        let expected = self.seal_of(epoch, run, advance.sequence, &advance.lines);
+    /// Whether the leader of that epoch gave `advance` to that run.
+    pub fn is_genuine(&self, run: (Epoch, RunId), advance: &Advance) -> bool {
         // One comparison of whole numbers, whose time does not tell how many bytes were right.
-        u128::from_le_bytes(expected) == u128::from_le_bytes(advance.seal)
+        u128::from_le_bytes(self.seal_of(run, advance)) == u128::from_le_bytes(advance.seal)
     }
 
-    fn seal_of(&self, epoch: Epoch, run: RunId, sequence: u64, lines: &[LineAdvance]) -> [u8; 16] {
-        let bytes = postcard::to_stdvec(&(epoch, run, sequence, lines)).expect("numbers encode");
+    fn seal_of(&self, run: (Epoch, RunId), advance: &Advance) -> [u8; 16] {
+        let sealed = (run, advance.sequence, advance.part, &advance.lines);
+        let bytes = postcard::to_stdvec(&sealed).expect("numbers encode");
         *blake3::keyed_hash(&self.key, &bytes).as_bytes().first_chunk().expect("32 bytes")
+    }
+
+    /// The leaf's top-ups that have not committed, oldest first.
+    fn pending(&self, leaf: Slot) -> impl DoubleEndedIterator<Item = (u64, u64)> {
+        let top_ups = self.leaves.get(&leaf).map_or(&[][..], |leaf| &leaf.top_ups);
+        top_ups.iter().copied().filter(|(serial, _)| *serial > self.committed)
     }
 }

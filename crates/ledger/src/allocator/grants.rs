@@ -15,6 +15,8 @@ pub struct Outcome {
     pub units: u64,
     /// The part of `units` that it may be told of at once.
     pub early: u64,
+    /// The next part, and the entry whose commit frees it, if that comes before the grant's own.
+    pub deferred: Option<(u64, u64)>,
     pub verdict: Verdict,
 }
 
@@ -23,16 +25,24 @@ impl Allocator {
     /// must have had their turn. A `busy` leaf also has its credit topped up.
     pub(super) fn attend(&mut self, wish: Wish, busy: bool, may_advance: bool) -> Outcome {
         let Wish { line, reported, .. } = wish;
-        let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
-        let committed = || self.dispenser.committed_credit(line.leaf, credit);
-        let ask = Ask { advanceable: if may_advance { committed() } else { 0 }, ..self.ask(&wish) };
+        let credit = self.ledger.own_credit(line.leaf);
+        let committed = |credit| self.dispenser.committed_credit(line.leaf, credit);
+        let advanceable = credit.filter(|_| may_advance).map(committed);
+        let (ask, credit) = (Ask { advanceable, ..self.ask(&wish) }, credit.unwrap_or(0));
         let allowance = policy::allow(ask);
 
-        // What can wait for the commit leaves the credit alone if it can.
-        let early = allowance.early.min(ask.advanceable);
-        let logged = allowance.units.saturating_sub(early);
+        let advanced = allowance.early.min(advanceable.map_or(0, |_| credit));
+        let early = advanced.min(advanceable.unwrap_or(0));
+        let freed_by = (advanced > early)
+            .then(|| self.dispenser.entry_covering(line.leaf, credit, advanced))
+            .filter(|serial| *serial < self.outbox.serial());
+        let deferred = freed_by
+            .filter(|_| countdown_model::trial!("T_DEFER", 1) == 1)
+            .map(|serial| (advanced - early, serial));
+        // What waits for its own commit leaves the credit alone if it can.
+        let logged = allowance.units.saturating_sub(advanced);
         let from_count = logged.min(WINDOW - ask.window - credit).min(ask.free - credit);
-        let from_credit = (early + logged - from_count).min(credit);
+        let from_credit = (advanced + logged - from_count).min(credit);
         let units = from_credit + from_count;
         if units > 0 {
             let (from_credit, from_count) = (from_credit as u8, from_count as u8);
@@ -51,7 +61,7 @@ impl Allocator {
             self.park(wish);
             Verdict::Parked
         };
-        Outcome { units, early, verdict }
+        Outcome { units, early, deferred, verdict }
     }
 
     /// Lets parked lines have whatever the steps so far have freed.
@@ -113,7 +123,7 @@ impl Allocator {
             surplus: u64::MAX,
             contended: self.is_contended(leaf),
             leftover: wish.leftover,
-            advanceable: 0,
+            advanceable: None,
         };
         for units in caps.drawn_on(leaf).map(|count| caps[count].units()) {
             let (free, outstanding) = (units.free + credit, units.outstanding - credit);

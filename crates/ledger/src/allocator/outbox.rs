@@ -38,6 +38,8 @@ pub struct Outbox {
 struct Entry {
     steps: Vec<u8>,
     bytes: usize,
+    /// Advances of later entries, from credit that this one adds.
+    advances: Vec<Notice>,
     words: BTreeMap<RunId, Word>,
     /// Runs that the ledger does not have, with whoever spoke for them.
     ended: Vec<(DeviceId, RunId)>,
@@ -109,6 +111,11 @@ impl Outbox {
         self.open().words.entry(run).or_default()
     }
 
+    /// Sends an advance once the uncommitted entry `serial` has committed.
+    pub fn advance_after(&mut self, serial: u64, notice: Notice) {
+        self.entries[(serial - self.committed - 1) as usize].advances.push(notice);
+    }
+
     pub fn at_once(&mut self, run: RunId, update: Update) {
         self.early.push((run, update));
     }
@@ -164,13 +171,14 @@ impl Outbox {
     /// The oldest entry that was taken has committed. Returns its serial.
     pub fn on_commit(&mut self, out: &mut Out) -> u64 {
         self.taken = self.taken.checked_sub(1).expect("only an entry that was taken can commit");
-        let Entry { bytes, mut words, ended, removals, .. } =
+        let Entry { bytes, advances, mut words, ended, removals, .. } =
             self.entries.pop_front().unwrap_or_default();
         self.uncommitted_bytes -= bytes;
         if let Some(removals) = removals {
             self.removals = removals;
             self.runs.keys().for_each(|run| words.entry(*run).or_default().confirm = true);
         }
+        advances.into_iter().for_each(|notice| self.send(notice, 0, out));
         for (run, Word { logged, confirm, status, updates }) in words {
             if confirm || status > RunStatus::Serving || !updates.is_empty() {
                 self.send(Notice { run, status, updates, ..Notice::default() }, logged, out);

@@ -38,15 +38,15 @@ pub struct Ask {
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
     pub leftover: bool,
-    /// How many units the line could be told of at once.
-    pub advanceable: u64,
+    /// The leaf's committed credit, if it has credit and the line's run may have advances.
+    pub advanceable: Option<u64>,
 }
 
 /// The answer to an [`Ask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {
     pub units: u64,
-    /// The part of `units` to advance.
+    /// The part of `units` to advance, as soon as there is committed credit for it.
     pub early: u64,
     /// The credit that the leaf should then have, if it is busy enough for any.
     pub credit: u64,
@@ -66,7 +66,7 @@ pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
 
 pub fn allow(ask: Ask) -> Allowance {
     let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
-    let early = needed.min(ask.advanceable);
+    let early = ask.advanceable.map_or(0, |_| needed);
     if ask.contended || needed < ask.need {
         return Allowance { units: needed, early, credit: 0 };
     }
@@ -80,9 +80,11 @@ pub fn allow(ask: Ask) -> Allowance {
 
     let early_spare = spare.min(
         ask.advanceable
+            .unwrap_or(0)
             .saturating_sub(needed + countdown_model::trial!("T_FLOOR", CREDIT_FOR_NEEDS)),
     );
-    let worth_logging = ask.advanceable == 0 || spare - early_spare >= MIN_LOGGED_SPARE;
+    let worth_logging = ask.advanceable.is_none()
+        || spare - early_spare >= countdown_model::trial!("T_LOGGED", MIN_LOGGED_SPARE);
     let units = needed + if worth_logging { spare } else { early_spare };
     let plenty = ask.surplus >= MIN_SURPLUS_FOR_CREDIT;
     let credit = if plenty {

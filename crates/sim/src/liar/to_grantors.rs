@@ -154,7 +154,9 @@ impl Liar {
         let all = |report: &Report| LineAdvance { cap: report.cap, line, before, units: 48 };
         let (sequence, lines) = (batch.sequence + 1, batch.reports.iter().map(all).collect());
         self.count("lies: advances invented");
-        batch.claims.insert(0, Advance { sequence, lines, seal: [self.dice.any() as u8; 16] });
+        batch
+            .claims
+            .insert(0, Advance { sequence, part: 0, lines, seal: [self.dice.any() as u8; 16] });
     }
 
     fn forge_report(&self, run: &mut Run, report: &mut Report) {
