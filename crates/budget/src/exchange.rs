@@ -117,9 +117,15 @@ impl Exchange {
         let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         match self.unanswered.len() as u32 {
             _ if urgency < Urgency::Soon => None,
+            0 if urgency == Urgency::Soon && path <= NEAR => Some(
+                self.last_sent
+                    + self.answer_time.smoothed() * countdown_model::trial!("T_HOLD", 0) as u32,
+            ),
             0 => Some(Time::ZERO),
             count if count < streams => Some(self.last_sent + path / streams),
-            count => (count == streams && urgency == Urgency::Now).then_some(Time::ZERO),
+            count => (u64::from(count - streams) < countdown_model::trial!("T_EXTRA", 1)
+                && urgency == Urgency::Now)
+                .then_some(Time::ZERO),
         }
     }
 

@@ -18,6 +18,7 @@ mod path;
 mod refusal;
 mod round_trip;
 mod scope;
+mod trial;
 
 pub use backoff::Backoff;
 pub use encoding::encode_into;

@@ -38,7 +38,7 @@ impl Pace {
     }
 
     fn gap(&self) -> Duration {
-        self.commit.smoothed() / SLOTS as u32
+        self.commit.smoothed() / countdown_model::trial!("T_SLOTS", SLOTS as u64) as u32
     }
 }
 

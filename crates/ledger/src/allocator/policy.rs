@@ -80,6 +80,11 @@ pub fn allow(ask: Ask) -> Allowance {
         ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
-    let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(max_held(0)) } else { 0 };
+    let credit =
+        if ask.surplus >= MIN_SURPLUS_FOR_CREDIT && countdown_model::trial!("T_CREDIT", 1) == 1 {
+            left.min(max_held(0))
+        } else {
+            0
+        };
     Allowance { units, credit }
 }

@@ -57,6 +57,7 @@ impl Health {
     /// long before that leader knows it. Followers with a majority take turns while work stalls.
     pub fn merit(&self) -> impl Ord + use<> {
         let leads = self.leader.is_some_and(|leader| leader.device == self.device);
+        let leads = leads != (countdown_model::trial!("T_MERGE", 0) == 1);
         let turn = self.in_majority.then_some(Reverse(self.stalled_at));
         (!self.liveness.is_silent(), self.leader.map(|leader| leader.term), leads, turn)
     }
