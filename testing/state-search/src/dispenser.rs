@@ -11,11 +11,13 @@
 
 mod leader;
 mod ledger;
+mod renouncing;
 
 use stateright::{Model, Property};
 
 use leader::{Entry, Leader};
 use ledger::{Advance, COUNT, Ledger, Totals, WINDOW};
+use renouncing::Renunciation;
 
 pub const PROMISE_2: &str = "a revocation leaks no more than its receipt says";
 pub const PROMISE_3: &str = "no more is served than the count";
@@ -33,6 +35,7 @@ pub struct Bounds {
     pub deaths: u8,
     /// Times that a leader returns idle credit, or ends an idle run's enrolment.
     pub idlings: u8,
+    pub renunciations: u8,
     /// The second peer tells any [`Lie`].
     pub liar: bool,
 }
@@ -56,6 +59,22 @@ pub enum Bug {
     NoForfeit,
     /// A revocation's receipt leaves out an earlier leader's credit.
     ReceiptOfLines,
+    /// An advance that waits for a top-up leaves with the next commit, whichever that is.
+    AnyCommit,
+    /// A successor books only one advance of each batch.
+    OnePart,
+    /// A peer gives its final totals, and would still take a late grant.
+    LineLeftOpen,
+    /// A peer takes advances before its renunciation is logged.
+    AdvanceAfterRenouncing,
+    /// A renunciation leaves out the advances of the last leader that the peer knew.
+    OldClaimsOnly,
+    /// A leader takes a renunciation after a later batch.
+    LateRenunciation,
+    /// A leader takes a holder's word for a renunciation.
+    NoSignature,
+    /// A successor overlooks that a claim comes after a renunciation which was never committed.
+    ClaimOnOldLine,
 }
 
 pub struct Dispenser {
@@ -84,13 +103,16 @@ struct Peer {
     claims: Vec<Advance>,
     /// Notices on their way, oldest first.
     inbox: Vec<Notice>,
+    /// The sequence of its renunciation, until it hears that this is logged.
+    renounced: Option<u8>,
+    renunciation: Option<Renunciation>,
     dead: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Notice {
     Advance(Advance),
-    Committed { logged: u8, granted: u8 },
+    Committed { epoch: u8, logged: u8, granted: u8 },
 }
 
 /// Numbers are peers.
@@ -101,6 +123,10 @@ pub enum Action {
     Hear(usize, usize),
     Unenrol(usize),
     Die(usize),
+    /// With `true`, the peer first serves all that it holds.
+    Renounce(usize, bool),
+    Carry(usize),
+    Overtake(usize),
     ReturnCredit,
     Commit,
     Elect,
@@ -142,7 +168,13 @@ impl Dispenser {
             peer.inbox.clear();
         }
         peer.sequence += 1;
-        self.book_claims(&mut leader.ahead, peer, batch);
+        let mut claims = peer.claims.clone();
+        if batch.lie == Some(Lie::Forge) && self.bug == Some(Bug::NoSeal) {
+            let (sequence, before) = (peer.sequence, leader.ahead.totals(run, peer.totals));
+            let owed = leader.ahead.owes_claims(run);
+            claims.extend(owed.map(|epoch| Advance { epoch, sequence, part: 0, before, units: 1 }));
+        }
+        self.book_claims(&mut leader.ahead, &claims, batch);
         leader.ahead.runs[run].sequence = peer.sequence;
 
         if !honest {
@@ -152,10 +184,17 @@ impl Dispenser {
         peer.totals.held().checked_sub(batch.serves + batch.returns)?;
         peer.totals.served += batch.serves;
         peer.totals.returned += batch.returns;
+        leader.ahead.close_renounced(run, peer.totals);
         state.disbelieved |= leader.ahead.settle(run, peer.totals).is_none();
 
         let before = leader.ahead.totals(run, peer.totals);
         let units = from_credit.min(leader.advanceable(run, self.bug));
+        let advance = Advance { epoch, sequence: peer.sequence, part: 0, before, units };
+        if from_credit > units && leader.is_enrolled(run, self.bug) {
+            let before = Totals { granted: before.granted + units, ..before };
+            let rest = Advance { part: 1, before, units: from_credit - units, ..advance };
+            leader.entry_covering(from_credit, self.bug)?.advances.push((run, rest));
+        }
         leader.ahead.grant(run, before, from_credit, from_count)?;
         if top_up > 0 {
             leader.ahead.add_credit(top_up)?;
@@ -165,27 +204,37 @@ impl Dispenser {
         }
 
         let granted = before.granted + from_credit + from_count;
-        let notice = honest.then_some((run, Notice::Committed { logged: peer.sequence, granted }));
+        let notice = Notice::Committed { epoch, logged: peer.sequence, granted };
+        let notice = honest.then_some((run, notice));
         let enrols = [0, 1].map(|other| batch.enrols && other == run);
         leader.log(Entry { top_up, enrols, notice, ..Entry::default() });
-        let advance = Advance { epoch, sequence: peer.sequence, before, units };
-        match units {
-            0 => {}
-            _ if honest => peer.inbox.push(Notice::Advance(advance)),
-            _ => peer.claims.push(advance),
+        if units > 0 {
+            self.send(state, run, advance);
         }
         Some(())
     }
 
-    fn book_claims(&self, ledger: &mut Ledger, peer: &Peer, batch: Batch) {
+    fn send(&self, state: &mut State, run: usize, advance: Advance) {
+        match &mut state.peers[run] {
+            peer if self.is_honest(run) => peer.inbox.push(Notice::Advance(advance)),
+            liar => liar.claims.push(advance),
+        }
+    }
+
+    fn book_claims(&self, ledger: &mut Ledger, claims: &[Advance], batch: Batch) {
         let Some(epoch) = ledger.owes_claims(batch.peer) else { return };
-        let before = ledger.totals(batch.peer, peer.totals);
-        let forged = Advance { epoch, sequence: peer.sequence, before, units: 1 };
-        let believed = batch.lie == Some(Lie::Forge) && self.bug == Some(Bug::NoSeal);
-        let shown = peer.claims.iter().skip(usize::from(batch.lie == Some(Lie::Withhold)));
-        for claim in shown.copied().chain(believed.then_some(forged)) {
+        let mut shown: Vec<_> =
+            claims.iter().copied().skip(usize::from(batch.lie == Some(Lie::Withhold))).collect();
+        shown.sort_by_key(|claim| (claim.sequence, claim.part));
+        if self.bug == Some(Bug::OnePart) {
+            shown.dedup_by_key(|claim| claim.sequence);
+        }
+        for claim in shown {
             let is_new = claim.sequence > ledger.runs[batch.peer].sequence;
             if claim.epoch == epoch && (is_new || self.bug == Some(Bug::ClaimTwice)) {
+                if self.bug != Some(Bug::ClaimOnOldLine) {
+                    ledger.close_renounced(batch.peer, claim.before);
+                }
                 ledger.claim(batch.peer, claim);
             }
         }
@@ -194,10 +243,14 @@ impl Dispenser {
 
     fn hear(&self, peer: &mut Peer, notice: Notice) {
         match notice {
-            Notice::Committed { logged, granted } => {
+            Notice::Committed { epoch, logged, granted } => {
+                peer.epoch = peer.epoch.max(epoch);
+                peer.renounced.take_if(|sequence| *sequence <= logged);
                 peer.claims.retain(|claim| claim.sequence > logged);
                 peer.totals.granted = peer.totals.granted.max(granted);
             }
+            Notice::Advance(_) if peer.renounced.is_some() => {}
+            Notice::Advance(it) if it.epoch < peer.epoch && self.bug != Some(Bug::OldLeader) => {}
             Notice::Advance(advance @ Advance { before, units, .. }) => {
                 peer.claims.push(advance);
                 let skips = before.granted > peer.totals.granted && self.bug == Some(Bug::Gap);
@@ -209,7 +262,7 @@ impl Dispenser {
     }
 
     fn commit(&self, state: &mut State) -> Option<()> {
-        let Entry { after, notice, .. } = state.leader().commit()?;
+        let Entry { after, notice, advances, .. } = state.leader().commit()?;
         if after.revoked {
             let credit = after.credit.filter(|_| self.bug == Some(Bug::ReceiptOfLines));
             let receipt = after.window() - credit.map_or(0, |credit| credit.units);
@@ -217,14 +270,15 @@ impl Dispenser {
             state.revoked.get_or_insert((receipt, served));
         }
         state.committed = after;
+        advances.into_iter().for_each(|(run, advance)| self.send(state, run, advance));
         notice.into_iter().for_each(|(peer, notice)| state.peers[peer].inbox.push(notice));
         Some(())
     }
 
     /// Drops what can have no more effect, so that states that differ only in that are one.
     fn tidy(&self, state: &mut State) {
-        for Peer { totals, claims, inbox, dead, .. } in &mut state.peers {
-            let mut may_claim = !claims.is_empty();
+        for Peer { totals, claims, inbox, renounced, dead, .. } in &mut state.peers {
+            let mut may_claim = !claims.is_empty() || renounced.is_some();
             inbox.retain(|notice| {
                 may_claim |= matches!(notice, Notice::Advance(_));
                 let news = matches!(notice, Notice::Committed { granted, .. } if *granted > totals.granted);
@@ -324,6 +378,11 @@ impl Model for Dispenser {
             }
             actions.extend((0..peer.inbox.len()).map(|place| Action::Hear(run, place)));
             actions.extend([Action::Unenrol(run), Action::Die(run)]);
+            // The ledger has no record of a dead run, and so takes nothing from it.
+            if !peer.dead {
+                actions.extend([false, true].map(|serves| Action::Renounce(run, serves)));
+                actions.extend([Action::Carry(run), Action::Overtake(run)]);
+            }
         }
         actions.extend([Action::ReturnCredit, Action::Commit, Action::Elect, Action::Revoke]);
     }
@@ -337,7 +396,10 @@ impl Model for Dispenser {
             Action::Die(_) => &mut left.deaths,
             Action::Elect => &mut left.elections,
             Action::Revoke => &mut left.revocations,
-            Action::Hear(..) | Action::Commit => &mut unbounded,
+            Action::Renounce(..) => &mut left.renunciations,
+            Action::Hear(..) | Action::Commit | Action::Carry(_) | Action::Overtake(_) => {
+                &mut unbounded
+            }
         };
         *bound = bound.checked_sub(1)?;
         let mut state = State { left, ..last.clone() };
@@ -361,6 +423,9 @@ impl Model for Dispenser {
                     ledger.unenrol(run, self.bug != Some(Bug::NoForfeit));
                 })?;
             }
+            Action::Renounce(run, serves) => self.renounce(&mut state, run, serves),
+            Action::Carry(run) => self.carry(&mut state, run)?,
+            Action::Overtake(run) => self.overtake(&mut state, run)?,
             Action::ReturnCredit => state.decide(Ledger::return_credit)?,
             Action::Commit => self.commit(&mut state)?,
             Action::Elect => {

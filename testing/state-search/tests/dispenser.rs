@@ -5,8 +5,16 @@ use countdown_state_search::dispenser::{
 };
 use countdown_state_search::{counterexample, verify};
 
-const FAILOVER: Bounds =
-    Bounds { batches: 3, elections: 1, revocations: 0, deaths: 0, idlings: 0, liar: false };
+const FAILOVER: Bounds = Bounds {
+    batches: 3,
+    elections: 1,
+    revocations: 0,
+    deaths: 0,
+    idlings: 0,
+    renunciations: 0,
+    liar: false,
+};
+const SILENCE: Bounds = Bounds { batches: 2, renunciations: 1, ..FAILOVER };
 
 fn holds(bounds: Bounds) {
     println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));
@@ -38,6 +46,22 @@ fn claims_outlast_a_second_change_of_leader() {
 }
 
 #[test]
+fn a_renunciation_may_arrive_at_any_time() {
+    holds(SILENCE);
+    holds(Bounds { liar: true, ..SILENCE });
+}
+
+#[test]
+#[ignore = "a long search"]
+fn renunciations_hold_in_longer_histories() {
+    holds(Bounds { revocations: 1, ..SILENCE });
+    holds(Bounds { deaths: 1, ..SILENCE });
+    holds(Bounds { elections: 2, ..SILENCE });
+    holds(Bounds { renunciations: 2, ..SILENCE });
+    holds(Bounds { batches: 3, ..SILENCE });
+}
+
+#[test]
 #[ignore = "a long search"]
 fn longer_histories_hold_too() {
     holds(Bounds { batches: 4, ..FAILOVER });
@@ -62,6 +86,14 @@ fn each_rule_is_needed() {
         (Bug::Gap, FAILOVER, WINDOW_COVERS),
         (Bug::NoForfeit, Bounds { deaths: 1, ..FAILOVER }, PROMISE_3),
         (Bug::ReceiptOfLines, Bounds { revocations: 1, ..FAILOVER }, PROMISE_2),
+        (Bug::AnyCommit, FAILOVER, PROMISE_3),
+        (Bug::OnePart, Bounds { batches: 4, ..FAILOVER }, WINDOW_COVERS),
+        (Bug::LineLeftOpen, SILENCE, WINDOW_COVERS),
+        (Bug::AdvanceAfterRenouncing, SILENCE, WINDOW_COVERS),
+        (Bug::OldClaimsOnly, SILENCE, PROMISE_3),
+        (Bug::LateRenunciation, SILENCE, WINDOW_COVERS),
+        (Bug::NoSignature, SILENCE, WINDOW_COVERS),
+        (Bug::ClaimOnOldLine, Bounds { batches: 3, ..SILENCE }, WINDOW_COVERS),
     ];
     for (bug, bounds, property) in cases {
         let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);

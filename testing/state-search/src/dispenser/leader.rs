@@ -1,7 +1,7 @@
 //! A leader's copy of the ledger, its uncommitted entries, and the rule of the allocator's
 //! `Dispenser` for what it may advance.
 
-use super::ledger::Ledger;
+use super::ledger::{Advance, Ledger};
 use super::{Bug, Notice};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -12,13 +12,15 @@ pub struct Leader {
     entries: Vec<Entry>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub after: Ledger,
     pub top_up: u8,
     pub enrols: [bool; 2],
     /// Sent when the entry commits, to that peer.
     pub notice: Option<(usize, Notice)>,
+    /// Advances of later entries, from credit that this one adds.
+    pub advances: Vec<(usize, Advance)>,
 }
 
 impl Leader {
@@ -37,11 +39,26 @@ impl Leader {
 
     /// How many units the run may be told of at once. The oldest are the first to leave the credit.
     pub fn advanceable(&self, run: usize, bug: Option<Bug>) -> u8 {
-        let Entry { top_up, enrols, .. } = self.pending();
-        let pending = if bug == Some(Bug::UncommittedCredit) { 0 } else { top_up };
-        let enrolled = self.ahead.runs[run].enrolled == Some(self.ahead.epoch)
-            && (!enrols[run] || bug == Some(Bug::UncommittedEnrolment));
-        if enrolled { self.ahead.own_credit().saturating_sub(pending) } else { 0 }
+        let pending = if bug == Some(Bug::UncommittedCredit) { 0 } else { self.pending().top_up };
+        if self.is_enrolled(run, bug) { self.ahead.own_credit().saturating_sub(pending) } else { 0 }
+    }
+
+    /// Whether the run's enrolment has committed.
+    pub fn is_enrolled(&self, run: usize, bug: Option<Bug>) -> bool {
+        self.ahead.runs[run].enrolled == Some(self.ahead.epoch)
+            && (!self.pending().enrols[run] || bug == Some(Bug::UncommittedEnrolment))
+    }
+
+    /// The uncommitted entry whose commit leaves `units` of the credit committed.
+    pub fn entry_covering(&mut self, units: u8, bug: Option<Bug>) -> Option<&mut Entry> {
+        if bug == Some(Bug::AnyCommit) {
+            return self.entries.first_mut();
+        }
+        let (credit, mut later) = (self.ahead.own_credit(), 0);
+        self.entries.iter_mut().rev().find(|entry| {
+            later += entry.top_up;
+            later + units > credit
+        })
     }
 
     /// Keeps only what still matters of a leader that will never commit again.

@@ -16,6 +16,8 @@ pub struct Totals {
 pub struct Advance {
     pub epoch: u8,
     pub sequence: u8,
+    /// 0 with the answer, and 1 once a top-up has committed.
+    pub part: u8,
     pub before: Totals,
     pub units: u8,
 }
@@ -51,6 +53,12 @@ pub struct Run {
 impl Totals {
     pub fn held(self) -> u8 {
         self.granted - self.served - self.returned
+    }
+
+    /// Returns a whole window unseen, if the line holds nothing. No earlier grant reaches past that.
+    pub fn renounced(self) -> Self {
+        let unseen = if self.held() == 0 { WINDOW } else { 0 };
+        Self { granted: self.granted + unseen, returned: self.returned + unseen, ..self }
     }
 }
 
@@ -89,6 +97,16 @@ impl Ledger {
             let units = advance.units.min(credit.units);
             credit.units -= units;
             self.set_line(run, Totals { granted: line.granted + units, ..line });
+        }
+    }
+
+    /// Closes the line, if `report` has renounced more than it was granted.
+    pub fn close_renounced(&mut self, run: usize, report: Totals) {
+        let line = self.totals(run, report);
+        if report.served + report.returned > line.granted
+            && let Some(returned) = line.granted.checked_sub(report.served)
+        {
+            self.settle(run, Totals { returned, ..report });
         }
     }
 
