@@ -57,6 +57,7 @@ impl Serve {
         };
         let config = PeerConfig {
             group: group.clone(),
+            identity: context.home.identity()?,
             source: library.clone(),
             listen: listening.as_ref().map_or(daemon::LOOPBACK, |at| &at.listen).into(),
             advertise: listening.as_ref().and_then(|at| at.advertise.clone()),

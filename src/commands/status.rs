@@ -226,8 +226,8 @@ async fn probe(group: &Group, peer: &DeviceView) -> PeerState {
         connection.reader.message().await.ok()
     };
     match timeout(PROBE_LIMIT, ping).await {
-        Ok(Some(FromPeer::Pong { cut_off: false })) => PeerState::Serving,
-        Ok(Some(FromPeer::Pong { cut_off: true })) => PeerState::CutOff,
+        Ok(Some(FromPeer::Pong { cut_off: false, .. })) => PeerState::Serving,
+        Ok(Some(FromPeer::Pong { cut_off: true, .. })) => PeerState::CutOff,
         _ => PeerState::Silent,
     }
 }

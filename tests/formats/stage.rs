@@ -108,6 +108,7 @@ impl Stage {
         let here = Hash([1; 32]);
         let config = PeerConfig {
             group: self.client("owner")?.group().clone(),
+            identity: self.home("owner").identity()?,
             source: Arc::new(Library::open(self.home("owner").library_dir())?),
             listen: "127.0.0.1:0".into(),
             advertise: None,

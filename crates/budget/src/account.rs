@@ -67,6 +67,15 @@ impl Account {
         self.taken = self.taken.checked_sub(1).expect("only a taken unit is settled");
     }
 
+    /// Returns a whole window unseen, if the line holds nothing. No grant that the leader has made
+    /// so far reaches past that, so none that arrives late adds a unit.
+    pub fn renounce(&mut self) {
+        if self.totals.held() == 0 {
+            self.totals.granted += WINDOW;
+            self.totals.returned += WINDOW;
+        }
+    }
+
     /// Gives up every free unit for good.
     pub fn give_back(&mut self) {
         self.totals.returned += self.free();

@@ -139,6 +139,11 @@ impl<W> Budget<W> {
         self.exchange.owed_since().is_some_and(|since| since + self.exchange.patience() <= now)
     }
 
+    /// Whether the leader has answered nothing since the run last renounced.
+    pub fn is_renouncing(&self) -> bool {
+        self.exchange.is_renouncing()
+    }
+
     /// The unit's reply has been handed to the network, or its connection ended part way.
     pub fn spend(&mut self, now: Time, unit: Unit) {
         self.stats.served += 1;
@@ -208,12 +213,16 @@ impl<W> Budget<W> {
             probe.then(|| self.exchange.on_probe())?;
             self.confirm = true;
         }
+        let renounces = self.exchange.renounce_if_unanswered(now);
+        if renounces {
+            self.report_everything(now);
+        }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.path());
         let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;
-            line.report(id, sequence, path)
+            line.report(id, sequence, path, renounces)
         };
         let reports: Vec<_> = ids.map(report).collect();
         let confirm = self.confirm || self.closed.is_some();

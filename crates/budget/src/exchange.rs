@@ -2,7 +2,7 @@
 //! which advances the run must still account for.
 //!
 //! A batch normally leaves once the last is answered. A busy leader therefore gets larger batches,
-//! not more of them.
+//! not more of them. A run that gets no answer renounces, with every batch until it gets one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -65,6 +65,12 @@ pub struct Exchange {
     /// Since when an answer has been owed by an earlier leader, or on an earlier connection.
     owed_since: Option<Time>,
     retry: Backoff,
+    /// When the first batch after the latest answer left, on whichever connection.
+    unanswered_since: Option<Time>,
+    renouncing: bool,
+    /// The last batch that renounced. Until it is logged, a holder may yet bring it to a later
+    /// leader, which would take its claims for complete.
+    renounced: u64,
 }
 
 impl Exchange {
@@ -86,6 +92,9 @@ impl Exchange {
             last_sent: Time::ZERO,
             owed_since: None,
             retry: Backoff::new(MIN_SILENCE, MAX_RETRY_DELAY),
+            unanswered_since: None,
+            renouncing: false,
+            renounced: 0,
         }
     }
 
@@ -134,6 +143,18 @@ impl Exchange {
         self.retry.next_delay();
     }
 
+    /// Decides whether the next batch renounces. An answer that was only late raises the estimate,
+    /// which at least doubles the silence that the next renunciation takes.
+    pub fn renounce_if_unanswered(&mut self, now: Time) -> bool {
+        let silence = self.answer_time.silent_after();
+        self.renouncing |= self.unanswered_since.is_some_and(|since| since + silence <= now);
+        self.renouncing
+    }
+
+    pub fn is_renouncing(&self) -> bool {
+        self.renouncing
+    }
+
     pub fn on_new_connection(&mut self) {
         self.path = None;
         self.retry.reset();
@@ -144,16 +165,21 @@ impl Exchange {
         self.sequence += 1;
         self.last_sent = now;
         self.unanswered.push_back((self.sequence, now));
-        let earlier = self.advances.iter().take_while(|(epoch, _)| *epoch < self.epoch);
+        self.unanswered_since.get_or_insert(now);
+        if self.renouncing {
+            self.renounced = self.sequence;
+        }
+        let claims = self.advances.iter().filter(|it| it.0 < self.epoch || self.renouncing);
         Batch {
             run: self.run,
             epoch: self.epoch,
             sequence: self.sequence,
-            near: self.path.is_some_and(|path| path <= NEAR),
+            near: self.path.is_some_and(|path| path <= NEAR) && self.takes_advances(),
             closed: false,
+            renounces: self.renouncing,
             // A run that is owed something learns that the group works again only from a commit.
-            confirm: confirm || self.owed_since.is_some(),
-            claims: earlier.map(|(_, advance)| advance.clone()).collect(),
+            confirm: confirm || self.owed_since.is_some() || !self.takes_advances(),
+            claims: claims.map(|(_, advance)| advance.clone()).collect(),
             reports,
         }
     }
@@ -165,6 +191,7 @@ impl Exchange {
             return Heard::Stale;
         }
         let mut gap = notice.epoch > self.epoch || notice.serial > self.serial + 1;
+        let is_answer = notice.epoch > self.epoch || notice.answers.is_some();
         if notice.epoch > self.epoch {
             self.retry.reset();
             self.forget_in_flight();
@@ -181,6 +208,11 @@ impl Exchange {
             self.answer_time.sample(took);
             self.path = Some(self.path.map_or(took, |path| path.min(took)));
             self.unlogged.extend(notice.follows.then_some((sequence, sent)));
+        }
+        if is_answer {
+            self.unanswered_since = (!self.unanswered.is_empty()).then_some(now);
+            // Its lines have withdrawn their requests, and must make them again.
+            gap |= std::mem::take(&mut self.renouncing);
         }
         if gap { Heard::AfterGap } else { Heard::Next }
     }
@@ -201,15 +233,21 @@ impl Exchange {
         });
     }
 
-    /// Keeps `advance` for a later leader. Without room for that, none of it may be taken.
+    /// Keeps `advance` for a later leader. Without room for that, or just after a renunciation,
+    /// none of it may be taken.
     #[must_use]
     pub fn keep(&mut self, advance: &Advance) -> bool {
-        let fits = self.advanced_lines + advance.lines.len() <= limits::BATCH_LINES;
+        let fits = self.advanced_lines + advance.lines.len() <= limits::BATCH_LINES
+            && self.takes_advances();
         if fits {
             self.advanced_lines += advance.lines.len();
             self.advances.push_back((self.epoch, advance.clone()));
         }
         fits
+    }
+
+    fn takes_advances(&self) -> bool {
+        self.renounced <= self.logged
     }
 
     fn oldest_in_flight(&self) -> Option<Time> {

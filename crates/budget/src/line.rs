@@ -203,10 +203,15 @@ impl<W> Line<W> {
         }
     }
 
-    pub fn report(&mut self, line: LineId, sequence: u64, path: Path) -> Report {
-        let (totals, (need, want)) = (self.account.totals(), self.asks(path));
+    /// A report that `renounces` gives up any grant that is on its way, and asks for nothing.
+    pub fn report(&mut self, line: LineId, sequence: u64, path: Path, renounces: bool) -> Report {
+        if renounces {
+            self.account.renounce();
+        }
+        let (totals, used) = (self.account.totals(), self.account.used());
+        let (need, want) = if renounces { (used, used) } else { self.asks(path) };
         self.told = Told { sequence, settled: totals.settled(), need, want, ..Told::default() };
-        let reader = self.terms.is_none().then(|| Box::new(self.leaf.reader));
+        let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
         Report { cap: self.leaf.cap, line, totals, need, want, reader }
     }
 

@@ -40,7 +40,7 @@ impl Client {
 
     /// A client with settings of its own.
     pub fn with(group: Group, options: Options) -> Self {
-        let pool = Arc::new(Pool::new(group.network().clone(), &options));
+        let pool = Arc::new(Pool::new(group.clone(), &options));
         let cache_dir = options.cache_dir;
         Self(Arc::new(Inner { group, pool, cache_dir, capabilities: Mutex::new(lru()) }))
     }

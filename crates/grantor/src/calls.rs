@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use countdown_model::command::{Command, Done, RequestId};
-use countdown_model::group::{Call, Reply};
+use countdown_model::group::{Call, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
+use countdown_model::refill::Renunciation;
 use countdown_model::{DeviceId, Position, Refusal, limits};
+use countdown_wire::verify_renunciation;
 use tokio::time::sleep;
 
 use crate::access::{Required, judge};
@@ -84,7 +86,23 @@ impl Replica {
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
+            Call::Carry(signed) => self.carry(by, &signed).await.map(|()| Reply::Done(Done::Ok)),
         }
+    }
+
+    /// Passes on a renunciation as if its peer had sent it here. The peer repeats one that is lost.
+    async fn carry(&self, by: DeviceId, signed: &Renunciation) -> Result<(), Refusal> {
+        self.admit(by, Required::Member).await?;
+        self.admit(signed.peer, Required::Known).await?;
+        let (batch, office) = (verify_renunciation(self.members.group, signed)?, &self.core.office);
+        if !office.refill(signed.peer, &batch, None) {
+            let leader = self.leader.borrow().map(|leader| leader.device);
+            let leader = leader.filter(|it| *it != self.members.me()).ok_or(Refusal::NoMajority)?;
+            let run = batch.run;
+            let frame = postcard::to_stdvec(&ToGrantor::Refill(batch)).expect("a batch encodes");
+            office.batches.push(leader, signed.peer, run, frame.into());
+        }
+        Ok(())
     }
 
     /// Sees a command through changes of leader. Its id makes a repeat harmless.

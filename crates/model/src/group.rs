@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Done, RequestId};
 use crate::query::{Answer, Query};
-use crate::refill::{Batch, Notice};
+use crate::refill::{Batch, Notice, Renunciation};
 use crate::{DeviceId, GroupId, Position, Refusal, escape};
 
 /// A device and where it listens. Typed `KEY@HOST:PORT`.
@@ -63,6 +63,8 @@ pub enum Call {
     AddGrantor(Endpoint),
     /// [`Reply::Done`]. For administrators. Safe to repeat.
     RemoveGrantor(DeviceId),
+    /// [`Reply::Done`], once it is on its way to the leader as the peer's own batch. Safe to repeat.
+    Carry(Box<Renunciation>),
 }
 
 /// One frame from a grantor.

@@ -24,6 +24,8 @@ pub const NAME_BYTES: usize = 64;
 pub const FRAME_BYTES: usize = 4 << 20;
 /// Most lines in one refill batch.
 pub const BATCH_LINES: usize = 4_096;
+/// The largest renunciation that a holder carries for a peer, which is about 3,000 lines.
+pub const RENUNCIATION_BYTES: usize = 64 << 10;
 /// Most unanswered reads on one connection to a serving peer.
 pub const READS_IN_FLIGHT: usize = 1_024;
 /// Most connections that one grantor or serving peer holds open.

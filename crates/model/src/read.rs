@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::refill::Renunciation;
 use crate::{CapId, Refusal, SharePath};
 
 /// One frame from a holder.
@@ -49,6 +50,8 @@ pub enum FromPeer {
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
     Pong {
         cut_off: bool,
+        /// For the holder to take to the grantors. It frees units that are stuck on this peer.
+        renunciation: Option<Box<Renunciation>>,
     },
     /// The peer is about to close this connection.
     Closing(Refusal),

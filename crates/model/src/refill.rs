@@ -8,6 +8,8 @@
 //! - The ledger forgets a line once `granted == served + returned`. A later report reopens it at
 //!   those totals.
 //! - The peer forgets a line only when its last report is logged, and it has missed no notice.
+//! - A peer that gets no answer *renounces*: a line that holds nothing counts a whole window more as
+//!   granted and returned. No earlier grant can then add a unit, so the ledger closes the line.
 
 use std::sync::Arc;
 
@@ -30,11 +32,24 @@ pub struct Batch {
     pub near: bool,
     /// The run has stopped serving, and needs its enrolment no more.
     pub closed: bool,
+    /// The run has had no answer, and asks for nothing. It takes no advance until this batch is
+    /// logged, and `claims` has those of its present epoch too, so any later leader can take it.
+    pub renounces: bool,
     /// The run wants to hear when this batch is logged, even if there is nothing else to tell.
     pub confirm: bool,
     /// Every advance of an earlier epoch that the run took and has not seen logged.
     pub claims: Vec<Advance>,
     pub reports: Vec<Report>,
+}
+
+/// A batch that [renounces](Batch::renounces), signed for a holder to carry to the grantors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renunciation {
+    pub peer: DeviceId,
+    /// The encoded batch.
+    pub batch: Vec<u8>,
+    /// By the peer's key, over the group's id and `batch`.
+    pub signature: Vec<u8>,
 }
 
 /// A line's running totals.

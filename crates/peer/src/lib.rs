@@ -3,6 +3,7 @@
 mod disk;
 mod lock;
 mod removals;
+mod renunciation;
 mod session;
 mod shared_budget;
 
@@ -18,8 +19,9 @@ use countdown_content::Source;
 use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
-use countdown_model::{Outcome, Refusal, RunId, escape, limits};
-use countdown_wire::{Group, Listener};
+use countdown_model::refill::Renunciation;
+use countdown_model::{DeviceId, Outcome, Refusal, RunId, escape, limits};
+use countdown_wire::{Group, Identity, Listener};
 pub use lock::MachineLock;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,8 @@ const STOP_LIMIT: Duration = Duration::from_secs(3);
 /// What a [`Peer`] needs to start.
 pub struct PeerConfig {
     pub group: Group,
+    /// The key that `group` connects with. It signs what holders carry to the grantors.
+    pub identity: Identity,
     pub source: Arc<dyn Source>,
     pub listen: String,
     /// The address that holders are told, if it is not the one that was bound.
@@ -67,6 +71,7 @@ pub struct PeerStats {
 
 struct Shared {
     group: Group,
+    identity: Identity,
     budget: SharedBudget,
     source: Arc<dyn Source>,
     nudge: Notify,
@@ -85,7 +90,7 @@ impl Peer {
     /// Like [`Self::start`], with refills on the runtime `refills`, where they never queue behind
     /// reads. The group must not have been used yet, or its connection stays where it is.
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
-        let PeerConfig { group, source, listen, advertise, location } = config;
+        let PeerConfig { group, identity, source, listen, advertise, location } = config;
         let listener = group.network().listen(&listen).await.map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
         })?;
@@ -104,6 +109,7 @@ impl Peer {
         let budget = Budget::new(run, took);
         let shared = Arc::new(Shared {
             group: group.clone(),
+            identity,
             budget: SharedBudget::new(budget),
             source,
             nudge: Notify::new(),
@@ -179,6 +185,13 @@ impl Peer {
         if !matches!(ended.await, Ok(Ok(_))) {
             tracing::warn!("the group did not confirm the stop; the next start will settle it");
         }
+    }
+}
+
+impl Shared {
+    fn renunciation_for(&self, holder: DeviceId) -> Option<Box<Renunciation>> {
+        let batch = self.budget.renunciation_for(holder)?;
+        self.identity.sign_renunciation(self.group.roster().group, &batch).map(Box::new)
     }
 }
 

@@ -129,7 +129,7 @@ impl Session {
             return Ok(());
         }
         let Self { connection, shared, mailbox, waiting, ready, loading, .. } = self;
-        let reader = connection.remote;
+        let (reader, mut pongs) = (connection.remote, Vec::new());
         shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
                 let in_flight = waiting.len() + ready.len() + *loading;
@@ -157,14 +157,15 @@ impl Session {
                         let known = budget.announce(now, Leaf { cap, reader }, reads);
                         self.wrong_guesses += u32::from(!known);
                     }
-                    ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
-                        cut_off: budget.is_cut_off(now) || shared.group.is_cut_off(),
-                    })?,
+                    ToPeer::Ping => pongs.push(budget.is_cut_off(now) || shared.group.is_cut_off()),
                     ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
                     ToPeer::Nudge => shared.nudge.notify_one(),
                 }
             }
-            Ok(())
+        });
+        pongs.into_iter().try_for_each(|cut_off| {
+            let renunciation = cut_off.then(|| shared.renunciation_for(reader)).flatten();
+            connection.writer.push(&FromPeer::Pong { cut_off, renunciation })
         })
     }
 

@@ -3,13 +3,15 @@
 use std::pin::pin;
 
 use countdown_budget::{Budget, Taken, Time, Unit};
-use countdown_model::Refusal;
+use countdown_model::refill::Batch;
+use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::removals::Removals;
+use crate::renunciation::Offer;
 
 /// A read that waits for a unit: where it is kept, and whom to tell.
 pub struct Waiter {
@@ -51,12 +53,13 @@ struct Locked {
     budget: Budget<Waiter>,
     /// When the pump will next look by itself.
     pump_at: Time,
+    offer: Option<Offer>,
 }
 
 impl SharedBudget {
     pub fn new(budget: Budget<Waiter>) -> Self {
         Self {
-            locked: Mutex::new(Locked { budget, pump_at: Time::ZERO }),
+            locked: Mutex::new(Locked { budget, pump_at: Time::ZERO, offer: None }),
             epoch: Instant::now(),
             pump: Notify::new(),
             closed: watch::Sender::new(None),
@@ -74,6 +77,11 @@ impl SharedBudget {
             self.pump.notify_one();
         }
         result
+    }
+
+    /// The run's renunciation, if there is one that `holder` should carry.
+    pub fn renunciation_for(&self, holder: DeviceId) -> Option<Batch> {
+        self.locked.lock().offer.as_mut()?.copy_for(holder)
     }
 
     /// Returns once the ledger has closed the budget.
@@ -107,7 +115,7 @@ impl SharedBudget {
         link: &mut RefillLink,
         removals: &Removals,
     ) -> Option<Time> {
-        let Locked { budget, pump_at } = &mut *self.locked.lock();
+        let Locked { budget, pump_at, offer } = &mut *self.locked.lock();
         let now = self.epoch.elapsed();
         for event in first.into_iter().chain(std::iter::from_fn(|| link.try_next())) {
             match event {
@@ -119,7 +127,9 @@ impl SharedBudget {
             }
         }
         deliver(budget, now);
+        offer.take_if(|_| !budget.is_renouncing());
         while let Some(batch) = budget.poll_batch(now) {
+            *offer = batch.renounces.then(|| Offer::new(batch.clone()));
             link.send(batch);
         }
         deliver(budget, now);

@@ -31,6 +31,10 @@ impl Identity {
         &self.seed
     }
 
+    pub(crate) fn sign(&self, message: &[u8]) -> Vec<u8> {
+        key_pair(&self.seed).sign(message).as_ref().to_vec()
+    }
+
     pub(crate) fn pkcs8(&self) -> Vec<u8> {
         key_pair(&self.seed).to_pkcs8v1().expect("an Ed25519 key encodes").as_ref().to_vec()
     }

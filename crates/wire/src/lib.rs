@@ -10,6 +10,7 @@ mod home;
 mod identity;
 mod liveness;
 mod network;
+mod renunciation;
 mod throttle;
 mod tls;
 
@@ -20,5 +21,6 @@ pub use home::Home;
 pub use identity::Identity;
 pub use liveness::{Liveness, Step};
 pub use network::{Listener, Network, Rank};
+pub use renunciation::verify_renunciation;
 pub use throttle::Throttle;
 pub use tls::Tls;

@@ -12,7 +12,7 @@ use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_peer::{Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
-use countdown_wire::{Group, GroupStore, Network};
+use countdown_wire::{Group, GroupStore, Identity, Network};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -172,7 +172,8 @@ impl Machine {
                 process.runtime.spawn(run_grantor(config, job.grantor.clone(), stop.clone()))
             }
             Job::Peer(job) => {
-                let config = job.config(network, self.home.clone(), self.location(job));
+                let identity = self.net.identity(self.host);
+                let config = job.config(network, identity, self.home.clone(), self.location(job));
                 process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
             }
         };
@@ -257,6 +258,7 @@ impl PeerJob {
     fn config(
         &self,
         network: Arc<dyn Network>,
+        identity: Identity,
         home: Arc<Home>,
         location: RunLocation,
     ) -> PeerConfig {
@@ -264,7 +266,7 @@ impl PeerJob {
         let seen = *home.seen.lock();
         let group = Group::remembering(network, roster, seen, Box::new(Kept(home)));
         let source = self.source.clone();
-        PeerConfig { group, source, listen: String::new(), advertise: None, location }
+        PeerConfig { group, identity, source, listen: String::new(), advertise: None, location }
     }
 }
 

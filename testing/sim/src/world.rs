@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use countdown_content::MemorySource;
 use countdown_grantor::Grantor;
-use countdown_model::DeviceId;
 use countdown_storage::SimDrive;
-use countdown_wire::Group;
+use countdown_wire::{Group, Identity};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -60,7 +59,7 @@ impl World {
         let (latency, tick) =
             if near { (0, 1) } else { (dice.pick(&[0, 0, 2, 8]), dice.pick(&[1, 2, 2])) };
         let net = Net::new(dice.clone(), latency, checker.clone());
-        let key = || DeviceId(std::array::from_fn(|_| dice.any() as u8));
+        let key = || Identity::from_seed(std::array::from_fn(|_| dice.any() as u8));
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
         let cast = Cast {
@@ -230,7 +229,7 @@ fn build_machines(cast: &Cast, size: usize, net: &Net, dice: &Dice) -> Vec<Machi
         machines.push(Machine::new(host, Job::Grantor(job), net, dice));
     }
     for &host in &cast.peers {
-        let copy = net.add_host(Kind::Peer, net.endpoint(host).device);
+        let copy = net.add_host(Kind::Peer, net.identity(host));
         let same_machine = dice.one_in(3);
         for (host, copy_of) in [(host, None), (copy, Some(machines.len()))] {
             let job = PeerJob { source: cast.source.clone(), copy_of, same_machine };

@@ -8,12 +8,14 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use bytes::Bytes;
-use countdown_model::group::Endpoint;
+use countdown_model::group::{Call, Endpoint};
 use countdown_model::read::{FromPeer, ToPeer};
-use countdown_model::{DeviceId, Refusal};
-use countdown_wire::{Connection, FrameReader, Network};
+use countdown_model::refill::Renunciation;
+use countdown_model::{DeviceId, Refusal, limits};
+use countdown_wire::{Connection, FrameReader, Group, Network};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::congestion::Congestion;
@@ -25,7 +27,7 @@ use crate::{Exchange, Observer, raw};
 
 /// What all of a client's connections share.
 pub struct Context {
-    pub network: Arc<dyn Network>,
+    pub group: Group,
     pub observer: Option<Observer>,
     pub congestion: Mutex<Congestion>,
     /// See [`super::Pool::changed`].
@@ -35,7 +37,7 @@ pub struct Context {
 /// Runs `link` until it fails or is of no more use. If it is congested, `blamed` is avoided.
 pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, context: Arc<Context>) {
     let started = Instant::now();
-    let (error, failed) = match dial(&link, &*context.network, &endpoint).await {
+    let (error, failed) = match dial(&link, &**context.group.network(), &endpoint).await {
         Err(error) => (error, true),
         Ok(connection) => {
             let now = Instant::now();
@@ -51,6 +53,7 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
                 watching: false,
                 silent: false,
                 cut_off: false,
+                carrying: None,
                 check_at: now + IDLE,
             };
             link.on_answer(started);
@@ -105,6 +108,8 @@ struct Driver<'a> {
     silent: bool,
     /// The peer has said that it cannot reach the grantors, and served nothing since.
     cut_off: bool,
+    /// The call that takes the peer's latest renunciation to the grantors.
+    carrying: Option<JoinHandle<()>>,
     check_at: Instant,
 }
 
@@ -184,7 +189,10 @@ impl Driver<'_> {
             match raw::split(frame)? {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), now),
-                (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now)?,
+                (FromPeer::Pong { cut_off, renunciation }, _) => {
+                    renunciation.into_iter().for_each(|signed| self.carry(signed));
+                    self.on_pong(cut_off, now)?;
+                }
                 (FromPeer::Closing(refusal), _) => {
                     self.link.enter(Phase::Failed { at: now });
                     return Err(io::Error::other(escaped(refusal)));
@@ -204,6 +212,18 @@ impl Driver<'_> {
         self.context.changed.notify_waiters();
     }
 
+    /// Takes the peer's renunciation to the grantors, which frees units that this holder needs
+    /// elsewhere. A peer gets one small call at a time, and only in answer to a ping.
+    fn carry(&mut self, signed: Box<Renunciation>) {
+        let is_small = signed.batch.len() + signed.signature.len() < 2 * limits::RENUNCIATION_BYTES;
+        let is_free = self.carrying.as_ref().is_none_or(JoinHandle::is_finished);
+        if is_small && is_free && signed.peer == self.peer && self.liveness.awaits_pong() {
+            let group = self.context.group.clone();
+            let call = async move { drop(group.call(Call::Carry(signed)).await) };
+            self.carrying = Some(tokio::spawn(call));
+        }
+    }
+
     fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
@@ -211,7 +231,7 @@ impl Driver<'_> {
             self.context.changed.notify_waiters();
         }
         let queueing = (now - sent_at).saturating_sub(self.liveness.round_trip().min());
-        let dice = || self.context.network.random();
+        let dice = || self.context.group.network().random();
         let congested =
             |_: &_| self.context.congestion.lock().on_sample(self.peer, queueing, now, dice);
         // The pong on a connection that was given up tells of a pause, not of a queue.

@@ -69,6 +69,10 @@ impl Liveness {
         &self.round_trip
     }
 
+    pub fn awaits_pong(&self) -> bool {
+        self.ping.is_some()
+    }
+
     /// A wait began on a connection that owed us nothing.
     pub fn restart_quiet(&mut self, now: Instant) {
         self.quiet_since = now;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
-use countdown_wire::Network;
+use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -28,9 +28,9 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
+    pub fn new(group: Group, options: &Options) -> Self {
         let context = Context {
-            network,
+            group,
             observer: options.observer.clone(),
             congestion: Mutex::default(),
             changed: Notify::new(),

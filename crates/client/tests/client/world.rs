@@ -235,7 +235,7 @@ impl World {
                 }
                 Some(ToPeer::Ping) => {
                     let cut_off = self.mood(peer) == Mood::Dark;
-                    connection.writer.push(&FromPeer::Pong { cut_off })?;
+                    connection.writer.push(&FromPeer::Pong { cut_off, renunciation: None })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;

@@ -46,7 +46,7 @@ impl Allocator {
     /// `false` for a batch that is repeated, overtaken or for another epoch, which changes nothing.
     pub fn refill(&mut self, by: DeviceId, batch: &Batch, out: &mut Out) -> bool {
         let (id, epoch) = (batch.run, self.epoch());
-        if batch.epoch != epoch {
+        if batch.epoch > epoch || (batch.epoch < epoch && !batch.renounces) {
             out.push((by, Notice { run: id, epoch, ..Notice::default() }));
             return false;
         }
@@ -58,13 +58,13 @@ impl Allocator {
         if batch.sequence <= record.sequence {
             return false;
         }
-        let superseded = record.superseded;
+        let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
         let runs = self.ledger.devices[record.device].runs.iter();
         let open: usize = runs.map(|run| self.ledger.runs[*run].open_lines()).sum();
         let mut reporter = Reporter {
             run,
             id,
-            near: batch.near && !batch.closed,
+            near: batch.near && !leaves,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
             at_once: Part::default(),
@@ -74,7 +74,7 @@ impl Allocator {
         self.outbox.meet(id, by, record.sequence);
         self.book_claims(run, batch);
         self.log(&Step::Batch { run, sequence: batch.sequence });
-        if batch.closed && self.dispenser.forget_run(id) {
+        if leaves && self.dispenser.forget_run(id) {
             self.log(&Step::Unenrol { run });
         }
         let first_entry = self.outbox.serial();
@@ -121,7 +121,10 @@ impl Allocator {
         for advance in due.collect::<BTreeMap<_, _>>().into_values() {
             for &LineAdvance { cap, line: id, before, units } in &advance.lines {
                 if let Found::At(leaf) = self.ledger.caps.find(cap) {
-                    self.log(&Step::Claim { line: LineKey { leaf, run, id }, before, units });
+                    let line = LineKey { leaf, run, id };
+                    // The renunciation that this advance came after may not have committed.
+                    self.close_if_renounced(line, before);
+                    self.log(&Step::Claim { line, before, units });
                 }
             }
         }
@@ -194,6 +197,7 @@ impl Allocator {
         if reported.settled() > MAX_TOTAL {
             return false;
         }
+        self.close_if_renounced(line, reported);
         let Some(at) = self.ledger.find_line(line) else {
             let open = self.ledger.caps[line.leaf].lines().iter().map(|open| open.run);
             let parked = self.parking.lines_of(line.leaf).filter(|parked| parked.run == line.run);
@@ -213,6 +217,17 @@ impl Allocator {
         }
         self.parking.renew(wish);
         true
+    }
+
+    /// Closes a line whose peer has returned more than it was granted, and so can use none of that.
+    fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
+        if let Some(known) = self.ledger.find_line(line).map(|at| self.ledger.line(at).totals)
+            && reported.settled() > known.granted
+            && (known.served..=known.granted - known.returned).contains(&reported.served)
+        {
+            let (served, returned) = (reported.served, known.granted - reported.served);
+            self.log(&Step::Settle { line, served, returned });
+        }
     }
 
     /// Whether the leaf is busy enough for credit, and whether the run may have advances from it.

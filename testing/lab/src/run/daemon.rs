@@ -293,6 +293,7 @@ impl Part {
         let (place, here) = (&self.layout.places[node], Hash(self.nodes[node].endpoint.device.0));
         let config = PeerConfig {
             group: Group::new(self.network(node, node), self.roster.clone()),
+            identity: self.cast.identity(&place.name),
             source: self.daemons[&node].source.get().expect("its files are laid in").clone(),
             listen: listening_for(place.address).to_string(),
             advertise: Some(place.address.to_string()),

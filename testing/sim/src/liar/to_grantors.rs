@@ -9,8 +9,11 @@ use std::io;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
+use countdown_model::limits::WINDOW;
 use countdown_model::query::{Answer, Query};
-use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance, LineTotals, Report};
+use countdown_model::refill::{
+    Advance, Batch, Epoch, LineAdvance, LineTotals, Renunciation, Report,
+};
 use countdown_model::{CapId, LineId, Position, RunId};
 use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
@@ -92,11 +95,18 @@ impl Liar {
                     ToGrantor::Refill(batch) => Some(batch),
                     _ => None,
                 });
-                self.dice.pick_from(batches).map(|it| ToGrantor::Refill(self.forge(run, it)))
+                let carries = self.dice.one_in(6);
+                self.dice.pick_from(batches).map(|batch| {
+                    if carries {
+                        self.carry(run, batch)
+                    } else {
+                        ToGrantor::Refill(self.forge(run, batch))
+                    }
+                })
             }
         };
         let Some(message) = message else { return Ok(()) };
-        if matches!(message, ToGrantor::Call { .. }) {
+        if matches!(message, ToGrantor::Call { call: Call::Command(..), .. }) {
             self.count("lies: runs started or ended");
         }
         writer.push(&message)?;
@@ -134,7 +144,7 @@ impl Liar {
         }
         run.sequence += 1;
         (batch.run, batch.sequence) = (run.id.unwrap_or_default(), run.sequence);
-        (batch.epoch, batch.near) = (run.epoch, true);
+        (batch.epoch, batch.near, batch.renounces) = (run.epoch, true, self.dice.one_in(12));
         self.forge_claims(run, &mut batch.claims);
         batch.reports.iter_mut().for_each(|report| self.forge_report(run, report));
         self.invent_claim(&mut batch);
@@ -142,6 +152,30 @@ impl Liar {
             batch.reports.extend(batch.reports.clone());
         }
         batch
+    }
+
+    /// Renounces its own lines, or those of the honest run that sent `batch`.
+    fn carry(&self, run: &mut Run, mut batch: Batch) -> ToGrantor {
+        if self.dice.one_in(3) {
+            batch = self.forge(run, batch);
+        } else {
+            batch.sequence += 1;
+        }
+        for report in &mut batch.reports {
+            report.totals.returned = report.totals.returned.saturating_add(WINDOW);
+        }
+        ToGrantor::Call { id: 1, call: Call::Carry(self.forge_renunciation(batch)) }
+    }
+
+    /// Signs with its own key, and mostly names another device as the signer.
+    pub(super) fn forge_renunciation(&self, batch: Batch) -> Box<Renunciation> {
+        self.count("lies: renunciations");
+        let (net, group) = (&self.holders.net, self.holders.admin.group().roster().group);
+        let batch = Batch { renounces: true, ..batch };
+        let signed = net.identity(self.host).sign_renunciation(group, &batch);
+        let signer = if self.dice.one_in(4) { self.host } else { self.dice.below(net.hosts()) };
+        let (batch, signature) = signed.map(|it| (it.batch, it.signature)).unwrap_or_default();
+        Box::new(Renunciation { peer: net.endpoint(signer).device, batch, signature })
     }
 
     /// To the `claims` of an honest run, adds its own: logged ones, repeats, and ones that it alters.

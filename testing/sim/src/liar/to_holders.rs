@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use countdown_model::Refusal;
 use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::refill::Batch;
 use countdown_wire::Connection;
 use tokio::task::JoinSet;
 
@@ -36,7 +37,11 @@ impl Liar {
                 })??,
                 5..12 => writer.push(&FromPeer::Refused { id, refusal: self.excuse() })?,
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
-                13 => writer.push(&FromPeer::Pong { cut_off: dice.one_in(2) })?,
+                13 => {
+                    let batch = Batch { run: id % 8, sequence: dice.any(), ..Batch::default() };
+                    let renunciation = Some(self.forge_renunciation(batch));
+                    writer.push(&FromPeer::Pong { cut_off: dice.one_in(2), renunciation })?;
+                }
                 14 => push_raw(writer, &noise)?,
                 _ => {}
             }

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
-use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use countdown_wire::Network;
+use countdown_wire::{Identity, Network};
 use futures::channel::mpsc::UnboundedSender;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -77,7 +76,7 @@ struct Wires {
 }
 
 struct Host {
-    device: DeviceId,
+    identity: Identity,
     kind: Kind,
     listener: Option<UnboundedSender<LinkId>>,
     /// How many of its processes have ended.
@@ -134,10 +133,10 @@ impl Net {
         })))
     }
 
-    /// Adds a machine that holds `device`'s key.
-    pub fn add_host(&self, kind: Kind, device: DeviceId) -> HostId {
+    /// Adds a machine that holds this key.
+    pub fn add_host(&self, kind: Kind, identity: Identity) -> HostId {
         let hosts = &mut self.0.lock().hosts;
-        hosts.push(Host { device, kind, listener: None, run: 0 });
+        hosts.push(Host { identity, kind, listener: None, run: 0 });
         hosts.len() - 1
     }
 
@@ -146,7 +145,11 @@ impl Net {
     }
 
     pub fn endpoint(&self, host: HostId) -> Endpoint {
-        Endpoint { device: self.0.lock().hosts[host].device, address: address(host) }
+        Endpoint { device: self.0.lock().hosts[host].identity.device(), address: address(host) }
+    }
+
+    pub fn identity(&self, host: HostId) -> Identity {
+        self.0.lock().hosts[host].identity.clone()
     }
 
     /// The network as `host` sees it.

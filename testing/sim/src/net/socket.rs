@@ -28,7 +28,7 @@ pub struct Port {
 #[async_trait]
 impl Network for Port {
     fn device(&self) -> DeviceId {
-        self.net.0.lock().hosts[self.host].device
+        self.net.0.lock().hosts[self.host].identity.device()
     }
 
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection> {
@@ -47,7 +47,7 @@ impl Network for Port {
         let accept = move |link| {
             let mut wires = net.0.lock();
             wires.send(link, DIALER, Packet::Accept);
-            let remote = wires.hosts[wires.links[&link].ends[DIALER].host].device;
+            let remote = wires.hosts[wires.links[&link].ends[DIALER].host].identity.device();
             Connection::new(remote, Socket { net: net.clone(), link, end: ACCEPTOR })
         };
         Ok(Listener::new(address(self.host), opened.map(accept)))
