@@ -59,6 +59,9 @@ pub struct Exchange {
     advanced_lines: usize,
     answer_time: RoundTrip,
     commit_time: RoundTrip,
+    /// When the last silence ended. The other batches that sat it out say nothing of the path, and
+    /// each would double the time that the next silence takes to notice.
+    silence_ended: Time,
     /// The quickest answer on this connection. A queue that lasts does not raise it.
     path: Option<Duration>,
     last_sent: Time,
@@ -88,6 +91,7 @@ impl Exchange {
             advanced_lines: 0,
             answer_time: RoundTrip::new(commit, MIN_SILENCE),
             commit_time: RoundTrip::new(commit, MIN_SILENCE),
+            silence_ended: Time::ZERO,
             path: None,
             last_sent: Time::ZERO,
             owed_since: None,
@@ -205,14 +209,18 @@ impl Exchange {
                 continue;
             }
             let took = now.saturating_sub(sent);
-            self.answer_time.sample(took);
+            if sent >= self.silence_ended {
+                self.answer_time.sample(took);
+            }
             self.path = Some(self.path.map_or(took, |path| path.min(took)));
             self.unlogged.extend(notice.follows.then_some((sequence, sent)));
         }
         if is_answer {
             self.unanswered_since = (!self.unanswered.is_empty()).then_some(now);
-            // Its lines have withdrawn their requests, and must make them again.
-            gap |= std::mem::take(&mut self.renouncing);
+            // Lines that have renounced must make their requests again.
+            if std::mem::take(&mut self.renouncing) {
+                (gap, self.silence_ended) = (true, now);
+            }
         }
         if gap { Heard::AfterGap } else { Heard::Next }
     }
@@ -225,7 +233,9 @@ impl Exchange {
         }
         while let Some((_, sent)) = self.unlogged.pop_front_if(|(sequence, _)| *sequence <= logged)
         {
-            self.commit_time.sample(now.saturating_sub(sent));
+            if sent >= self.silence_ended {
+                self.commit_time.sample(now.saturating_sub(sent));
+            }
         }
         self.advances.retain(|(_, advance)| {
             self.advanced_lines -= if advance.sequence <= logged { advance.lines.len() } else { 0 };
