@@ -58,6 +58,10 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
             };
             link.on_answer(started);
             driver.enter_up();
+            if now - started > MIN_SILENCE {
+                // The handshake may have sat out a pause. A ping corrects the guess that it gave.
+                link.probe(now);
+            }
             let Err(error) = driver.exchange().await else { return link.enter(Phase::Closed) };
             // A peer may close a connection that it has served on. One that hangs up on every new
             // connection must not be redialed in a loop.
