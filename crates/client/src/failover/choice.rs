@@ -7,7 +7,8 @@ use tokio::time::Instant;
 
 use super::Failover;
 use super::refusals::Retry;
-use crate::peers::{Peer, Phase, Standing};
+use crate::peers::{Fault, Peer, Phase, Standing};
+use crate::timing::MIN_SILENCE;
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them.
@@ -69,6 +70,18 @@ impl Failover<'_> {
         }
         // All are probed together, so that a second silent peer adds no wait.
         all.into_iter().find(|candidate| self.capability.pool().probe(&candidate.peer, since, now))
+    }
+
+    /// Pings the mirrors that were unable to serve. An election makes all peers so for a moment, and
+    /// one that has found the grantors again is ready as soon as it says that.
+    pub(super) fn probe_unable(&self, now: Instant) {
+        let since = now.checked_sub(MIN_SILENCE).unwrap_or(now);
+        self.for_each_candidate(now, |candidate| {
+            if matches!(candidate.standing, Standing::Avoided(Fault::Unable, _)) {
+                self.capability.pool().probe(&candidate.peer, since, now);
+            }
+            true
+        });
     }
 
     /// Considers one more peer for each sign that the fault is with these peers and not with the

@@ -172,9 +172,9 @@ impl<'a> Failover<'a> {
     /// The request moves only once its peer confirms that it spent no unit. That peer is then
     /// avoided, so when the grantors themselves are away the moving soon stops.
     fn withdraw_if_a_mirror_serves(&mut self, now: Instant) {
-        if self.choose(now).is_some_and(|next| next.standing.is_serving() && !next.has_refused)
-            && let Some(attempt) = &mut self.current
-        {
+        if !self.choose(now).is_some_and(|next| next.standing.is_serving() && !next.has_refused) {
+            self.probe_unable(now);
+        } else if let Some(attempt) = &mut self.current {
             attempt.withdrawn = true;
             attempt.ticket.cancel();
         }

@@ -231,6 +231,9 @@ impl Driver<'_> {
     fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
+        if !cut_off {
+            self.blamed.upgrade().inspect(|peer| peer.on_able());
+        }
         if self.link.on_answer(sent_at) {
             self.context.changed.notify_waiters();
         }

@@ -89,8 +89,13 @@ impl Peer {
     pub(super) fn on_served(&self, chosen_as: Standing) {
         self.served.fetch_add(1, Relaxed);
         if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) {
-            self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable);
+            self.on_able();
         }
+    }
+
+    /// The peer has shown, or says, that it can get units.
+    pub(super) fn on_able(&self) {
+        self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable);
     }
 
     /// How many reads it has served this client.
