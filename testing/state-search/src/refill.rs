@@ -378,6 +378,10 @@ impl Model for Refill {
                 let mut batches = state.batches.iter().filter_map(|entry| entry.batch());
                 model.bounds.elections == 0 || batches.any(|batch| !batch.claims.is_empty())
             }),
+            Property::<Self>::sometimes("a line is renounced", |model, state| {
+                let mut batches = state.batches.iter().filter_map(|entry| entry.batch());
+                model.bounds.pauses == 0 || batches.any(|it| it.renounces && !it.reports.is_empty())
+            }),
             Property::<Self>::sometimes("all lines close after a read", |_, state| {
                 state.served > 0 && state.group.ledger.totals().lines == 0
             }),

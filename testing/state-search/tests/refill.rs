@@ -78,6 +78,12 @@ fn a_peer_that_dies_with_advances_adds_no_units() {
 
 #[test]
 #[ignore = "a long search"]
+fn renunciations_outlast_a_change_of_leader() {
+    holds(Bounds { elections: 1, pauses: 1, ..PLENTY });
+}
+
+#[test]
+#[ignore = "a long search"]
 fn longer_conversations_keep_the_promises() {
     holds(Bounds { bursts: 3, batches: 5, releases: 1, ..PLENTY });
 }

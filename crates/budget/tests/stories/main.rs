@@ -6,6 +6,7 @@ mod cluster;
 mod grantor;
 mod histories;
 mod losses;
+mod silence;
 mod world;
 
 use countdown_budget::Leaf;

@@ -24,8 +24,8 @@ pub struct World {
     pub results: Vec<Result<Duration, Refusal>>,
     /// How long an entry takes to commit, or `None` while the leader has no majority.
     pub commit_time: Option<Duration>,
+    pub one_way: Duration,
     grantor: Grantor,
-    one_way: Duration,
     /// When each uncommitted entry went into the log.
     commits: VecDeque<Time>,
 }
@@ -82,6 +82,14 @@ impl World {
         if let Some(taken) = self.peers[peer].budget.take(now, self.leaf, || now) {
             self.finish(peer, now, taken);
         }
+    }
+
+    /// Has `peer` granted `units`, after which nothing reaches it or comes from it.
+    pub fn pin(&mut self, peer: usize, units: u64) {
+        self.peers[peer].deaf = true;
+        (0..units).for_each(|_| self.read(peer));
+        self.pass(5 * MS);
+        self.peers[peer].mute = true;
     }
 
     /// Reads on `peer` at an even `rate` a second.

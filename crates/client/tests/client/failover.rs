@@ -14,7 +14,7 @@ const fn ms(count: u64) -> Duration {
 }
 
 /// Two mirrors, the client's first and second choice, and a client that has read from the first.
-async fn warm() -> (World, Capability, usize, usize) {
+pub async fn warm() -> (World, Capability, usize, usize) {
     let world = World::new(2, &[("f", 10)]);
     let (ranking, capability) = (world.ranking().await, world.capability());
     read(&capability).await.unwrap();
@@ -22,7 +22,7 @@ async fn warm() -> (World, Capability, usize, usize) {
 }
 
 /// Reads the file, and returns the simulated time that it took.
-async fn read(capability: &Capability) -> Result<Duration, Refusal> {
+pub async fn read(capability: &Capability) -> Result<Duration, Refusal> {
     let started = Instant::now();
     let result = capability.read(&path("f"), 0, 99).await;
     assert!(started.elapsed() <= ms(10_000));

@@ -8,5 +8,6 @@ mod listings;
 mod mixed;
 mod reads;
 mod release;
+mod silence;
 mod thin_link;
 mod world;

@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_client::{Capability, Client, Options};
 use countdown_content::{MemorySource, Source, Unserved, Wait};
+use countdown_model::command::Done;
 use countdown_model::command::Holding;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Routes, Units};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_model::refill::Terms;
+use countdown_model::refill::{Renunciation, Terms};
 use countdown_model::{CapId, DeviceId, GroupId, Refusal, Scope, SharePath};
 use countdown_wire::{Connection, FrameWriter, Group, Listener, Network, async_trait};
 use parking_lot::{Mutex, MutexGuard};
@@ -53,6 +54,8 @@ pub struct State {
     pub partial_routes: bool,
     pub route_queries: u64,
     pub status_queries: u64,
+    /// The peers whose renunciations have reached the grantor.
+    pub carried: Vec<DeviceId>,
 }
 
 #[derive(Default)]
@@ -166,6 +169,10 @@ impl World {
                     let result = Ok(Reply::Answer(self.answer(query)));
                     FromGrantor::Reply { id, position: 1, result }
                 }
+                ToGrantor::Call { id, call: Call::Carry(signed) } => {
+                    self.state().carried.push(signed.peer);
+                    FromGrantor::Reply { id, position: 1, result: Ok(Reply::Done(Done::Ok)) }
+                }
                 _ => FromGrantor::Pong { in_majority: true, is_leader: true },
             };
             connection.writer.send(&reply).await?;
@@ -235,7 +242,10 @@ impl World {
                 }
                 Some(ToPeer::Ping) => {
                     let cut_off = self.mood(peer) == Mood::Dark;
-                    connection.writer.push(&FromPeer::Pong { cut_off, renunciation: None })?;
+                    let (peer, batch, signature) = (endpoint(peer).device, vec![1], vec![2]);
+                    let renunciation =
+                        cut_off.then(|| Renunciation { peer, batch, signature }.into());
+                    connection.writer.push(&FromPeer::Pong { cut_off, renunciation })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;

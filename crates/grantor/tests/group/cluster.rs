@@ -23,6 +23,7 @@ const HANG: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub admin: Arc<dyn Network>,
+    pub admin_key: Identity,
     pub members: Vec<Member>,
     pub conditions: watch::Sender<Conditions>,
     pub snapshot_bytes: u64,
@@ -41,8 +42,10 @@ impl Cluster {
     pub async fn waiting(size: usize, snapshot_bytes: u64) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let (admin, conditions) = (switch::plain(&Identity::generate()), Default::default());
-        let mut cluster = Self { admin, members: Vec::new(), conditions, snapshot_bytes };
+        let admin_key = Identity::generate();
+        let (admin, conditions) = (switch::plain(&admin_key), Default::default());
+        let mut cluster =
+            Self { admin, admin_key, members: Vec::new(), conditions, snapshot_bytes };
         for _ in 0..size {
             cluster.another().await;
         }
@@ -247,6 +250,11 @@ pub struct Asker {
 impl Asker {
     pub fn new(run: RunId, cap: CapId) -> Self {
         Self { run, cap, epoch: 0, sequence: 0, granted: 0 }
+    }
+
+    /// Goes on with a new line, of `cap`.
+    pub fn turn_to(&mut self, cap: CapId) {
+        (self.cap, self.granted) = (cap, 0);
     }
 
     /// The next batch, which asks for the run's unit number `unit`.

@@ -1,5 +1,6 @@
 //! Whole groups in one process, over TLS on loopback.
 
+mod carried;
 mod cluster;
 mod divergence;
 mod founding;
