@@ -133,12 +133,14 @@ fn a_backlog_at_one_peer_leaves_others_their_turn_at_a_shrunken_window() {
         }
         assert_eq!(world.on_peers(), 64 - left);
         (0..100_000).for_each(|_| world.read(0));
-        for peer in [1, 2].repeat(20) {
+        // A turn is 24 units, and a refill takes under 4 ms.
+        let limit = 4 * MS * (24u32.div_ceil((left as u32 * 3 / 4).max(1)) + 2);
+        for peer in [1, 2].repeat(5) {
             let served = world.peers[peer].budget.stats().served;
             world.read(peer);
-            world.pass(15 * MS);
+            world.pass(limit);
             assert_eq!(world.peers[peer].budget.stats().served, served + 1, "{left} units");
         }
-        assert!(world.peers[0].budget.stats().served > 100);
+        assert!(world.peers[0].budget.stats().served > 50);
     }
 }

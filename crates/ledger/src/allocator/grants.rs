@@ -57,6 +57,7 @@ impl Allocator {
             Verdict::Exhausted
         } else {
             self.park(wish);
+            self.parking.on_units(line, units);
             Verdict::Parked
         };
         Outcome { units, early, deferred, verdict }

@@ -10,8 +10,13 @@ use countdown_model::RunId;
 use countdown_model::refill::LineTotals;
 use foldhash::fast::FixedState;
 
+use super::policy::MIN_LEFTOVER;
 use crate::lines::LineKey;
 use crate::table::Slot;
+
+/// The units that a line gets before the next has its turn, so that a backlog cannot keep a shrunken
+/// window to itself. With shorter turns, the small remainders of a window never merge again.
+const TURN: u64 = MIN_LEFTOVER;
 
 /// What a line last asked for, as granted totals.
 #[derive(Clone, Copy, Debug)]
@@ -32,11 +37,13 @@ pub struct Parked {
     ticket: u64,
     /// The dry count in whose queue it stands, or `None` if it waits for the window.
     pub on: Option<Slot>,
+    /// The units that it has had in its present turn.
+    in_turn: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Parking {
-    /// Each leaf's parked lines, oldest first.
+    /// Each leaf's parked lines, in the order of their turns.
     by_leaf: HashMap<Slot, Vec<Parked>, FixedState>,
     /// The lines that wait for a count, by that count and their ticket.
     queues: BTreeMap<(Slot, u64), LineKey>,
@@ -102,7 +109,7 @@ impl Parking {
         let index = lines.iter().position(|it| it.wish.line == wish.line).unwrap_or_else(|| {
             (self.count, self.last_ticket) = (self.count + 1, self.last_ticket + 1);
             *self.by_run.entry(wish.run).or_default() += 1;
-            lines.push(Parked { wish, ticket: self.last_ticket, on: None });
+            lines.push(Parked { wish, ticket: self.last_ticket, on: None, in_turn: 0 });
             lines.len() - 1
         });
         let ticket = lines[index].ticket;
@@ -110,6 +117,20 @@ impl Parking {
             self.queues.remove(&(count, ticket));
         }
         self.queues.extend(on.map(|count| ((count, ticket), wish.line)));
+    }
+
+    /// Counts `units` toward a parked line's turn. After a whole turn, it goes behind the others that
+    /// wait for its leaf's window. Its place in a count's queue stays.
+    pub fn on_units(&mut self, line: LineKey, units: u64) {
+        if let Some(lines) = self.by_leaf.get_mut(&line.leaf)
+            && let Some(index) = lines.iter().position(|it| it.wish.line == line)
+        {
+            lines[index].in_turn += units;
+            if lines[index].in_turn >= TURN {
+                lines[index].in_turn = 0;
+                lines[index..].rotate_left(1);
+            }
+        }
     }
 
     pub fn remove(&mut self, line: LineKey) -> Option<Wish> {
