@@ -17,24 +17,24 @@ impl World {
         peer
     }
 
-    fn announce(&self, peer: &mut Peer) {
+    pub fn announce(&self, peer: &mut Peer) {
         peer.hear(&Notice { run: peer.run, epoch: self.leader.epoch(), ..Notice::default() });
     }
 
     /// Gives the leader a batch, and the peer all notices so far. Nothing commits.
-    fn tell(&mut self, peer: &mut Peer, batch: &Batch) {
+    pub fn tell(&mut self, peer: &mut Peer, batch: &Batch) {
         self.leader.refill(key(peer.name), batch, &mut self.out);
         self.check();
         self.pass_on(peer);
     }
 
-    fn pass_on(&mut self, peer: &mut Peer) {
+    pub fn pass_on(&mut self, peer: &mut Peer) {
         let run = peer.run;
         self.out.extract_if(.., |(_, it)| it.run == run).for_each(|(_, notice)| peer.hear(&notice));
     }
 
     /// Asks for `more` units. Returns how many the peer gets before anything commits.
-    fn ask_for(&mut self, peer: &mut Peer, cap: CapId, more: u64) -> u64 {
+    pub fn ask_for(&mut self, peer: &mut Peer, cap: CapId, more: u64) -> u64 {
         let (before, report) = (peer.unspent(cap), peer.report(cap, more, 0));
         let batch = peer.batch(vec![report]);
         self.tell(peer, &batch);
@@ -42,7 +42,7 @@ impl World {
     }
 
     /// The same, and then commits.
-    fn refill_near(&mut self, peer: &mut Peer, cap: CapId, more: u64) -> u64 {
+    pub fn refill_near(&mut self, peer: &mut Peer, cap: CapId, more: u64) -> u64 {
         let early = self.ask_for(peer, cap, more);
         self.commit();
         self.pass_on(peer);
@@ -60,20 +60,20 @@ impl World {
     }
 
     /// Sends the new leader the run's first batch, with its claims, and commits.
-    fn claim(&mut self, peer: &mut Peer, cap: CapId) {
+    pub fn claim(&mut self, peer: &mut Peer, cap: CapId) {
         self.announce(peer);
         self.refill_near(peer, cap, 0);
     }
 
     /// The free, outstanding, served and forfeited units.
-    fn units(&self, cap: CapId) -> [u64; 4] {
+    pub fn units(&self, cap: CapId) -> [u64; 4] {
         let units = self.show(cap).units;
         [units.free, units.outstanding, units.served, units.forfeited]
     }
 }
 
 /// A leaf of 1,000 units with credit, for which p0 and p1 are enrolled.
-fn busy() -> (World, CapId, [Peer; 2]) {
+pub fn busy() -> (World, CapId, [Peer; 2]) {
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
     let peers = ["p0", "p1"].map(|name| world.warm_up(name, cap));

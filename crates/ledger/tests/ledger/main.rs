@@ -7,6 +7,7 @@ mod copies;
 mod devices;
 mod floods;
 mod histories;
+mod late_claims;
 mod liars;
 mod owners;
 mod peer;
