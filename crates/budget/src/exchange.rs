@@ -152,6 +152,7 @@ impl Exchange {
     pub fn renounce_if_unanswered(&mut self, now: Time) -> bool {
         let silence = self.answer_time.silent_after();
         self.renouncing |= self.unanswered_since.is_some_and(|since| since + silence <= now);
+        self.renouncing &= countdown_model::trial!("T_SILENCE", 3) >= 2;
         self.renouncing
     }
 
@@ -178,7 +179,7 @@ impl Exchange {
             run: self.run,
             epoch: self.epoch,
             sequence: self.sequence,
-            near: self.path.is_some_and(|path| path <= NEAR) && self.takes_advances(),
+            near: self.path.is_some_and(|path| path <= Duration::from_millis(countdown_model::trial!("T_NEAR", 5))) && self.takes_advances(),
             closed: false,
             renounces: self.renouncing,
             // A run that is owed something learns that the group works again only from a commit.

@@ -26,3 +26,14 @@ pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
 pub use round_trip::RoundTrip;
 pub use scope::{Frames, Scope};
+
+/// A switch for comparing designs. Not for release.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}

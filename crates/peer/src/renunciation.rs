@@ -20,7 +20,7 @@ impl Offer {
 
     /// A copy for `holder`, unless it has one or enough others do.
     pub fn copy_for(&mut self, holder: DeviceId) -> Option<Batch> {
-        (self.carriers.len() < MAX_CARRIERS && !self.carriers.contains(&holder)).then(|| {
+        (self.carriers.len() < MAX_CARRIERS * usize::from(countdown_model::trial!("T_SILENCE", 3) >= 3) && !self.carriers.contains(&holder)).then(|| {
             self.carriers.push(holder);
             self.batch.clone()
         })

@@ -58,7 +58,7 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
             };
             link.on_answer(started);
             driver.enter_up();
-            if now - started > MIN_SILENCE {
+            if now - started > MIN_SILENCE && countdown_model::trial!("T_CLIENT", 1) == 1 {
                 // The handshake may have sat out a pause. A ping corrects the guess that it gave.
                 link.probe(now);
             }
@@ -231,7 +231,7 @@ impl Driver<'_> {
     fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
-        if !cut_off {
+        if !cut_off && countdown_model::trial!("T_CLIENT", 1) == 1 {
             self.blamed.upgrade().inspect(|peer| peer.on_able());
         }
         if self.link.on_answer(sent_at) {

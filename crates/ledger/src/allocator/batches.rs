@@ -165,6 +165,12 @@ impl Allocator {
             before = self.ledger.line_totals(line, reported);
         }
 
+        if countdown_model::trial!("T_SILENCE", 3) == 1 && before.granted > reported.granted {
+            // Grant nothing more on a line whose grants are unacknowledged.
+            (wish.need, wish.want) = (before.granted, before.granted);
+            let granted = self.update(line, Verdict::Parked);
+            self.hold(reporter, granted);
+        }
         let (busy, may_advance) = self.standing(reporter, leaf, want > before.granted);
         let outcome = self.attend(wish, busy, may_advance);
         let advance = |after: u64, units: u64| {

@@ -79,7 +79,7 @@ pub fn allow(ask: Ask) -> Allowance {
     let advanceable =
         ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
-    let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
+    let left = (WINDOW - countdown_model::trial!("T_BEYOND", BEYOND_CREDIT)).saturating_sub(ask.window + units);
     let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(max_held(0)) } else { 0 };
     Allowance { units, credit }
 }
