@@ -20,6 +20,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// for each this much of it, and one of twenty times as much is distant.
 const NEAR: Duration = Duration::from_millis(5);
 const MAX_STREAMS: u32 = 8;
+/// On a near path, a batch that no read waits for leaves this many round trips after the last, so
+/// that it can often share a packet with the next request. Packets are what limits a leader.
+const ROUND_TRIPS_HELD: u32 = 4;
 
 /// How soon the leader should hear of a line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +31,7 @@ pub enum Urgency {
     None,
     /// With the next batch, whenever that leaves.
     Along,
-    /// As soon as the path is clear.
+    /// Soon after the path is clear.
     Soon,
     /// A read waits, which is worth one more batch in flight.
     Now,
@@ -117,6 +120,9 @@ impl Exchange {
         let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         match self.unanswered.len() as u32 {
             _ if urgency < Urgency::Soon => None,
+            0 if urgency == Urgency::Soon && path <= NEAR => {
+                Some(self.last_sent + ROUND_TRIPS_HELD * self.answer_time.smoothed())
+            }
             0 => Some(Time::ZERO),
             count if count < streams => Some(self.last_sent + path / streams),
             count => (count == streams && urgency == Urgency::Now).then_some(Time::ZERO),
