@@ -12,6 +12,7 @@ mod sequences;
 use std::io::{self, IsTerminal};
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::Parser;
@@ -24,7 +25,7 @@ use crate::output::Output;
 
 /// Counted, revocable peer-to-peer file sharing
 #[derive(Parser)]
-#[command(name = "countdown", version, after_help = AFTER_HELP)]
+#[command(name = "countdown", version = VERSION.as_str(), after_help = AFTER_HELP)]
 struct Cli {
     /// This device's folder [default: ~/.local/share/countdown]
     #[arg(long, global = true, env = "COUNTDOWN_HOME", value_name = "DIR", help_heading = GLOBAL)]
@@ -39,6 +40,9 @@ struct Cli {
     command: commands::Command,
 }
 
+/// Programs work together only if they print the same wire.
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (wire {})", env!("CARGO_PKG_VERSION"), countdown_wire::PROTOCOL));
 const GLOBAL: &str = "Global options";
 const AFTER_HELP: &str = "An id may be shortened to any unique prefix.
 

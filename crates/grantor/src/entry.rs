@@ -15,13 +15,19 @@ pub enum Proposal {
     Unused1(Never),
     /// Only an earlier release writes these.
     Format2(Vec<Bundle>),
-    /// A leader takes office. `token` tells it that the entry is its own.
-    Epoch {
+    /// A leader of an earlier release took office.
+    Format3Epoch {
         token: u64,
         key: [u8; 32],
     },
     Steps(Steps),
     Removal(Removal),
+    /// A leader takes office, and puts this release's rules in force. `token` tells it that the
+    /// entry is its own.
+    Epoch {
+        token: u64,
+        key: [u8; 32],
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

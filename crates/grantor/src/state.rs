@@ -87,6 +87,9 @@ impl State {
                     self.head.order.replay(bundle, position, &mut self.ledger)?;
                 }
             }
+            Proposal::Format3Epoch { key, .. } => {
+                self.ledger.upgrade().replay_epoch(position, *key)
+            }
             Proposal::Epoch { key, .. } => self.ledger.upgrade().begin_epoch(position, *key),
             Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),

@@ -42,6 +42,14 @@ pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item
 impl Ledger {
     /// Begins a leader's time in office, with the entry at `position`. `key` must be secret.
     pub fn begin_epoch(&mut self, position: Epoch, key: [u8; 32]) {
+        if self.replays_format3() {
+            self.leave_format3();
+        }
+        self.replay_epoch(position, key);
+    }
+
+    /// Begins an epoch under the rules that are in force, as a leader of format 3 did.
+    pub fn replay_epoch(&mut self, position: Epoch, key: [u8; 32]) {
         (self.credits.epoch, self.last_entry) = (position, 0);
         self.credits.key.get_or_insert(key);
         let mut orphaned: Vec<_> = self.credits.leaves.iter().map(|it| (it.0, it.1)).collect();

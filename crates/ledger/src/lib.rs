@@ -18,6 +18,7 @@ mod counts;
 mod credit;
 mod devices;
 mod fair;
+mod format4;
 mod ids;
 mod issue;
 mod lines;
@@ -62,6 +63,8 @@ pub struct Ledger {
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
+    /// Stays last. New state goes inside it.
+    added: format4::Added,
 }
 
 /// What the group makes of a key.
@@ -114,6 +117,7 @@ impl Ledger {
     pub fn found(group: GroupId, admin: DeviceId, admin_name: Name) -> Self {
         let mut ledger = Self::empty(group);
         ledger.devices.admit(admin, admin_name, true, None);
+        ledger.leave_format3();
         ledger
     }
 
@@ -134,6 +138,7 @@ impl Ledger {
             ledger.scopes.release(cap.scope);
         }
         ledger.scopes.trim();
+        ledger.leave_format3();
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;
@@ -199,6 +204,7 @@ impl Ledger {
             requests: Default::default(),
             audit: Default::default(),
             totals: Default::default(),
+            added: Default::default(),
         }
     }
 }

@@ -1,4 +1,18 @@
 //! The stored form: a magic, a version, the state in postcard, and their BLAKE3 hash.
+//!
+//! # Changing the state or a rule
+//!
+//! Snapshots and logs of format 3 are read by this same code, so they must come out as they did.
+//!
+//! - **New state** is a field of [`Added`], which follows the layout of format
+//!   3. No other stored struct may gain, lose or reorder a field. That includes `Command`, `Done` and
+//!   `Refusal`, with all that they hold. A stored enum may gain variants at its end.
+//! - **A changed rule** keeps its old branch under `if self.replays_format3()`. That holds only while
+//!   entries that format 3 wrote are replayed. A new kind of step or command needs no such branch.
+//! - **The switch** is the first [`Ledger::begin_epoch`], which every leader logs before anything
+//!   else. It calls `Ledger::leave_format3`, which starts `Added` afresh. Fill a new index from the
+//!   older state there. Before the switch `Added` differs with the snapshot that a replica started
+//!   from, so no old branch may read it, and replicas compare no digests.
 
 use std::io::{self, BufWriter, Read, Write};
 
@@ -6,10 +20,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 
 use crate::Ledger;
+use crate::format4::Added;
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Covers the layout of the state, and every rule that replicas replay from the log.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
+/// Ends before [`Added`].
+const FORMAT3: u32 = 3;
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Ledger {
@@ -33,9 +50,9 @@ impl Ledger {
     }
 
     pub(crate) fn from_envelope(envelope: Envelope) -> io::Result<Self> {
-        if envelope.version != VERSION {
+        if ![FORMAT3, VERSION].contains(&envelope.version) {
             let why = format!(
-                "the ledger's snapshot has format {}, and this program reads {VERSION}; \
+                "the ledger's snapshot has format {}, and this program reads up to {VERSION}; \
                  run the release that wrote it",
                 envelope.version
             );
@@ -63,13 +80,17 @@ impl Envelope {
         Ok(Self { version: u32::from_le_bytes(version), rest })
     }
 
-    pub fn decode<T: DeserializeOwned>(self) -> io::Result<T> {
+    pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {
         let (state, hash) =
             self.rest.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
         if blake3::hash(state).as_bytes() != hash {
             return Err(damaged("it does not match its hash"));
         }
-        postcard::from_bytes(state).map_err(|error| damaged(&error.to_string()))
+        self.rest.truncate(state.len());
+        if self.version == FORMAT3 {
+            postcard::to_io(&Added::default(), &mut self.rest).map_err(io::Error::other)?;
+        }
+        postcard::from_bytes(&self.rest).map_err(|error| damaged(&error.to_string()))
     }
 }
 

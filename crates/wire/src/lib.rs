@@ -21,4 +21,4 @@ pub use identity::Identity;
 pub use liveness::{Liveness, Step};
 pub use network::{Listener, Network, Rank};
 pub use throttle::Throttle;
-pub use tls::Tls;
+pub use tls::{PROTOCOL, Tls};

@@ -38,7 +38,8 @@ impl Digests {
     pub fn on_entry(&self, entry: &Entry, state: &State) {
         // A term's first entry is empty too, but a new leader has more urgent work.
         let in_same_term = entry.log_id.leader_id == state.head.applied.leader_id;
-        if matches!(entry.payload, EntryPayload::Blank) && in_same_term {
+        let is_mark = matches!(entry.payload, EntryPayload::Blank) && in_same_term;
+        if is_mark && state.ledger.is_upgraded() && !state.ledger.replays_format3() {
             *self.marked.lock() = Some((entry.log_id.index, state.ledger.clone()));
             self.wake.notify_one();
         }

@@ -56,8 +56,8 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
     let mut newer = good;
-    newer[8] = 4;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 4"));
+    newer[8] = 5;
+    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 5"));
 }
 
 #[test]

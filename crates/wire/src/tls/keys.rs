@@ -19,7 +19,7 @@ use super::limiter;
 use crate::{Identity, Rank};
 
 /// The version of everything on the wire. Ends that differ fail in the handshake.
-const PROTOCOL: &[u8] = b"countdown/3";
+pub const PROTOCOL: &str = "countdown/4";
 /// What precedes the 32 bytes of an Ed25519 key in its SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -47,7 +47,7 @@ pub fn dialing(own: Arc<CertifiedKey>, remote: DeviceId, rank: Rank) -> Arc<Clie
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(KeyVerifier { expected: Some(remote) }))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)));
-    config.alpn_protocols = vec![PROTOCOL.to_vec()];
+    config.alpn_protocols = vec![PROTOCOL.into()];
     config.alpn_protocols.extend(limiter::alpn_name(rank).map(Vec::from));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
@@ -61,7 +61,7 @@ pub fn accepting(own: Arc<CertifiedKey>) -> Arc<ServerConfig> {
         .expect("the provider has a TLS 1.3 suite")
         .with_client_cert_verifier(Arc::new(KeyVerifier { expected: None }))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
-    config.alpn_protocols = vec![PROTOCOL.to_vec()];
+    config.alpn_protocols = vec![PROTOCOL.into()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)

@@ -22,6 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Connection, Identity, Listener, Network, Rank};
 use buffered::BufferedStream;
+pub use keys::PROTOCOL;
 use limiter::HandshakeLimiter;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);

@@ -1,0 +1,26 @@
+//! The state that format 4 adds, and the switch to its rules. See [`crate::snapshot`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+
+/// A snapshot of format 3 is read with the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Added {
+    /// Whether the rules of format 4 are in force.
+    in_force: bool,
+}
+
+impl Ledger {
+    /// Whether an earlier release wrote every entry so far, so that its rules still apply.
+    pub fn replays_format3(&self) -> bool {
+        !self.added.in_force
+    }
+
+    /// Puts the present rules in force. Runs once in a group's life, at the same entry on every
+    /// replica. A new or restored group runs it before its first entry.
+    pub(crate) fn leave_format3(&mut self) {
+        self.added = Added::default();
+        self.added.in_force = true;
+    }
+}
