@@ -34,4 +34,4 @@ all the TLS, the policy and the replay. [The leader's cost](leader-cost.md) has 
 - The peer at first gave up on its batches in flight when an answer was late. It then never timed a slow answer, so its estimate could not
   rise, and a slow leader would have got every line again each 75 ms. Now it only sends an empty probe, whose answer shows any gap.
 - A stale batch that came through a follower redirected the run's notices there. The refill benchmark hung in two runs of three.
-- Two independent reviews found twelve more faults, none of which spent a unit twice. They are in [checking advances](checking-advances.md).
+- Two reviews found twelve more faults, none of which spent a unit twice. They are in [checking advances](checking-advances.md).

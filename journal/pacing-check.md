@@ -1,6 +1,6 @@
 # A check of the new pacing
 
-A model that did not write the code checked db527fd against the code before the change ("before"), on one virtual machine with 32 cores.
+db527fd was checked against the code before the change ("before"), on one virtual machine with 32 cores.
 **No safety check failed in any run, and a stall's backlog now drains far sooner. It found one regression: after a minute of slow
 commits, near peers took themselves for distant, and reads waited up to twice as long at p99.** Each run was played once, with its checks fixed beforehand.
 [The repeat at 76d0546](#the-repeat-at-76d0546) says what is mended and what is open.

@@ -1,6 +1,6 @@
 # The second audit
 
-It covers what came after 582f176. Five models that did not write the code checked it, one after the other. The first found a
+It covers what came after 582f176. It was checked in five passes. The first found a
 missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record. The third
 played 14 at 0ec9f82: 13 pass, and `laptops` missed the refill bound again on seed 1. The fourth played the same 14 at eb2686a,
 which has the fix. All pass, but it found a stall at distant peers. The fifth played seven on the final code, 448a7b8. **All seven pass and the stall is
@@ -21,7 +21,7 @@ units of a window.** No safety check failed in any run.
 
 ## The first pass, at 32b4725
 
-These are the first checker's results, on seed 1. `studio`, `refill-storm`, `deep-tree`, `fan-out` (leak 16), `hostile` and
+These are the results, on seed 1. `studio`, `refill-storm`, `deep-tree`, `fan-out` (leak 16), `hostile` and
 `hopping` passed. **`laptops` failed `refill_wait`, with 573 ms.** In 19 diagnostic runs, the unchanged build failed 3 of 4, and a
 build without rings 0 of 4. No safety check failed. 238ee08 is the fix: units are carried only between near peers.
 

@@ -89,10 +89,10 @@ The first version still left 2.1% of reads waiting for the grantors at 6 ms, whi
   when any peer falls silent, which usually makes it one voucher.
 - A dishonest peer can now make honest ones serve. It was already trusted to count for the share, but a mirror of one folder lacks
   the others' bytes. The ledger sees the overdraft and gives that leaf no ring again. I wrote that it would see it within a window;
-  a checker showed that a peer that is slow to hear kept honouring forgeries for many. A peer now honours at most 64 beyond what the ledger has confirmed.
-  The next checker delegated a new leaf after each forgery, and got 1,536 reads from a count of 1,000. The bar now covers the grant's whole
+  a trial showed that a peer that is slow to hear kept honouring forgeries for many. A peer now honours at most 64 beyond what the ledger has confirmed.
+  The next trial delegated a new leaf after each forgery, and got 1,536 reads from a count of 1,000. The bar now covers the grant's whole
   tree. Leaves that already have rings can still each do it once.
-- An independent review found two gaps in the first version, both in liveness (567488f).
+- A review found two gaps in the first version, both in liveness (567488f).
 
 ## Only between near peers
 
