@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
+use countdown_model::query::Reach;
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
@@ -42,6 +43,9 @@ pub struct Remove {
 pub struct Renew {
     /// The capability. It is revoked, and its holder gets a new one with its free units
     cap: String,
+    /// Also revoke all that was delegated from it. Without this, that is a reason to refuse
+    #[arg(long)]
+    revoke_delegated: bool,
 }
 
 #[derive(clap::Args)]
@@ -54,18 +58,40 @@ struct Fence {
     timeout: u32,
 }
 
+/// A receipt, and what is printed with it.
+struct Report {
+    at_ack: Receipt,
+    value: Value,
+    /// Lines that follow the receipt. `value` holds the same facts.
+    remarks: Vec<String>,
+}
+
+impl Report {
+    fn of(at_ack: Receipt) -> Self {
+        Self { value: json!(at_ack), at_ack, remarks: Vec::new() }
+    }
+}
+
 impl Revoke {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let (receipt, revoked) = match self.holder {
-            Some(name) => (client.revoke_holder(name.clone()).await?, Revoked::Holder(name)),
-            None => {
-                let cap = client.resolve(&self.cap.unwrap_or_default()).await?;
-                (client.revoke(cap).await?, Revoked::Capability(cap))
-            }
+        let Some(name) = self.holder else {
+            let cap = client.resolve(&self.cap.unwrap_or_default()).await?;
+            let report = Report::of(client.revoke(cap).await?);
+            return self.fence.print(&client, &Revoked::Capability(cap), report, context.out).await;
         };
-        let value = json!(receipt);
-        self.fence.report(&client, &revoked, receipt, value, context.out).await
+        let mut report = Report::of(client.revoke_holder(name.clone()).await?);
+        // The revocation stands, so its receipt is printed even if this question fails.
+        let reach = client.reach_over(name.clone()).await;
+        if let Ok(Reach { beyond, .. }) = reach {
+            report.value["not_revoked"] = json!(beyond);
+            report.remarks.extend((beyond > 0).then(|| {
+                let kept = counted(beyond, "capability");
+                format!("{name} keeps {kept} that you may not revoke; ask an administrator")
+            }));
+        }
+        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
+        Ok(reach.map(drop)?)
     }
 }
 
@@ -84,16 +110,21 @@ impl Remove {
         if heir.is_some() && shares.is_empty() {
             context.out.note(format_args!("no share has {name} as its only owner, so none moved"));
         }
-        let mut value = json!(receipt);
-        value["shares"] = json!(shares);
-        self.fence.report(&client, &Revoked::Holder(name), receipt, value, context.out).await
+        let mut report = Report::of(receipt);
+        report.value["shares"] = json!(shares);
+        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await
     }
 }
 
 impl Renew {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
-        let (id, receipt) = client.renew(client.resolve(&self.cap).await?).await?;
+        let old = client.resolve(&self.cap).await?;
+        let (id, receipt) = if self.revoke_delegated {
+            client.renew_and_revoke_delegated(old).await?
+        } else {
+            client.renew(old).await?
+        };
         if !context.out.json {
             context.out.note(describe(&receipt));
         }
@@ -105,19 +136,19 @@ impl Renew {
 
 impl Fence {
     /// Prints the receipt, after the wait if one was asked for. The revocation stands either way.
-    async fn report(
+    async fn print(
         &self,
         client: &Client,
         revoked: &Revoked,
-        at_ack: Receipt,
-        mut value: Value,
+        report: Report,
         out: Output,
     ) -> Result<()> {
+        let Report { at_ack, mut value, remarks } = report;
         if !self.wait || at_ack.outstanding == 0 {
             if self.wait {
                 value["outstanding_at_revocation"] = json!(0);
             }
-            return out.result(&value, describe(&at_ack));
+            return out.lines(&value, [describe(&at_ack)].into_iter().chain(remarks));
         }
         let waiting = out.waiting("revoked; waiting for the peers");
         let fence = client.fence(revoked, Duration::from_secs(self.timeout.into())).await;
@@ -128,7 +159,7 @@ impl Fence {
         value["outstanding"] = json!(now.outstanding);
         value["held_by"] = json!(now.held_by);
         let after = format!("after waiting: {} outstanding", counted(now.outstanding, "unit"));
-        out.lines(&value, [describe(&at_ack), after])?;
+        out.lines(&value, [describe(&at_ack), after].into_iter().chain(remarks))?;
         match fence? {
             Receipt { outstanding: 0, .. } => Ok(()),
             Receipt { held_by, .. } => bail!(Refusal::Unavailable(format!(

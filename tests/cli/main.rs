@@ -16,6 +16,7 @@ mod mount;
 mod operating;
 mod owners;
 mod publishing;
+mod receipts;
 mod restore;
 mod rival_groups;
 mod slow_disk;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
 use countdown_model::mirror::CopyReport;
+use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
@@ -117,12 +118,18 @@ impl Client {
         self.plain(Command::TopUp { cap, reads }).await
     }
 
-    /// Revokes a capability whose window is stuck, and returns its replacement.
+    /// Revokes a capability whose window is stuck, and returns its replacement. Refused while
+    /// anything delegated from it is live.
     pub async fn renew(&self, cap: CapId) -> Result<(CapId, Receipt), Refusal> {
-        match self.group().command(Command::Renew { cap }).await? {
-            Done::Renewed { cap, receipt } => Ok((cap, receipt)),
-            _ => Err(unexpected()),
-        }
+        self.renewing(Command::RenewAlone { cap }).await
+    }
+
+    /// Like [`Self::renew`], and revokes all that was delegated from the capability.
+    pub async fn renew_and_revoke_delegated(
+        &self,
+        cap: CapId,
+    ) -> Result<(CapId, Receipt), Refusal> {
+        self.renewing(Command::Renew { cap }).await
     }
 
     /// Revokes a capability and all that derives from it. Safe to repeat.
@@ -130,9 +137,19 @@ impl Client {
         self.revoking(Command::Revoke { cap }).await
     }
 
-    /// Revokes everything that `holder` holds and this device may revoke. Safe to repeat.
+    /// Revokes everything that `holder` holds and this device may revoke. Safe to repeat. Denied
+    /// if that is none of what it has. [`Self::reach_over`] tells whether it keeps any.
     pub async fn revoke_holder(&self, holder: Name) -> Result<Receipt, Refusal> {
-        self.revoking(Command::RevokeHolder { holder }).await
+        let receipt = self.revoking(Command::RevokeHolder { holder: holder.clone() }).await?;
+        if receipt.revoked == 0
+            && let Reach { within: 0, beyond: 1.. } = self.reach_over(holder.clone()).await?
+        {
+            return Err(Refusal::Denied(format!(
+                "this device may revoke none of the capabilities of `{holder}`, so it can still \
+                 read; ask their issuers or an administrator"
+            )));
+        }
+        Ok(receipt)
     }
 
     /// After a revocation, waits up to `limit` until no unit is outstanding, so that nothing more
@@ -180,6 +197,13 @@ impl Client {
     async fn issuing(&self, command: Command) -> Result<Vec<CapId>, Refusal> {
         match self.group().command(command).await? {
             Done::Issued(caps) => Ok(caps),
+            _ => Err(unexpected()),
+        }
+    }
+
+    async fn renewing(&self, command: Command) -> Result<(CapId, Receipt), Refusal> {
+        match self.group().command(command).await? {
+            Done::Renewed { cap, receipt } => Ok((cap, receipt)),
             _ => Err(unexpected()),
         }
     }

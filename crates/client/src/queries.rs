@@ -2,7 +2,9 @@
 
 use countdown_model::command::Receipt;
 use countdown_model::mirror::Appointment;
-use countdown_model::query::{Answer, AuditRecord, CapView, DeviceView, Page, Query, ShareView};
+use countdown_model::query::{
+    Answer, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView,
+};
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
 
@@ -58,6 +60,11 @@ impl Client {
     /// What is still out on peers under the revoked capabilities of `holder`.
     pub async fn outstanding_for(&self, holder: Name) -> Result<Receipt, Refusal> {
         ask!(self.group(), Query::OutstandingFor(holder), Outstanding)
+    }
+
+    /// How many capabilities of `holder` this device may revoke, and how many it may not.
+    pub async fn reach_over(&self, holder: Name) -> Result<Reach, Refusal> {
+        ask!(self.group(), Query::ReachOver(holder), Reach)
     }
 
     /// A share as it stands.

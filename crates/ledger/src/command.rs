@@ -88,6 +88,7 @@ impl Ledger {
             }
             Command::TopUp { cap, reads } => self.top_up(call, *cap, *reads),
             Command::Renew { cap } => self.renew(call, *cap),
+            Command::RenewAlone { cap } => self.renew_alone(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),
             Command::RevokeHolder { holder } => self.revoke_holder(call, holder),
             Command::StartRun { previous, location, address } => {

@@ -128,13 +128,23 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
+    /// Like [`Self::renew`], unless that would end another capability.
+    pub(crate) fn renew_alone(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
+        let cap = &self.caps[self.renewable(call.by, id)?];
+        let (delegated, holder) = (cap.subtree().live - 1, &self.devices[cap.holder].name);
+        if delegated > 0 {
+            return Err(Refusal::BadInput(format!(
+                "renewing would revoke all that was delegated from it ({delegated} live; see \
+                 `countdown tree {id}`); add `--revoke-delegated`, or keep them and have `{holder}` \
+                 get a new window with `countdown delegate {id} --to {holder} --pooled --reads N`"
+            )));
+        }
+        self.renew(call, id)
+    }
+
     /// Revokes the capability, and issues one like it for the units that this frees.
     pub(crate) fn renew(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
-        let slot = self.live(id, |slot| self.may_revoke(call.by, slot))?;
-        if !self.is_issuer_side(call.by, slot) && !self.devices[call.by].admin {
-            let fault = "a holder cannot renew its own capability; ask its issuer";
-            return Err(Refusal::Denied(fault.into()));
-        }
+        let slot = self.renewable(call.by, id)?;
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
         self.return_credit_under(slot, call.effects);
         let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
@@ -188,6 +198,15 @@ impl Ledger {
         }
         self.collect(holders.len());
         ids
+    }
+
+    fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+        let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
+        if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
+            let fault = "a holder cannot renew its own capability; ask its issuer";
+            return Err(Refusal::Denied(fault.into()));
+        }
+        Ok(slot)
     }
 
     /// The record of `id`, if `allowed` accepts it and it is not revoked.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 
 use countdown_model::limits::{FRAME_BYTES, PAGE_ROWS};
-use countdown_model::query::{Answer, CapState, CapView, DeviceView, Page, Query, ShareView};
+use countdown_model::query::{
+    Answer, CapState, CapView, DeviceView, Page, Query, Reach, ShareView,
+};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Refusal, ShareId, escape};
 use serde::Serialize;
@@ -42,6 +44,7 @@ impl Ledger {
                 let device = self.devices.named(name)?;
                 Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
+            Query::ReachOver(name) => Answer::Reach(self.reach(by, self.devices.named(name)?)),
             Query::Routes { cap, path } => {
                 Answer::Routes(self.route_table(key, *cap)?.routes(path))
             }
@@ -95,6 +98,18 @@ impl Ledger {
     fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.caps.slot(id)?;
         if self.may_revoke(by, slot) { Ok(slot) } else { Err(Refusal::NotYours) }
+    }
+
+    fn reach(&self, by: DeviceRef, holder: DeviceRef) -> Reach {
+        let mut reach = Reach::default();
+        for slot in self.caps.held_by(holder, 0) {
+            if self.may_revoke(by, slot) {
+                reach.within += 1;
+            } else {
+                reach.beyond += u64::from(self.caps[slot].in_force());
+            }
+        }
+        reach
     }
 
     fn resolve(&self, by: DeviceRef, prefix: &str) -> Result<CapId, Refusal> {

@@ -41,7 +41,8 @@ pub enum Command {
     Delegate { parent: CapId, issue: Issue, pooled: bool },
     /// `Ok`.
     TopUp { cap: CapId, reads: u64 },
-    /// `Renewed`. Only for the issuer's side: a holder could otherwise dodge a revocation.
+    /// `Renewed`. Only for the issuer's side: a holder could otherwise dodge a revocation. All that
+    /// was delegated from the capability is revoked with it.
     Renew { cap: CapId },
     /// `Revoked`.
     Revoke { cap: CapId },
@@ -57,6 +58,8 @@ pub enum Command {
     GrantCopy { share: Name, root: Hash, reads: u64 },
     /// `Ok`. A mirror says how its copy stands.
     ReportCopy { share: Name, report: CopyReport },
+    /// `Renewed`. Like `Renew`, but refused while anything delegated from the capability is live.
+    RenewAlone { cap: CapId },
 }
 
 /// One version of a share.

@@ -23,6 +23,8 @@ pub enum Query {
     /// `Outstanding`: what is still out under revoked capabilities of this holder, and under all
     /// that its removal revoked.
     OutstandingFor(Name),
+    /// `Reach`: how much of what this holder has the caller may revoke.
+    ReachOver(Name),
     /// `Routes`. For the holder, even once revoked. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
     Routes { cap: CapId, path: SharePath },
@@ -53,6 +55,7 @@ pub enum Answer {
     Capability(Box<CapView>),
     Capabilities(Page<CapView>),
     Outstanding(Receipt),
+    Reach(Reach),
     Routes(Routes),
     Names(Vec<Name>),
     Share(ShareView),
@@ -94,6 +97,15 @@ pub struct CapView {
     pub worst_leak: u64,
     /// Who holds `subtree_outstanding`, most first. Empty in pages.
     pub held_by: Vec<Holding>,
+}
+
+/// One holder's capabilities, by whether the caller may revoke them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Those that it may revoke, or that are revoked already.
+    pub within: u64,
+    /// Those that it may not, and under which reads can still be served.
+    pub beyond: u64,
 }
 
 /// Whether a capability can be used.

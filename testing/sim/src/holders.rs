@@ -202,7 +202,7 @@ impl Holders {
     pub async fn renew(&self, old: CapId) {
         let parent = self.doom(old).parent;
         parent.inspect(|&parent| self.checker.lock().cap(parent).unanswered_children += 1);
-        let renew = self.issuer_of(old).renew(old);
+        let renew = self.issuer_of(old).renew_and_revoke_delegated(old);
         let Some(result) = answered(self.command(Some(old), renew).await) else { return };
         let mut checker = self.checker.lock();
         parent.inspect(|&parent| checker.cap(parent).unanswered_children -= 1);
