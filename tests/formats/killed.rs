@@ -1,6 +1,7 @@
-//! Grantors of format 2 that were killed with rings in use and units in transit, and with a log
-//! past their last snapshot. `ledger.txt` is what that release showed when it opened them again.
+//! Grantors that were killed with a log past their last snapshot. `ledger.txt` is what their release
+//! showed when it opened them again. `format3` is from `write.rs`.
 //!
+//! `alone` and `three` are of format 2, with rings in use and units in transit.
 //! In `three`, the snapshots are at positions 52, 103 and 0. Only `grantor-2` holds the last two
 //! entries, a revocation and a seat's report, which were never committed.
 
@@ -29,6 +30,11 @@ async fn a_lone_grantor_that_was_killed_opens_whole() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_grantors_commit_their_old_tail_and_agree() -> Result<()> {
     opens_whole_and_carries_on("killed/three", 3).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_grantors_of_format_3_that_died_with_credit_out_open_whole() -> Result<()> {
+    opens_whole_and_carries_on("killed/format3", 3).await
 }
 
 async fn opens_whole_and_carries_on(fixture: &str, size: usize) -> Result<()> {

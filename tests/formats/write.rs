@@ -1,5 +1,5 @@
-//! Writes a small home of each role, for later versions to open:
-//! `cargo run --example write-formats tests/formats/stored/NUMBER`
+//! Writes a small home of each role, and the homes of three killed grantors, for later versions to
+//! open: `cargo run --example write-formats tests/formats/stored/NUMBER tests/formats/killed/NAME`
 
 mod stage;
 
@@ -11,18 +11,29 @@ use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
+use countdown_model::mirror::{CopyReport, CopyState};
+use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, Hash, Refusal, RunId, Scope};
 use countdown_wire::{Group, RefillEvent};
+use futures::future::{join_all, try_join_all};
 use stage::{Stage, name};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let folder = PathBuf::from(std::env::args_os().nth(1).context("name a new folder")?);
-    fs::create_dir(&folder).context("a fixture is never written twice")?;
-    let stage = Stage::new(&folder)?;
+    let new_folder = |argument| -> Result<PathBuf> {
+        let folder = std::env::args_os().nth(argument).context("name two new folders")?;
+        fs::create_dir(&folder).context("a fixture is never written twice")?;
+        Ok(folder.into())
+    };
+    write_stopped(&new_folder(1)?).await?;
+    write_killed(&new_folder(2)?).await
+}
+
+async fn write_stopped(folder: &Path) -> Result<()> {
+    let stage = Stage::new(folder)?;
 
     // The same story goes once into the snapshot, and once into the log after it.
     let grantor = stage.grantor(u64::MAX).await?;
@@ -40,12 +51,48 @@ async fn main() -> Result<()> {
 
     let grantor = stage.grantor(u64::MAX).await?;
     use_every_command(&stage, "late").await?;
-    share_and_download_in_part(&stage, &folder).await?;
+    share_and_download_in_part(&stage, folder).await?;
     let invitation = stage.client("owner")?.invite(name("guest"), false).await?;
     fs::write(folder.join("invitation.txt"), invitation.to_string())?;
+    // Idle credit goes back to its count within two seconds.
+    sleep(Duration::from_secs(3)).await;
     fs::write(folder.join("ledger.txt"), stage.ledger_text().await?)?;
     grantor.stop().await;
     cut_padding(&stage.home("grantor").grantor_dir())
+}
+
+/// Only `grantor-0` has taken snapshots, so the others replay the whole log. The leader dies with
+/// credit out. `ledger.txt` is what this release shows when it opens a copy of the homes.
+async fn write_killed(folder: &Path) -> Result<()> {
+    let start = async |stage: &Stage, snapshot_bytes: [u64; 3]| {
+        let names = ["grantor-0", "grantor-1", "grantor-2"].into_iter().zip(snapshot_bytes);
+        try_join_all(names.map(|(name, bytes)| stage.grantor_named(name, bytes))).await
+    };
+    let stage = Stage::new(folder)?;
+    let grantors = start(&stage, [1, u64::MAX, u64::MAX]).await?;
+    let members = grantors.iter().map(|grantor| grantor.endpoint()).collect();
+    let roster = countdown_grantor::found(stage.network("owner")?, members, name("owner")).await?;
+    stage.home("owner").save_roster(&roster)?;
+    use_every_command(&stage, "early").await?;
+    sleep(Duration::from_millis(500)).await;
+    ensure!(grantors[0].stats().snapshots_taken_total > 0, "no snapshot was taken");
+    join_all(grantors.into_iter().map(|grantor| grantor.stop())).await;
+
+    let grantors = start(&stage, [u64::MAX; 3]).await?;
+    use_every_command(&stage, "late").await?;
+    ensure!(grantors.iter().any(|it| it.stats().advances_total > 0), "no credit was advanced");
+    drop(grantors);
+    sleep(Duration::from_secs(1)).await;
+    for index in 0..3 {
+        cut_padding(&stage.home(&format!("grantor-{index}")).grantor_dir())?;
+    }
+
+    let copy = TempDir::new()?;
+    let mut cp = std::process::Command::new("cp");
+    ensure!(cp.arg("-R").arg(folder.join(".")).arg(copy.path()).status()?.success());
+    let stage = Stage::new(copy.path())?;
+    let _grantors = start(&stage, [u64::MAX; 3]).await?;
+    Ok(fs::write(folder.join("ledger.txt"), stage.ledger_text().await?)?)
 }
 
 fn version(seed: u8) -> Version {
@@ -76,16 +123,46 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     owner.grant_to_mirror(name(share), issue(&leaver, 7, &[])).await?;
     owner.dismiss(name(share), name(&leaver)).await?;
 
+    // One co-owner is removed with its grant still live, and one leaves its own share to an heir.
+    let (partner, maker) = (format!("{share}-partner"), format!("{share}-maker"));
+    let (co_owner, publisher) = (join(&partner).await?, join(&maker).await?);
+    let (add, remove) = (vec![name(&partner)], Vec::new());
+    owner.group().command(Command::ChangeOwners { share: name(share), add, remove }).await?;
+    co_owner.publish(name(share), version(4)).await?;
+    co_owner.grant(name(share), issue(&agent, 11, &[])).await?;
+    owner.publish(name(share), version(5)).await?;
+    publisher.publish(name(&maker), version(6)).await?;
+    publisher.grant(name(&maker), issue(&agent, 12, &[])).await?;
+    for (device, heir) in [(&partner, None), (&maker, Some(name(&agent)))] {
+        let remove = Command::RemoveDevice { name: name(device), destroyed: false, heir };
+        owner.group().command(remove).await?;
+    }
+    copy_a_missed_version(peer.group(), share).await?;
+
     let root = owner.grant(name(share), issue(&agent, 1_000, &frames)).await?[0];
     let pooled = holder.delegate(root, issue(&agent, 300, &["sh020"]), true).await?[0];
     let doomed = holder.delegate(root, issue(&agent, 50, &[]), false).await?[0];
     let stuck = holder.delegate(root, issue(&leaver, 20, &[]), false).await?[0];
-    hold_units(peer.group(), [(pooled, 100), (doomed, 9)]).await?;
+    let busy = owner.grant(name(share), issue(&agent, 5_000, &["sh020"])).await?[0];
+    hold_units(peer.group(), [(pooled, 100), (doomed, 9), (busy, 4)]).await?;
     holder.top_up(pooled, 5).await?;
     holder.revoke(doomed).await?;
     holder.renew(stuck).await?;
     owner.revoke_holder(name(&leaver)).await?;
     owner.remove_device(name(&leaver), true).await?;
+    Ok(())
+}
+
+async fn copy_a_missed_version(mirror: &Group, share: &str) -> Result<()> {
+    let Answer::Appointments(page) = mirror.query(Query::Appointments { cursor: 0 }).await? else {
+        anyhow::bail!("no appointments were listed")
+    };
+    let (root, target) = (page.rows[0].missed[0].root, page.rows[0].target);
+    mirror.command(Command::GrantCopy { share: name(share), root, reads: 13 }).await?;
+    for state in [CopyState::Failed("the disk is full".into()), CopyState::Complete] {
+        let report = CopyReport { target, state, missing: None };
+        mirror.command(Command::ReportCopy { share: name(share), report }).await?;
+    }
     Ok(())
 }
 
@@ -97,16 +174,21 @@ async fn start_run(peer: &Group) -> Result<RunId> {
     Ok(run)
 }
 
-/// Starts a run that needs so many units of each capability, and reports two of each served.
-async fn hold_units(peer: &Group, needs: [(CapId, u64); 2]) -> Result<()> {
+/// Starts a run that needs so many units of each capability, and reports some of each served.
+async fn hold_units(peer: &Group, needs: [(CapId, u64); 3]) -> Result<()> {
     let (run, mut link) = (start_run(peer).await?, peer.refills());
     let mut epoch = 0;
     // The first batch only finds the leader's epoch.
-    for (sequence, served) in [(1, 0), (2, 0), (3, 2)] {
+    for sequence in 1..=8u64 {
+        let served = sequence.saturating_sub(2);
         let totals = LineTotals { granted: served, served, returned: 0 };
-        let report = |(cap, need)| Report { cap, line: 1, totals, need, want: need, reader: None };
+        let report = |(cap, need): (CapId, u64)| {
+            let need = served + need;
+            Report { cap, line: 1, totals, need, want: need, reader: None }
+        };
         let reports = needs.map(report).into();
-        link.send(Batch { run, epoch, sequence, confirm: true, reports, ..Batch::default() });
+        let batch = Batch { run, epoch, sequence, reports, ..Batch::default() };
+        link.send(Batch { near: true, confirm: true, ..batch });
         while let RefillEvent::Notice(notice) = link.next().await
             && std::mem::replace(&mut epoch, notice.epoch) == notice.epoch
             && notice.logged < sequence
