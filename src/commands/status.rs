@@ -91,6 +91,7 @@ impl Status {
         let leader = leader.max().map(|(_, device)| device).filter(|_| peers.is_ok());
         let newest = answers.iter().flatten().map(|status| status.applied).max().unwrap_or(0);
         let differs = answers.iter().flatten().any(|status| status.ledger_differs);
+        let stalled = answers.iter().flatten().any(|status| status.stalled);
         let rows = members.into_iter().zip(answers);
         let failure = peers.as_ref().err().cloned();
         let serves = context.home.library_dir().exists();
@@ -114,6 +115,10 @@ impl Status {
         }
         if differs {
             let fault = "the grantors' ledgers differ; do as the grantor's line above says";
+            Err(Refusal::Unavailable(fault.into()))?;
+        }
+        if stalled {
+            let fault = "the leader cannot commit; do as the grantor's line above says";
             Err(Refusal::Unavailable(fault.into()))?;
         }
         match failure {

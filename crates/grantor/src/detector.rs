@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use countdown_model::{Backoff, DeviceId, RoundTrip};
+use countdown_model::{Backoff, DeviceId, Position, RoundTrip};
 use tokio::time::Instant;
 
 pub const BEACON_EVERY: Duration = Duration::from_millis(15);
@@ -18,6 +18,16 @@ const CAMPAIGN: Backoff = Backoff::new(Duration::from_millis(20), Duration::from
 /// Every long gap is sampled, but of the usual ones only one in this many. So patience rises at
 /// once, and falls over seconds.
 const BEACONS_PER_SAMPLE: u64 = 32;
+/// As long as a call waits. A leader that commits nothing for longer is of use to nobody.
+const STALL: Duration = Duration::from_secs(5);
+
+/// Counts a leader's beacons while entries wait and none commits. So a pause of its own process
+/// counts for nothing.
+#[derive(Default)]
+pub struct Progress {
+    applied: Position,
+    beacons: u32,
+}
 
 /// What one replica has heard from leaders.
 pub struct Detector {
@@ -117,6 +127,15 @@ impl Detector {
         if is_long || self.beacons.is_multiple_of(BEACONS_PER_SAMPLE) {
             self.gaps.sample(gap);
         }
+    }
+}
+
+impl Progress {
+    /// Call at each beacon, with the log's last entry. Returns whether the leader has stalled.
+    pub fn is_stalled(&mut self, applied: Position, last: Position) -> bool {
+        let waits = std::mem::replace(&mut self.applied, applied) == applied && last > applied;
+        self.beacons = if waits { self.beacons.saturating_add(1) } else { 0 };
+        BEACON_EVERY * self.beacons > STALL
     }
 }
 

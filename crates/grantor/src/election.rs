@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::detector::BEACON_EVERY;
+use crate::detector::{BEACON_EVERY, Progress};
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
 use crate::raft::Types;
@@ -107,10 +107,11 @@ impl Replica {
         is_current
     }
 
-    /// Each beacon says whether a majority still answers. If not, it keeps nobody from campaigning,
-    /// so a leader that can send but not hear is replaced.
+    /// Each beacon says whether a majority still answers and commits. If not, it keeps nobody from
+    /// campaigning, so a leader that cannot hear, or whose entries do not get through, is replaced.
     async fn send_beacons_in(&self, term: u64) {
         let (mut answers, mut declined) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut progress = Progress::default();
         loop {
             while let Some(Some((member, answer))) = answers.next().now_or_never() {
                 match answer {
@@ -124,7 +125,11 @@ impl Replica {
             let heard = links.iter().filter(|(_, link)| link.round_trip().is_some());
             answering.extend(heard.map(|(member, _)| *member).filter(|it| !declined.contains(it)));
             let stays = *self.handing_over.lock() != Some(term);
-            let has_majority = stays && self.is_majority(&answering);
+            let (applied, last) = (*self.core.position.borrow(), self.log.last());
+            let is_stalled = progress.is_stalled(applied, last.map_or(0, |last| last.index));
+            let is_heard = self.is_majority(&answering);
+            self.note_stall((is_stalled && is_heard).then_some(term));
+            let has_majority = stays && is_heard && !is_stalled;
             self.hear_beacon(self.members.me(), term, has_majority);
             for (member, link) in links.into_iter().filter(|(_, link)| link.has_room()) {
                 let answer = link.call(Request::Beacon { term, has_majority });

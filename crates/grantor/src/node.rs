@@ -126,6 +126,7 @@ impl Node {
             leader: None,
             voters: Vec::new(),
             ledger_differs: outvoted,
+            stalled: false,
             trouble: Some(trouble),
         };
         replica.map_or_else(held_back, |replica| replica.status())

@@ -24,6 +24,9 @@ use crate::raft::{self, Types};
 use crate::recovery::rule::Trust;
 use crate::stats::Counters;
 
+const STALLED: &str = "it cannot commit, so it gives way to any grantor that can be elected; check \
+                       the grantors' disks and the network between them";
+
 pub struct Replica {
     pub raft: openraft::Raft<Types, Machine>,
     pub log: Log,
@@ -37,6 +40,8 @@ pub struct Replica {
     pub alarm: Notify,
     /// The term in which this replica has begun to hand over the lead.
     pub handing_over: Mutex<Option<u64>>,
+    /// The term in which it leads, hears a majority, and yet commits nothing.
+    stalled: Mutex<Option<u64>>,
     /// An operator's word holds until the group has formed again.
     vouched: AtomicBool,
 }
@@ -91,6 +96,7 @@ impl Replica {
             leader: watch::Sender::new(None),
             detector: Mutex::new(Detector::new(Instant::now())),
             handing_over: Mutex::default(),
+            stalled: Mutex::default(),
             alarm: Notify::new(),
             vouched: (trust == Trust::Vouched).into(),
         }))
@@ -106,6 +112,12 @@ impl Replica {
 
     pub fn in_majority(&self) -> bool {
         self.detector.lock().in_majority(Instant::now())
+    }
+
+    pub fn note_stall(&self, term: Option<u64>) {
+        if std::mem::replace(&mut *self.stalled.lock(), term) != term && term.is_some() {
+            tracing::error!("this grantor has stalled as the leader: {STALLED}");
+        }
     }
 
     pub fn trust(&self) -> Trust {
@@ -156,6 +168,7 @@ impl Replica {
                        replaced, name it in `countdown grantor add`";
         let voters = self.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
         let difference = self.core.digests.trouble();
+        let stalled = role == Role::Leader && *self.stalled.lock() == Some(self.term());
         ReplicaStatus {
             role,
             term: self.term(),
@@ -163,7 +176,10 @@ impl Replica {
             leader: self.leader.borrow().filter(|_| in_majority).map(|leader| leader.device),
             voters,
             ledger_differs: difference.is_some(),
-            trouble: difference.or((!in_majority).then(|| trouble.into())),
+            stalled,
+            trouble: difference
+                .or(stalled.then(|| STALLED.into()))
+                .or((!in_majority).then(|| trouble.into())),
         }
     }
 }

@@ -111,6 +111,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<DeviceId>,
     /// Its ledger and another voter's had different digests at one position.
     pub ledger_differs: bool,
+    /// It leads, but has committed nothing for seconds although entries wait.
+    pub stalled: bool,
     /// Why it is held back or failing, and what an operator can do.
     pub trouble: Option<String>,
 }
