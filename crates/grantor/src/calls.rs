@@ -16,8 +16,6 @@ use crate::replica::Replica;
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
-/// Leaves room for the headers around a command that travels alone in an entry.
-const MAX_COMMAND_BYTES: usize = limits::FRAME_BYTES - (16 << 10);
 
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
@@ -71,8 +69,9 @@ impl Replica {
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
             Call::Query(query) => self.query(by, &query).await.map(Reply::Answer),
-            Call::Command(..) if bytes > MAX_COMMAND_BYTES => {
-                Err(Refusal::over_limit("bytes in a command", MAX_COMMAND_BYTES))
+            // The leader checks this too, but a follower could not even relay it.
+            Call::Command(..) if bytes > limits::COMMAND_BYTES => {
+                Err(Refusal::over_limit("bytes in a command", limits::COMMAND_BYTES))
             }
             Call::Command(id, command) => {
                 match command {

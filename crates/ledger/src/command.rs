@@ -1,13 +1,13 @@
 //! Applying a command once, for a device that may ask for it.
 
-use countdown_model::command::{Command, Done};
+use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Position, Refusal};
 
 use crate::Ledger;
 use crate::audit::Row;
 use crate::devices::DeviceRef;
-use crate::steps::{Effects, Request};
+use crate::steps::{Effects, Refused, Request};
 
 /// The command being applied: who asked, when, and what it has caused.
 pub struct Call<'a> {
@@ -20,7 +20,13 @@ pub struct Call<'a> {
 impl Ledger {
     /// Applies a command to a ledger that no log or peer follows, as in a migration or a test.
     pub fn command(&mut self, request: &Request) -> Result<Done, Refusal> {
-        self.execute(request, &mut Effects::default())
+        let result =
+            self.screen(request).and_then(|()| self.execute(request, &mut Effects::default()));
+        let Request { position, by, id, .. } = *request;
+        if let Some(refusal) = result.as_ref().err().cloned() {
+            self.remember_refusal(&Refused { position, by, id, refusal });
+        }
+        result
     }
 
     /// A refused command changes no permission and takes no unit. A repeat of a request gets the
@@ -51,8 +57,23 @@ impl Ledger {
         let mut call = call(device, effects);
         let result = self.dispatch(&mut call, command);
         self.scopes.trim();
-        self.requests.remember(device, request, position, result.clone());
+        if result.is_ok() || self.replays_format3() {
+            self.requests.remember(device, request, position, result.clone());
+        }
         result
+    }
+
+    /// Keeps a refusal in the leader's words, so that this build's own play no part in the state.
+    pub(crate) fn remember_refusal(&mut self, refused: &Refused) {
+        let Refused { position, by, id, ref refusal } = *refused;
+        if let Some(device) = self.first_sent_by(by, id) {
+            self.requests.remember(device, id, position, Err(refusal.clone()));
+        }
+    }
+
+    /// The member with this key, unless its request `id` has had a result.
+    pub(crate) fn first_sent_by(&self, key: DeviceId, id: RequestId) -> Option<DeviceRef> {
+        self.member(key).ok().filter(|device| self.requests.recall(*device, id).is_none())
     }
 
     /// The device with this key, unless it is a stranger or was removed.

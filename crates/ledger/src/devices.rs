@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
-use crate::lookalikes::Lookalikes;
+use crate::lookalikes::{Lookalikes, Order};
 use crate::quotas::{Owned, within};
 use crate::table::{Paged, Slot};
 
@@ -199,7 +199,9 @@ impl Ledger {
         admin: bool,
     ) -> Result<Done, Refusal> {
         self.require_admin(call.by, "invite a device")?;
-        self.devices.lookalikes.require_distinct(name, "device")?;
+        if self.replays_format3() {
+            self.devices.lookalikes.require_distinct(name, "device", &[Order::Typed])?;
+        }
         let namesake = self.devices.by_name.get(name).copied();
         namesake.into_iter().try_for_each(|device| self.require_name_unneeded(device))?;
         if self.devices.invitations.get(&secret_hash).is_some_and(|other| other.name != *name) {

@@ -22,5 +22,7 @@ impl Ledger {
     pub(crate) fn leave_format3(&mut self) {
         self.added = Added::default();
         self.added.in_force = true;
+        // These hold each build's own words, and no program that could ask for them can connect.
+        self.requests = Default::default();
     }
 }

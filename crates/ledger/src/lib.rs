@@ -32,6 +32,7 @@ mod revoke;
 mod routes;
 mod runs;
 mod scopes;
+mod screening;
 mod shares;
 mod snapshot;
 mod stand_ins;

@@ -1,37 +1,58 @@
 //! Refuses a new name that a person could take for another, by the rules of Unicode's UTS #39.
 //!
-//! Only new names are judged, so a stored name stays usable whatever the rules say of it.
+//! Only new names are judged, and only by the leader, so a stored name stays usable whatever a later
+//! release's Unicode tables say of it.
 
 use countdown_model::{Name, Refusal};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use unicode_bidi::{Level, ParagraphBidiInfo};
 use unicode_security::{
     GeneralSecurityProfile, RestrictionLevel, RestrictionLevelDetection, skeleton,
 };
 
 /// The names of one kind that are taken, by their skeletons. Names that look alike share one.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Lookalikes(imbl::OrdSet<(String, Option<Name>)>);
+///
+/// Skeletons come from Unicode's tables, so they are not stored. Reading a snapshot works them out.
+#[derive(Clone, Default)]
+pub struct Lookalikes(imbl::OrdSet<(Order, String, Option<Name>)>);
+
+/// The order in which a name's characters are shown.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Order {
+    /// As they were typed. Many terminals know no other.
+    Typed,
+    /// With right-to-left scripts reversed, in a line that runs from left to right.
+    Bidirectional,
+}
+
+pub const ORDERS: [Order; 2] = [Order::Typed, Order::Bidirectional];
 
 impl Lookalikes {
     pub fn insert(&mut self, name: &Name) {
-        self.0.insert((skeleton_of(name), Some(name.clone())));
+        self.0.extend(ORDERS.map(|order| (order, order.skeleton_of(name), Some(name.clone()))));
     }
 
     pub fn remove(&mut self, name: &Name) {
-        self.0.remove(&(skeleton_of(name), Some(name.clone())));
+        for order in ORDERS {
+            self.0.remove(&(order, order.skeleton_of(name), Some(name.clone())));
+        }
     }
 
     /// Accepts a name that is taken itself. `kind` is "device" or "share".
-    pub fn require_distinct(&self, name: &Name, kind: &str) -> Result<(), Refusal> {
-        let own = skeleton_of(name);
-        let from_here = self.0.range((own.clone(), None)..);
-        let alike = from_here.take_while(|(other, _)| *other == own);
-        let alike: Vec<&Name> = alike.filter_map(|(_, name)| name.as_ref()).collect();
+    pub fn require_distinct(
+        &self,
+        name: &Name,
+        kind: &str,
+        orders: &[Order],
+    ) -> Result<(), Refusal> {
+        let alike: Vec<&Name> = orders.iter().flat_map(|order| self.alike(name, *order)).collect();
         if alike.contains(&name) {
             return Ok(());
         }
         let text = name.as_str();
-        let fault = if let Some(other) = alike.first() {
+        let fault = if text.parse::<Name>()? != *name {
+            "is not in Unicode form NFC".into()
+        } else if let Some(other) = alike.first() {
             format!("looks like the {kind} `{other}`")
         } else if let Some(odd) = text.chars().find(|c| !c.identifier_allowed()) {
             format!("has U+{:04X}, which is invisible or easily mistaken", u32::from(odd))
@@ -44,16 +65,47 @@ impl Lookalikes {
             if text.is_ascii() { String::new() } else { format!(" ({})", text.escape_default()) };
         Err(Refusal::BadInput(format!("`{name}`{spelled} {fault}; choose another name")))
     }
+
+    fn alike(&self, name: &Name, order: Order) -> impl Iterator<Item = &Name> {
+        let own = order.skeleton_of(name);
+        let from_here = self.0.range((order, own.clone(), None)..);
+        let alike = from_here.take_while(move |other| (other.0, &other.1) == (order, &own));
+        alike.filter_map(|(.., name)| name.as_ref())
+    }
+}
+
+impl Order {
+    fn skeleton_of(self, name: &Name) -> String {
+        let text = name.as_str();
+        if self == Self::Typed || text.is_ascii() {
+            return skeleton(text).collect();
+        }
+        let line = ParagraphBidiInfo::new(text, Some(Level::ltr()));
+        skeleton(&line.reorder_line(0..text.len())).collect()
+    }
 }
 
 impl<'a> FromIterator<&'a Name> for Lookalikes {
     fn from_iter<T: IntoIterator<Item = &'a Name>>(names: T) -> Self {
-        Self(names.into_iter().map(|name| (skeleton_of(name), Some(name.clone()))).collect())
+        let mut all = Self::default();
+        names.into_iter().for_each(|name| all.insert(name));
+        all
     }
 }
 
-fn skeleton_of(name: &Name) -> String {
-    skeleton(name.as_str()).collect()
+/// What format 3 stored in this place. It is now written empty, and skipped when read.
+type Stored = Vec<(String, Option<Name>)>;
+
+impl Serialize for Lookalikes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::new().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Lookalikes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Stored::deserialize(deserializer).map(|_| Self::default())
+    }
 }
 
 /// One script, or Latin beside Chinese, Japanese or Korean.

@@ -11,7 +11,7 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::lookalikes::Lookalikes;
+use crate::lookalikes::{Lookalikes, Order};
 use crate::routes::Mirrors;
 use crate::scopes::weight;
 use crate::table::{Paged, Slot};
@@ -155,7 +155,9 @@ impl Ledger {
         name: &Name,
         newest: Version,
     ) -> Result<ShareId, Refusal> {
-        self.shares.lookalikes.require_distinct(name, "share")?;
+        if self.replays_format3() {
+            self.shares.lookalikes.require_distinct(name, "share", &[Order::Typed])?;
+        }
         self.require_room_for_share(by)?;
         self.devices.owned[by].shares += 1;
         let share = self.shares.all.push(Share {

@@ -13,6 +13,8 @@
 //!   else. It calls `Ledger::leave_format3`, which starts `Added` afresh. Fill a new index from the
 //!   older state there. Before the switch `Added` differs with the snapshot that a replica started
 //!   from, so no old branch may read it, and replicas compare no digests.
+//! - **Refusals** may be reworded freely: the log holds the leader's words. A check that needs
+//!   Unicode's tables belongs in `screening`, which only the leader runs.
 
 use std::io::{self, BufWriter, Read, Write};
 
@@ -58,7 +60,8 @@ impl Ledger {
             );
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
-        let ledger: Self = envelope.decode()?;
+        let mut ledger: Self = envelope.decode()?;
+        ledger.index_names();
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
     }

@@ -35,6 +35,15 @@ pub struct Request {
     pub command: Command,
 }
 
+/// The leader's answer to a request that it refused.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Refused {
+    pub position: Position,
+    pub by: DeviceId,
+    pub id: RequestId,
+    pub refusal: Refusal,
+}
+
 /// New variants go at the end, since this is the stored format.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
@@ -77,6 +86,8 @@ pub enum Step {
     Unenrol {
         run: Slot,
     },
+    /// Follows its command, or stands alone if the leader would not log that.
+    Refused(Box<Refused>),
 }
 
 /// What steps have done that the leader must follow up.
@@ -132,6 +143,7 @@ impl Ledger {
     pub(crate) fn apply(&mut self, step: &Step, effects: &mut Effects) {
         match *step {
             Step::Command(ref request) => effects.result = Some(self.execute(request, effects)),
+            Step::Refused(ref refused) => self.remember_refusal(refused),
             Step::Batch { run, sequence } if self.runs.get(run).is_some() => {
                 self.runs[run].sequence = sequence.max(self.runs[run].sequence);
                 if self.owes_claims(run) {

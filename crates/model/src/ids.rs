@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::path::steers;
 use crate::{Refusal, escape, limits};
 
 macro_rules! hex_id {
@@ -96,32 +97,39 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
     }
-}
 
-impl FromStr for Name {
-    type Err = Refusal;
-
-    fn from_str(text: &str) -> Result<Self, Refusal> {
-        let name: String = unicode_normalization::UnicodeNormalization::nfc(text).collect();
-        let plain = name.starts_with(char::is_alphanumeric)
-            && name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
+    fn made_of(name: String, is_letter: fn(char) -> bool) -> Result<Self, Refusal> {
+        let plain =
+            name.starts_with(is_letter) && name.chars().all(|c| is_letter(c) || "-_.".contains(c));
         if plain && name.len() <= limits::NAME_BYTES {
             return Ok(Self(name.into()));
         }
         Err(Refusal::BadInput(format!(
             "`{}` is not a name: use up to {} letters, digits, `-`, `_` or `.`, \
              starting with a letter or digit",
-            escape(text),
+            escape(&name),
             limits::NAME_BYTES
         )))
     }
 }
 
+/// Reads a name as people type it, in any Unicode form.
+impl FromStr for Name {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        let name: String = unicode_normalization::UnicodeNormalization::nfc(text).collect();
+        Self::made_of(name, char::is_alphanumeric)
+    }
+}
+
+/// Reads a name that was stored or sent, and leaves it as it is. No Unicode table takes part, so
+/// every build reads the same. The grantors admit a new name only if it could have been typed.
 impl TryFrom<String> for Name {
     type Error = Refusal;
 
     fn try_from(text: String) -> Result<Self, Refusal> {
-        text.parse()
+        Self::made_of(text, |c| c.is_ascii_alphanumeric() || !(c.is_ascii() || steers(c)))
     }
 }
 

@@ -22,16 +22,24 @@ impl SharePath {
         Self::default()
     }
 
-    /// Accepts only the canonical form, as manifests and the wire must hold it.
+    /// Accepts only the canonical form, as manifests must hold it.
     pub fn canonical(text: &str) -> Result<Self, Refusal> {
+        let path = Self::in_any_form(text)?;
+        if text.is_ascii() || is_nfc(text) {
+            return Ok(path);
+        }
+        Err(Refusal::BadInput(format!("the path `{path}` is not in Unicode form NFC")))
+    }
+
+    /// For a path that was stored or sent. No Unicode table takes part, so every build reads the
+    /// same. A path that is not in NFC matches nothing in a manifest.
+    pub(crate) fn in_any_form(text: &str) -> Result<Self, Refusal> {
         let fault = if text.len() > limits::PATH_BYTES {
             return Err(Refusal::over_limit("bytes in a path", limits::PATH_BYTES));
         } else if !text.is_empty() && text.split('/').any(|part| matches!(part, "" | "." | "..")) {
             "has an empty, `.` or `..` part"
         } else if text.contains('\0') {
             "holds a NUL character"
-        } else if !text.is_ascii() && !is_nfc(text) {
-            "is not in Unicode form NFC"
         } else {
             return Ok(Self(text.into()));
         };
@@ -108,7 +116,7 @@ impl FromStr for SharePath {
 
 impl<'de> Deserialize<'de> for SharePath {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::canonical(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+        Self::in_any_form(&String::deserialize(deserializer)?).map_err(D::Error::custom)
     }
 }
 
@@ -126,9 +134,6 @@ impl fmt::Display for SharePath {
 
 /// Spells out the characters that would steer a terminal or reorder a line, and backslashes.
 pub fn escape(text: &str) -> Cow<'_, str> {
-    let steers = |c: char| {
-        c.is_control() || matches!(c, '\\' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-    };
     if !text.contains(steers) {
         return text.into();
     }
@@ -139,12 +144,16 @@ pub fn escape(text: &str) -> Cow<'_, str> {
     shown.into()
 }
 
+pub(crate) fn steers(c: char) -> bool {
+    c.is_control() || matches!(c, '\\' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn only_canonical_paths_cross_the_wire() {
+    fn only_canonical_paths_enter_a_manifest() {
         for bad in ["../x", "/x", "a//b", "a/", "a/./b", "a\0", "cafe\u{301}"] {
             assert!(SharePath::canonical(bad).is_err(), "{bad:?}");
         }

@@ -162,7 +162,9 @@ impl Frames {
     /// The path of frame `number`.
     pub fn path(&self, number: u32) -> Result<SharePath, Refusal> {
         let width = usize::from(self.width);
-        self.folder.join(&format!("{}{number:0width$}{}", self.prefix, self.suffix))
+        let Self { folder, prefix, suffix, .. } = self;
+        let (folder, slash) = (folder.as_str(), if folder.is_root() { "" } else { "/" });
+        SharePath::in_any_form(&format!("{folder}{slash}{prefix}{number:0width$}{suffix}"))
     }
 
     /// The frame that `name` spells, if it lies in this range.

@@ -319,6 +319,7 @@ impl Term {
     }
 
     fn takes_batches(&self) -> bool {
-        self.allocator.uncommitted_bytes() - self.command_bytes < UNCOMMITTED_BYTES
+        // A command counts until its last entry commits, and its first may have committed already.
+        self.allocator.uncommitted_bytes().saturating_sub(self.command_bytes) < UNCOMMITTED_BYTES
     }
 }

@@ -10,5 +10,6 @@ mod paused;
 mod recovery;
 mod replaced;
 mod serving;
+mod stalls;
 mod switch;
 mod timing;

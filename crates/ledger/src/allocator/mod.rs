@@ -21,7 +21,7 @@ use countdown_model::{DeviceId, Refusal, RunId};
 
 use crate::Ledger;
 use crate::lines::LineKey;
-use crate::steps::{Effects, Request, Step, Steps};
+use crate::steps::{Effects, Refused, Request, Step, Steps};
 use crate::table::{Found, Slot};
 use dispenser::Dispenser;
 use outbox::{Out, Outbox};
@@ -64,10 +64,16 @@ impl Allocator {
     /// Applies a command. Returns its result, and the serial of the entry that must commit before
     /// anyone may learn that.
     pub fn command(&mut self, request: Request, out: &mut Out) -> (u64, Result<Done, Refusal>) {
-        self.make_room_for(&request.command);
+        let Request { position, by, id, .. } = request;
         let removals = self.ledger.devices.removed.len();
-        self.log(&Step::Command(Box::new(request)));
-        let result = self.effects.result.take().expect("a command has a result");
+        let result = self.ledger.screen(&request).and_then(|()| {
+            self.make_room_for(&request.command);
+            self.log(&Step::Command(Box::new(request)));
+            self.effects.result.take().expect("a command has a result")
+        });
+        if let Some(refusal) = result.as_ref().err().cloned() {
+            self.log(&Step::Refused(Box::new(Refused { position, by, id, refusal })));
+        }
         if self.ledger.devices.removed.len() > removals {
             self.outbox.tell_removals(self.ledger.devices.removed.len() as u64);
         }

@@ -5,6 +5,8 @@ use countdown_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::typed::{name, names, optional_scope, scope};
+
 pub const WINDOW: u64 = 64;
 pub const DEFAULT_LEAVES: u32 = 16;
 pub const DEPTH: usize = 32;
@@ -41,20 +43,72 @@ pub struct RequestId {
 
 #[derive(Deserialize)]
 pub enum Command {
-    Invite { name: Name, secret_hash: Hash, admin: bool },
-    Join { secret: [u8; 32] },
-    RemoveDevice { name: Name, destroyed: bool },
-    Publish { share: Name, version: Version },
-    Appoint { share: Name, peer: Name, scope: Scope },
-    Dismiss { share: Name, peer: Name },
-    Grant { share: Name, issue: Issue, for_mirror: bool },
-    Delegate { parent: CapId, issue: Issue, pooled: bool },
-    TopUp { cap: CapId, reads: u64 },
-    Renew { cap: CapId },
-    Revoke { cap: CapId },
-    RevokeHolder { holder: Name },
-    StartRun { previous: Option<RunId>, whereabouts: Whereabouts, address: String },
-    EndRun { run: RunId },
+    Invite {
+        #[serde(deserialize_with = "name")]
+        name: Name,
+        secret_hash: Hash,
+        admin: bool,
+    },
+    Join {
+        secret: [u8; 32],
+    },
+    RemoveDevice {
+        #[serde(deserialize_with = "name")]
+        name: Name,
+        destroyed: bool,
+    },
+    Publish {
+        #[serde(deserialize_with = "name")]
+        share: Name,
+        version: Version,
+    },
+    Appoint {
+        #[serde(deserialize_with = "name")]
+        share: Name,
+        #[serde(deserialize_with = "name")]
+        peer: Name,
+        #[serde(deserialize_with = "scope")]
+        scope: Scope,
+    },
+    Dismiss {
+        #[serde(deserialize_with = "name")]
+        share: Name,
+        #[serde(deserialize_with = "name")]
+        peer: Name,
+    },
+    Grant {
+        #[serde(deserialize_with = "name")]
+        share: Name,
+        issue: Issue,
+        for_mirror: bool,
+    },
+    Delegate {
+        parent: CapId,
+        issue: Issue,
+        pooled: bool,
+    },
+    TopUp {
+        cap: CapId,
+        reads: u64,
+    },
+    Renew {
+        cap: CapId,
+    },
+    Revoke {
+        cap: CapId,
+    },
+    RevokeHolder {
+        #[serde(deserialize_with = "name")]
+        holder: Name,
+    },
+    StartRun {
+        previous: Option<RunId>,
+        whereabouts: Whereabouts,
+        address: String,
+    },
+    EndRun {
+        run: RunId,
+    },
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -66,8 +120,10 @@ pub struct Version {
 
 #[derive(Deserialize)]
 pub struct Issue {
+    #[serde(deserialize_with = "names")]
     pub to: Vec<Name>,
     pub reads: u64,
+    #[serde(deserialize_with = "optional_scope")]
     pub scope: Option<Scope>,
     pub leaves: Option<u32>,
 }

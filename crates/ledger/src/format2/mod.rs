@@ -22,6 +22,7 @@ mod ring;
 mod runs;
 mod scopes;
 mod shares;
+mod typed;
 
 use std::io::{self, Read};
 use std::ops::Deref;

@@ -14,6 +14,7 @@ mod peer;
 mod policies;
 mod quotas;
 mod refills;
+mod replay;
 mod routes;
 mod runs;
 mod state;

@@ -1,0 +1,39 @@
+//! What the leader judges before it logs a command. Replicas never repeat these checks, so they may
+//! change from one release to the next.
+
+use countdown_model::Refusal;
+use countdown_model::command::Command;
+use countdown_model::limits::COMMAND_BYTES;
+
+use crate::lookalikes::ORDERS;
+use crate::query::encoded_size;
+use crate::{Ledger, Request, Standing};
+
+impl Ledger {
+    /// Refuses a command that is too large for the log, or that brings a name which is not fit.
+    pub(crate) fn screen(&self, request: &Request) -> Result<(), Refusal> {
+        if encoded_size(&request.command) > COMMAND_BYTES {
+            return Err(Refusal::over_limit("bytes in a command", COMMAND_BYTES));
+        }
+        // A repeat gets its first result, and a caller without the right learns of no name.
+        if self.first_sent_by(request.by, request.id).is_none() {
+            return Ok(());
+        }
+        match (&request.command, self.standing(request.by)) {
+            (Command::Invite { name, .. }, Standing::Admin) => {
+                self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
+            }
+            (Command::Publish { share, .. }, _) => {
+                self.shares.lookalikes.require_distinct(share, "share", &ORDERS)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Works out what [`Self::screen`] needs and a snapshot lacks.
+    pub(crate) fn index_names(&mut self) {
+        let devices = &mut self.devices;
+        devices.lookalikes = devices.by_name.keys().chain(devices.invited.keys()).collect();
+        self.shares.lookalikes = self.shares.by_name.keys().collect();
+    }
+}
