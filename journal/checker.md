@@ -62,3 +62,9 @@ a later read was served, so a reused budget left `exhaustion` unseen on one mach
 The runner records a request that never ends with `ended = sent`. The first version then judged its
 entitlement over that instant alone, and would have blamed the product for a read sent just before its
 only peer was paused. It is now judged over `give_up_ms`.
+
+`not_stranded` took a leaf whose last refusal was "the window is held" for one whose count had run out. In a
+run that collapsed, it then reported the whole rest of a count as lost: 14,868 units, where a window is 64. The
+record alone cannot tell a slow window from a lost one, and dropping those refusals would have hidden lost
+windows. So the lab now asks again once the load is over. Being served then excuses only a leaf that had
+more than a window left and was never told "exhausted". Its refused reads still count as misses.

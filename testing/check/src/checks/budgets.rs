@@ -17,6 +17,8 @@ pub(crate) struct Account {
     pub excused: u64,
     /// A read that draws on it was refused as exhausted.
     pub exhausted: bool,
+    /// The most that its leaves can have out at once.
+    windows: u64,
     /// It gave units to children that the plan does not have.
     split: bool,
 }
@@ -24,6 +26,11 @@ pub(crate) struct Account {
 impl Account {
     fn unexplained(&self) -> u64 {
         if self.split { 0 } else { self.left.saturating_sub(self.excused) }
+    }
+
+    /// Whether the count itself can be why a read found no unit.
+    fn may_be_spent(&self) -> bool {
+        self.exhausted || self.left <= self.windows
     }
 }
 
@@ -48,6 +55,7 @@ impl Run<'_> {
                 });
                 account.left = account.left.saturating_sub(leaf.served());
                 account.excused += excused;
+                account.windows += WINDOW;
                 account.exhausted |= leaf.parts.iter().any(|(_, own)| own.exhausted);
             }
         }
@@ -76,11 +84,14 @@ impl Run<'_> {
     }
 
     /// The accounts of live leaves whose last reads, once all was calm, were refused for want of units.
+    /// A leaf with plenty left, whose window came back once the load was over, was only slow.
     pub fn dry_accounts(&self) -> BTreeMap<CapIndex, Account> {
         let calm = self.world.calm_from();
         let dry = self.leaves.iter().filter(|leaf| {
             let mut refusals = leaf.parts.iter().flat_map(|(_, own)| &own.dry);
-            refusals.any(|dry| dry.last >= calm)
+            let may_be_spent =
+                || self.plan.accounts(leaf.planned).any(|cap| self.accounts[&cap].may_be_spent());
+            refusals.any(|dry| dry.last >= calm && (!dry.reopened || may_be_spent()))
                 && self.revocations_over(leaf.planned).next().is_none()
         });
         dry.map(|leaf| self.tightest(leaf)).filter(|(_, account)| !account.split).collect()
@@ -90,15 +101,19 @@ impl Run<'_> {
         let (mut finding, dry) = (Finding::default(), self.dry_accounts());
         for (cap, account) in dry.iter().filter(|(_, account)| account.unexplained() > 0) {
             let (name, Account { left, excused, .. }) = (self.name(*cap), account);
+            let how = if account.exhausted { "was told \"exhausted\"" } else { "found no window" };
             finding.wrong(format!(
-                "{name} ran dry with {left} unserved, and faults explain only {excused}"
+                "{name} {how} with {left} unserved, and faults explain only {excused}"
             ));
         }
         let (lost, excused) =
             dry.values().fold((0, 0), |sum, one| (sum.0 + one.left, sum.1 + one.excused));
+        let refusals = self.parts.iter().flat_map(|part| &part.leaves).flat_map(|it| &it.dry);
         let evidence = format!(
-            "{} counts ran out; {lost} units were lost, and faults allow {excused}",
-            dry.len()
+            "{} counts ran out; {lost} units were lost, and faults allow {excused}; \
+             {} windows came back only after the load",
+            dry.len(),
+            refusals.filter(|dry| dry.reopened).count()
         );
         finding.with(!dry.is_empty(), evidence)
     }

@@ -44,7 +44,10 @@ impl<'a> Reducer<'a> {
         let units = read.answer.units();
         leaf.served += units;
         if units > 0 {
-            leaf.dry = None;
+            match &mut leaf.dry {
+                Some(dry) if read.scheduled >= self.plan.duration => dry.reopened = true,
+                dry => *dry = None,
+            }
             if read.ended >= fate.revoked_from {
                 let (sent, took) = (read.sent, read.ended.saturating_sub(read.sent));
                 leaf.tail.push(LateRead {

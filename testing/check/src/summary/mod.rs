@@ -19,7 +19,7 @@ use crate::world::World;
 use crate::{Error, Histogram, Micros, Plan, SECOND, random};
 
 /// Magic and format version.
-const HEADER: &[u8] = b"countdown-summary\x00\x02";
+const HEADER: &[u8] = b"countdown-summary\x00\x03";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
 /// Upper ends of the classes of read sizes, in KiB.
@@ -97,6 +97,8 @@ pub(crate) struct DarkReads {
 pub(crate) struct Dry {
     /// When the last such read was sent.
     pub last: Micros,
+    /// A read that was sent once the load was over was served, so the window had come back.
+    pub reopened: bool,
     /// By group of agents: refusals as exhausted of reads that the schedule puts within the count.
     pub early: BTreeMap<usize, u64>,
 }

@@ -246,6 +246,32 @@ fn units_that_stay_out_after_all_has_healed_are_stranded() {
 }
 
 #[test]
+fn a_window_that_comes_back_after_the_load_was_slow_and_not_stranded() {
+    let mut run = Run::perfect();
+    run.spoil((9, 10), |read| read.cap == KEPT, Answer::Starved);
+    run.fails(&[EntitledServed, NotStranded]);
+    run.read_after_load(KEPT, Answer::Starved);
+    run.fails(&[EntitledServed, NotStranded]);
+    run.record.reads.retain(|read| read.scheduled < 10 * SECOND);
+    run.read_after_load(KEPT, Answer::Discarded);
+    assert_eq!(run.fails(&[EntitledServed]).figures.lost_budget, 0);
+}
+
+#[test]
+fn a_read_after_the_load_excuses_neither_exhausted_nor_the_last_units_of_a_count() {
+    let mut run = Run::perfect();
+    run.spoil((9, 10), |read| read.cap == KEPT, Answer::Exhausted);
+    run.read_after_load(KEPT, Answer::Discarded);
+    run.fails(&[EntitledServed, NotStranded]);
+
+    let mut run = Run::perfect();
+    run.use_up_all_but(10);
+    run.spoil((0, 10), |read| read.answer == Answer::Exhausted, Answer::Starved);
+    run.read_after_load(TIGHT, Answer::Discarded);
+    assert_eq!(run.report().checks[&NotStranded], Verdict::Fail);
+}
+
+#[test]
 fn slow_refills_fail_unless_the_peer_had_no_majority_or_is_far() {
     let mut run = Run::perfect();
     run.record.refills[7].logged.waits.push((201_000, 10));

@@ -125,6 +125,14 @@ impl Run {
         served.skip(2_000 - lost).for_each(|read| read.answer = Answer::Exhausted);
     }
 
+    /// Each agent that reads under `cap` does so once more, when the load is over.
+    pub fn read_after_load(&mut self, cap: CapIndex, answer: Answer) {
+        let at = self.plan.duration + SECOND;
+        let last: BTreeMap<_, _> = self.reads(cap, 0).map(|read| (read.agent, *read)).collect();
+        let again = |read| Read { scheduled: at, sent: at, ended: at + 500, answer, ..read };
+        self.record.reads.extend(last.into_values().map(again));
+    }
+
     pub fn fault(&mut self, kind: FaultKind, targets: &[Node], seconds: (u64, u64)) {
         let (start, end) = (seconds.0 * SECOND, Some(seconds.1 * SECOND));
         self.record.faults.push(Fault::around(kind, targets.to_vec(), start, end, 0));

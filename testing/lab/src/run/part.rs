@@ -16,6 +16,7 @@ use countdown_content::Manifest;
 use countdown_model::ShareId;
 use countdown_model::group::{Endpoint, Roster};
 use countdown_wire::{Group, Network, Tls};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -34,6 +35,8 @@ use crate::net::shaped::{Map, Shaped};
 
 /// The longest that a client takes to end a read by itself.
 pub const LAST_ANSWER: Micros = 10 * SECOND;
+/// Then the time for the last probes and reads.
+const LAST_WORDS: Duration = Duration::from_secs(5);
 
 /// What a part leaves behind.
 #[derive(Default, Serialize, Deserialize)]
@@ -279,7 +282,9 @@ impl Part {
         self.open.close();
         let limit = clock.instant(self.plan.duration + self.plan.give_up.max(LAST_ANSWER));
         let _ = tokio::time::timeout_at(limit.into(), self.open.wait()).await;
-        let _ = tokio::time::timeout(Duration::from_secs(5), self.probe_at_end()).await;
+        let readers = self.readers.lock().clone();
+        let reads = join_all(readers.iter().map(|reader| reader.read_starved_again()));
+        let _ = tokio::time::timeout(LAST_WORDS, join(self.probe_at_end(), reads)).await;
 
         let casualties = self.settle_daemons().await?;
         let mut record = std::mem::take(&mut *self.record.lock());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_check::plan::{CapIndex, DeviceIndex, PlannedRead};
@@ -17,6 +18,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::part::Part;
+
+const RETRY: Duration = Duration::from_millis(100);
 
 /// A capability that is not in the plan, by its number in the record and its id.
 #[derive(Clone, Copy)]
@@ -100,6 +103,26 @@ impl Reader {
         answer
     }
 
+    /// After the load: reads again under each capability that last found its window held. That tells
+    /// a window that was slow to come back from one that is lost.
+    pub async fn read_starved_again(&self) {
+        let starved = {
+            let log = self.log.lock();
+            last_starved(&log.reads, &log.replies)
+        };
+        let planned = starved.into_iter().filter(|it| (it.cap as usize) < self.part.plan.caps.len());
+        join_all(planned.map(|Read { cap, file, offset, length, peer, .. }| async move {
+            let (at, stray) = (self.part.now(), false);
+            let read = PlannedRead { at, cap, file, offset, length, peer, stray };
+            while let Answer::Starved | Answer::NoMajority | Answer::Unanswered =
+                self.read(None, read, None).await
+            {
+                tokio::time::sleep(RETRY).await;
+            }
+        }))
+        .await;
+    }
+
     /// Says that `reads` reads like `first` will follow. It is a hint, so a failure is not recorded.
     pub async fn announce(&self, first: &PlannedRead, reads: u8) {
         let (id, file) =
@@ -169,6 +192,24 @@ impl Reader {
         let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
         Client::with(Group::new(self.network.clone(), part.roster.clone()), options)
     }
+}
+
+/// For each capability, the last read that found its window held at any peer, unless one that was
+/// sent later settled the matter.
+fn last_starved(reads: &[Read], replies: &[Reply]) -> Vec<Read> {
+    let own = reads.iter().map(|read| (read.sent, read.answer, read));
+    let heard = replies.iter().map(|reply| (reply.sent, reply.answer, &reads[reply.tag]));
+    let mut last = BTreeMap::new();
+    let mut answers: Vec<_> = own.chain(heard).collect();
+    answers.sort_by_key(|(sent, ..)| *sent);
+    for (_, answer, read) in answers {
+        match answer {
+            Answer::Starved => last.insert(read.cap, *read),
+            Answer::Served { .. } | Answer::Exhausted | Answer::Revoked => last.remove(&read.cap),
+            _ => None,
+        };
+    }
+    last.into_values().collect()
 }
 
 /// Reads from one peer only. A peer refuses a request longer than one operation, so it is split.
