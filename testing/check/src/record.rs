@@ -9,6 +9,7 @@ use countdown_model::limits::OPERATION_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node};
+use crate::summary::SMALL_KIB;
 use crate::{Histogram, Micros, NEVER};
 
 /// Everything that one machine saw, in any order.
@@ -34,10 +35,17 @@ pub struct Record {
     pub round_trips: Histogram,
     /// Small durable writes on the grantors' disks, after the warm-up.
     pub syncs: Histogram,
-    /// Waits for the same schedule against a plain range server, if that was run.
-    pub control: Option<Histogram>,
+    /// Empty unless the same schedule was played against plain range servers.
+    pub control: ControlWaits,
     /// Whatever the runner could not honour, or only approximated, in a sentence each.
     pub gaps: Vec<String>,
+}
+
+/// Waits for plain range servers, after the warm-up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ControlWaits {
+    pub(crate) small: Histogram,
+    pub(crate) large: Histogram,
 }
 
 /// One request and its answer.
@@ -98,6 +106,8 @@ pub struct Delegation {
     pub count: u64,
     /// When the first attempt was sent.
     pub sent: Micros,
+    /// When the capability's id came back.
+    pub made: Micros,
 }
 
 /// One revocation, over all its retries.
@@ -227,9 +237,7 @@ impl Record {
         self.round_trips.merge(&other.round_trips);
         self.syncs.merge(&other.syncs);
         self.clock_error = self.clock_error.max(other.clock_error);
-        if let Some(control) = other.control {
-            self.control.get_or_insert_default().merge(&control);
-        }
+        self.control.merge(&other.control);
     }
 
     /// This machine's faults on the common clock, for the list that every machine reduces with.
@@ -241,6 +249,19 @@ impl Record {
             healed: fault.healed + self.clock_error,
             ..fault.clone()
         })
+    }
+}
+
+impl ControlWaits {
+    /// Where the wait of a read of `length` bytes belongs.
+    pub fn of_length(&mut self, length: u32) -> &mut Histogram {
+        if length <= SMALL_KIB << 10 { &mut self.small } else { &mut self.large }
+    }
+
+    /// Adds everything in `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.small.merge(&other.small);
+        self.large.merge(&other.large);
     }
 }
 

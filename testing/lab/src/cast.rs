@@ -44,7 +44,7 @@ impl Cast {
     }
 
     pub fn identity(&self, name: &str) -> Identity {
-        Identity::from_seed(self.secret("key", name))
+        identity(self.seed, name)
     }
 
     pub fn endpoint(&self, name: &str, address: SocketAddr) -> Endpoint {
@@ -140,7 +140,7 @@ impl Cast {
 
     /// Stands in for whatever a real device would draw at random.
     pub fn secret(&self, purpose: &str, name: &str) -> [u8; 32] {
-        blake3::derive_key("countdown lab", format!("{}/{purpose}/{name}", self.seed).as_bytes())
+        secret(self.seed, purpose, name)
     }
 }
 
@@ -161,6 +161,15 @@ impl Network for Predictable {
     fn random(&self) -> u64 {
         self.1
     }
+}
+
+/// The key of a device in the run with this seed.
+pub fn identity(seed: u64, name: &str) -> Identity {
+    Identity::from_seed(secret(seed, "key", name))
+}
+
+fn secret(seed: u64, purpose: &str, name: &str) -> [u8; 32] {
+    blake3::derive_key("countdown lab", format!("{seed}/{purpose}/{name}").as_bytes())
 }
 
 /// Makes a process's connections come from `source`, which is how a relay tells whose they are.

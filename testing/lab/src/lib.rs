@@ -38,6 +38,8 @@ enum Command {
     #[command(hide = true)]
     Part(run::PartArgs),
     #[command(hide = true)]
+    Plain(run::plain::Args),
+    #[command(hide = true)]
     Crowd(bench::refill::crowd::Part),
     #[command(hide = true)]
     Sweep(host::scratch::Folders),
@@ -90,6 +92,7 @@ fn execute(command: Command) -> Result<bool> {
             runtime.shutdown_background();
             outcome?;
         }
+        Command::Plain(args) => tokio::runtime::Runtime::new()?.block_on(args.serve())?,
         Command::Crowd(part) => tokio::runtime::Runtime::new()?.block_on(part.play())?,
         Command::Sweep(folders) => folders.sweep_when_input_closes()?,
         Command::Tether { parent, cores, program, arguments } => {

@@ -1,7 +1,7 @@
 //! The checks on what readers get: the right bytes, and soon enough.
 
 use super::{Finding, Run};
-use crate::report::Figures;
+use crate::report::{Figures, Ratios};
 use crate::summary::{Count, Gate, Wait, is_accountable};
 
 /// The bound on a refill's wait at p99.
@@ -63,6 +63,9 @@ impl Run<'_> {
         let slowest =
             figures.wait_ms_by_group.iter().map(|(_, waits)| waits.p99).fold(0.0, f64::max);
         let first_second = figures.first_second_ms.map_or(f64::INFINITY, |waits| waits.p99);
+        let times_plain = |ratio: fn(Ratios) -> f64| {
+            figures.times_control_up_to_64_kib.map_or(f64::INFINITY, ratio)
+        };
         let floors = [
             ("reads a second", marks.reads_a_second, figures.reads_per_s),
             ("refills a second", marks.refills_a_second, figures.refills.per_s),
@@ -70,6 +73,9 @@ impl Run<'_> {
         let ceilings = [
             ("ms at p99", marks.wait_p99_ms, figures.wait_ms_up_to_64_kib.p99),
             ("ms at p99.9", marks.wait_p999_ms, figures.wait_ms_up_to_64_kib.p999),
+            ("times the plain p99", marks.times_plain_p99, times_plain(|it| it.p99)),
+            ("times the plain p99.9", marks.times_plain_p999, times_plain(|it| it.p999)),
+            ("ms at p99 for a new job", marks.new_job_p99_ms, figures.new_job_ms.p99),
             ("ms at p99 in the slowest group", marks.group_p99_ms, slowest),
             ("ms at p99 in the first second", marks.first_second_p99_ms, first_second),
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),
@@ -102,7 +108,8 @@ impl Run<'_> {
         if late > LATENESS_MS {
             doubts.push(format!("the load generator ran {late:.1} ms late at p99"));
         }
-        let control = self.totals.waits(|wait| wait == Wait::Control);
+        let control =
+            self.totals.waits(|wait| matches!(wait, Wait::ControlSmall | Wait::ControlLarge));
         if control.misses() * 100 > control.count() {
             let (missed, count) = (control.misses(), control.count());
             doubts.push(format!(

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::faults::{InReach, Recovery, in_reach, recoveries};
 use super::refills::{Refills, refills};
 use crate::checks::Run;
-use crate::summary::{Count, SIZE_CLASSES, Wait, bin_width};
+use crate::summary::{Count, SIZE_CLASSES, SMALL_KIB, Wait, bin_width};
 use crate::{Histogram, Micros, SECOND};
 
 /// Every figure. Waits run from the scheduled instant to the last verified byte.
@@ -36,6 +36,9 @@ pub struct Figures {
     pub worst_second: Option<(u64, Quantiles)>,
     /// With the warm-up, and from when the read was sent.
     pub first_read_ms: Quantiles,
+    /// The first burst under each job that began after the warm-up, from when it was due or, if
+    /// that is later, when the job's capability was made.
+    pub new_job_ms: Quantiles,
     /// Reads in the first second of agents that start in step, warm-up or not.
     pub first_second_ms: Option<Quantiles>,
     pub generator_late_ms: Quantiles,
@@ -47,6 +50,9 @@ pub struct Figures {
     pub control_wait_ms: Option<Quantiles>,
     /// `wait_ms` divided by those waits.
     pub times_control: Option<Ratios>,
+    /// The same two for reads up to 64 KiB.
+    pub control_wait_ms_up_to_64_kib: Option<Quantiles>,
+    pub times_control_up_to_64_kib: Option<Ratios>,
     pub per_core: BTreeMap<&'static str, PerCore>,
     pub refills: Refills,
     pub revoke_wait_ms: Quantiles,
@@ -142,7 +148,12 @@ impl Figures {
         let of = |kinds: &[Wait]| Quantiles::of(&totals.waits(|wait| kinds.contains(&wait)));
         let entitled = totals.waits(|wait| matches!(wait, Wait::Group(_) | Wait::GroupSettling(_)));
         let wait_ms = Quantiles::of(&entitled);
-        let if_any = |kind| Some(of(&[kind])).filter(|waits| waits.count > 0);
+        let small =
+            totals.waits(|wait| matches!(wait, Wait::Size(at) if SIZE_CLASSES[at] <= SMALL_KIB));
+        let small = Quantiles::of(&small);
+        let if_any = |kinds: &[Wait]| Some(of(kinds)).filter(|waits| waits.count > 0);
+        let plain = if_any(&[Wait::ControlSmall, Wait::ControlLarge]);
+        let plain_small = if_any(&[Wait::ControlSmall]);
         let groups = plan.scenario.agents.iter().enumerate();
         let groups = groups.map(|(at, group)| {
             (group.name.clone(), of(&[Wait::Group(at), Wait::GroupSettling(at)]))
@@ -190,17 +201,18 @@ impl Figures {
             wait_ms,
             wait_ms_by_group: groups.filter(|(_, waits)| waits.count > 0).collect(),
             wait_ms_by_size: sizes.filter(|(_, waits)| waits.count > 0).collect(),
-            wait_ms_up_to_64_kib: Quantiles::of(
-                &totals.waits(|wait| matches!(wait, Wait::Size(at) if SIZE_CLASSES[at] <= 64)),
-            ),
+            wait_ms_up_to_64_kib: small,
             worst_second: worst_second(run),
             first_read_ms: Quantiles::of(&totals.waits(|wait| matches!(wait, Wait::FirstRead(_)))),
+            new_job_ms: of(&[Wait::NewJob]),
             generator_late_ms: of(&[Wait::Lateness]),
-            first_second_ms: if_any(Wait::FirstSecond),
+            first_second_ms: if_any(&[Wait::FirstSecond]),
             round_trip_ms: of(&[Wait::RoundTrip]),
             sync_ms: of(&[Wait::Sync]),
-            control_wait_ms: if_any(Wait::Control),
-            times_control: if_any(Wait::Control).map(|plain| wait_ms.over(plain)),
+            control_wait_ms: plain,
+            times_control: plain.map(|plain| wait_ms.over(plain)),
+            control_wait_ms_up_to_64_kib: plain_small,
+            times_control_up_to_64_kib: plain_small.map(|plain| small.over(plain)),
             per_core: per_core.collect(),
             refills: refills(run, steady),
             revoke_wait_ms,

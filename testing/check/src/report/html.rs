@@ -142,9 +142,13 @@ fn waits(figures: &Figures) -> String {
         figures.worst_second.map(|(at, waits)| (format!("Worst second (from {at} s)"), waits)),
     );
     rows.extend(figures.control_wait_ms.map(|waits| ("Plain range server".into(), waits)));
+    rows.push(("All reads up to 64 KiB".into(), figures.wait_ms_up_to_64_kib));
+    let plain = figures.control_wait_ms_up_to_64_kib;
+    rows.extend(plain.map(|waits| ("Plain range server, up to 64 KiB".into(), waits)));
     rows.extend(figures.first_second_ms.map(|waits| ("First second in step".into(), waits)));
     let others = [
         ("First reads", figures.first_read_ms),
+        ("First reads of new jobs", figures.new_job_ms),
         ("Refills", figures.refills.wait_ms),
         ("Refills: advances", figures.refills.advances.wait_ms),
         ("Refills: logged", figures.refills.logged.wait_ms),

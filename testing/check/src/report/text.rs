@@ -82,7 +82,12 @@ fn write_stalls(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
 
 /// What the reads' waits are made of, and what they are judged against.
 fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
-    let probes = [("round trip r", figures.round_trip_ms), ("durable write f", figures.sync_ms)];
+    let probes = [
+        ("generator late by", figures.generator_late_ms),
+        ("round trip r", figures.round_trip_ms),
+        ("durable write f", figures.sync_ms),
+        ("first reads of new jobs", figures.new_job_ms),
+    ];
     let first_second = figures.first_second_ms.map(|waits| ("first second in step", waits));
     for (name, waits) in probes.into_iter().chain(first_second).filter(|it| it.1.count > 0) {
         writeln!(f, "{name}: {waits}")?;
@@ -92,9 +97,19 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
         let (rate, percent) = (kind.per_s, kind.share_of_reads * 100.0);
         writeln!(f, "{name}: {}; {rate:.0}/s, awaited by {percent:.2}% of reads", kind.wait_ms)?;
     }
-    if let Some((plain, times)) = figures.control_wait_ms.zip(figures.times_control) {
-        let Ratios { p50, p99, p999 } = times;
-        writeln!(f, "plain server: {plain}; ours are {p50:.2}x, {p99:.2}x, {p999:.2}x")?;
+    writeln!(f, "reads up to 64 KiB: {}", figures.wait_ms_up_to_64_kib)?;
+    let controls = [
+        (
+            ", up to 64 KiB",
+            figures.control_wait_ms_up_to_64_kib,
+            figures.times_control_up_to_64_kib,
+        ),
+        ("", figures.control_wait_ms, figures.times_control),
+    ];
+    for (sizes, plain, times) in controls {
+        if let Some((plain, Ratios { p50, p99, p999 })) = plain.zip(times) {
+            writeln!(f, "plain server{sizes}: {plain}; ours are {p50:.2}x, {p99:.2}x, {p999:.2}x")?;
+        }
     }
     Ok(())
 }

@@ -210,6 +210,11 @@ pub struct Marks {
     /// For reads up to 64 KiB.
     pub wait_p99_ms: Option<f64>,
     pub wait_p999_ms: Option<f64>,
+    /// The same, as multiples of the plain range server's. They need a control run.
+    pub times_plain_p99: Option<f64>,
+    pub times_plain_p999: Option<f64>,
+    /// For the first burst under a job that begins during the load.
+    pub new_job_p99_ms: Option<f64>,
     /// For each group of agents.
     pub group_p99_ms: Option<f64>,
     /// For the first second of agents that start in step.

@@ -22,8 +22,10 @@ use crate::{Error, Histogram, Micros, Plan, SECOND, random};
 const HEADER: &[u8] = b"countdown-summary\x00\x03";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
+/// The targets on waits are for reads up to this size.
+pub(crate) const SMALL_KIB: u32 = 64;
 /// Upper ends of the classes of read sizes, in KiB.
-pub(crate) const SIZE_CLASSES: [u32; 5] = [4, 32, 64, 256, u32::MAX];
+pub(crate) const SIZE_CLASSES: [u32; 5] = [4, 32, SMALL_KIB, 256, u32::MAX];
 
 /// What one machine contributes to a report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -177,12 +179,16 @@ pub(crate) enum Wait {
     RefillVia(Via),
     /// An agent's first read under a capability, from when it was sent.
     FirstRead(Gate),
+    /// The first burst under a job that began during the load, from when its capability was made.
+    NewJob,
     /// Entitled reads in the first second of agents that start in step, warm-up or not.
     FirstSecond,
     Lateness,
     RoundTrip,
     Sync,
-    Control,
+    /// Reads from plain range servers, up to [`SMALL_KIB`] and over.
+    ControlSmall,
+    ControlLarge,
 }
 
 /// How a refill came.

@@ -129,9 +129,8 @@ impl<'a> Reducer<'a> {
         self.totals.wait_mut(Wait::Lateness).merge(&self.record.lateness);
         self.totals.wait_mut(Wait::RoundTrip).merge(&self.record.round_trips);
         self.totals.wait_mut(Wait::Sync).merge(&self.record.syncs);
-        if let Some(control) = &self.record.control {
-            self.totals.wait_mut(Wait::Control).merge(control);
-        }
+        self.totals.wait_mut(Wait::ControlSmall).merge(&self.record.control.small);
+        self.totals.wait_mut(Wait::ControlLarge).merge(&self.record.control.large);
         for bin in self.totals.bins.values_mut() {
             (bin.waits, bin.refill_waits) = (bin.waits.coarse(), bin.refill_waits.coarse());
         }

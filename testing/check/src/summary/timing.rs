@@ -1,6 +1,6 @@
 //! Which reads were entitled, and how long reads and refills waited.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::reduce::{Fate, Reducer};
 use super::{Bin, Count, Gate, Leaf, Miss, SIZE_CLASSES, Via, Wait, bin_width, is_accountable};
@@ -16,6 +16,15 @@ impl<'a> Reducer<'a> {
     /// `reads` are all those of `leaf`, by time of sending.
     pub(super) fn time_reads(&mut self, leaf: &mut Leaf, fate: Fate, reads: &[&'a Read]) {
         let last_served = reads.iter().rfind(|read| read.answer.units() > 0).map(|read| read.sent);
+        let made = self.record.delegations.iter().find(|it| it.cap == leaf.cap).map(|it| it.made);
+        // When each agent's first read was due.
+        let mut starts = BTreeMap::new();
+        for (agent, read) in reads.iter().filter_map(|read| Some((read.agent?, read))) {
+            starts
+                .entry(agent)
+                .and_modify(|at| *at = read.scheduled.min(*at))
+                .or_insert(read.scheduled);
+        }
         let mut started = BTreeSet::new();
         for read in reads {
             let Some(agent) = read.agent else { continue };
@@ -40,6 +49,9 @@ impl<'a> Reducer<'a> {
             }
             if self.world.runs(reader, span) && self.has_peer(reader, read, span) {
                 self.time_entitled(leaf, agent, read, span, first);
+                if let Some(made) = made.filter(|_| read.scheduled == starts[&agent]) {
+                    self.time_new_job(read, made);
+                }
             }
         }
     }
@@ -143,6 +155,16 @@ impl<'a> Reducer<'a> {
         leaf.missed = leaf.missed.max(Some(miss.is_some()));
         if let Some(miss) = miss {
             self.blame(Count::Miss(miss), read);
+        }
+    }
+
+    fn time_new_job(&mut self, read: &Read, made: Micros) {
+        if read.scheduled >= self.plan.warmup {
+            let (miss, waits) = (self.miss(read), self.totals.wait_mut(Wait::NewJob));
+            match miss {
+                Some(_) => waits.add_misses(1),
+                None => waits.add(read.ended.saturating_sub(read.scheduled.max(made)), 1),
+            }
         }
     }
 

@@ -113,6 +113,7 @@ fn a_forgotten_revocation_fails_by_status_and_by_delegation() {
         parent: Some(REVOKED),
         count: 9,
         sent: 8 * SECOND,
+        made: 8 * SECOND,
     });
     let mut read = Read { cap: 99, agent: None, ..*run.reads(REVOKED, 9 * SECOND).next().unwrap() };
     serve(&mut read);
@@ -161,7 +162,8 @@ fn a_read_out_of_scope_and_a_revoked_sibling_fail() {
 #[test]
 fn two_children_with_the_whole_count_each_fail() {
     let mut run = Run::perfect();
-    let child = |cap| Delegation { cap, parent: Some(TIGHT), count: 2_000, sent: SECOND };
+    let child =
+        |cap| Delegation { cap, parent: Some(TIGHT), count: 2_000, sent: SECOND, made: SECOND };
     run.record.delegations.extend([child(90), child(91)]);
     run.fails(&[CountBound]);
 }
@@ -294,7 +296,7 @@ fn a_late_generator_or_a_failed_control_voids_timing_but_never_safety() {
         run.reads(REVOKED, ACKNOWLEDGED).take(65).for_each(serve);
         run.fails(&[EntitledServed, LeakBound]);
         match control {
-            true => run.record.control.get_or_insert_default().add_misses(1),
+            true => run.record.control.of_length(1).add_misses(1),
             false => run.record.lateness.add(5_001, 1),
         }
         let checks = run.report().checks;

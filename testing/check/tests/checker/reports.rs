@@ -1,10 +1,10 @@
 //! Summaries travel and merge safely, and reports have the promised shape.
 
 use countdown_check::plan::Node;
-use countdown_check::record::{Answer, FaultKind};
+use countdown_check::record::{Answer, Delegation, FaultKind};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Histogram, Report, SECOND, Size, Summary};
+use countdown_check::{Report, SECOND, Size, Summary};
 
 use crate::perfect::*;
 
@@ -31,7 +31,7 @@ fn refills_are_told_apart_and_set_beside_the_gauges_and_the_plain_server() {
     let mut run = Run::perfect();
     run.record.round_trips.add(63, 1);
     run.record.syncs.add(2_047, 1);
-    run.record.control.insert(Histogram::default()).add(511, 1);
+    run.record.control.of_length(1).add(511, 1);
     let report = run.report_on(MACHINES);
     let (figures, refills) = (&report.figures, report.figures.refills);
     assert_eq!((figures.round_trip_ms.p50, figures.sync_ms.p99), (0.063, 2.047));
@@ -42,6 +42,36 @@ fn refills_are_told_apart_and_set_beside_the_gauges_and_the_plain_server() {
     for line in ["round trip r: p50 0.06", "durable write f: p50 2.05", "plain server: p50 0.51"] {
         assert!(report.to_string().contains(line), "{report}");
     }
+}
+
+#[test]
+fn small_reads_are_set_beside_the_plain_servers_small_reads() {
+    let mut run = Run::perfect();
+    run.record.control.of_length(64 << 10).add(511, 1);
+    run.record.control.of_length((64 << 10) + 1).add(2_047, 1);
+    let figures = run.report().figures;
+    assert_eq!(figures.control_wait_ms.unwrap().p99, 2.047);
+    let times = figures.times_control_up_to_64_kib.unwrap().p99;
+    assert_eq!(times, figures.wait_ms_up_to_64_kib.p99 / 0.511);
+
+    run.plan.scenario.pass.checks.push(Check::Targets);
+    run.plan.scenario.pass.targets.times_plain_p99 = Some(times);
+    run.fails(&[]);
+    run.plan.scenario.pass.targets.times_plain_p99 = Some(times - 0.01);
+    run.fails(&[Check::Targets]);
+}
+
+#[test]
+fn a_new_jobs_first_burst_is_timed_from_when_its_capability_was_made() {
+    let mut run = Run::of(&SCENARIO.replace("peer = ", "burst = 4, peer = "), Size::Small);
+    run.record.reads.retain(|read| read.cap != KEPT || read.scheduled > 2 * SECOND);
+    let first = *run.reads(KEPT, 0).next().unwrap();
+    run.record.reads.retain(|read| read.cap != KEPT || read.agent == first.agent);
+    let (sent, made) = (first.scheduled, first.scheduled + 9_000);
+    run.reads(KEPT, 0).take(4).for_each(|read| read.ended = made + 2_047);
+    run.record.delegations.push(Delegation { cap: KEPT, parent: Some(0), count: 1, sent, made });
+    let waits = run.report_on(1).figures.new_job_ms;
+    assert_eq!((waits.count, waits.longest), (4, 2.047));
 }
 
 #[test]

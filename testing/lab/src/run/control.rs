@@ -4,62 +4,65 @@
 //! machines and the network cause by themselves.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
+use countdown_check::Micros;
 use countdown_check::plan::{DeviceIndex, PlannedRead};
-use countdown_check::{Histogram, Micros};
+use countdown_check::record::ControlWaits;
 use countdown_model::CapId;
 use countdown_model::limits::OPERATION_BYTES;
-use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_wire::{Connection, Network, decode};
+use countdown_model::read::Operation;
+use countdown_wire::Network;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use super::layout::listening_for;
+use super::layout::{Duty, listening_for};
 use super::line::Line;
 use super::part::Part;
+use super::plain::{self, Files};
 use super::stock;
 use crate::host::clock::{Alarm, Clock};
+use crate::host::process::Process;
 use crate::net::addresses::vacated;
-
-/// Replies gather up to this size before they are sent.
-const FLUSH_BYTES: usize = 64 << 10;
 
 /// One device's connections to the range servers.
 struct Fetcher {
     network: Arc<dyn Network>,
     lines: Mutex<BTreeMap<DeviceIndex, Line>>,
     next_id: AtomicU64,
-    waits: Mutex<Histogram>,
+    waits: Mutex<ControlWaits>,
 }
 
-/// Starts a range server in the place of each of the part's peers, which must have stopped.
-pub async fn listen(part: &'static Part) -> Result<()> {
+/// Starts a range server in the place of each of the part's peers, which must have stopped. A peer
+/// that was a process is replaced by one, with as many threads. Returns those processes.
+pub async fn listen(part: &'static Part) -> Result<Vec<Process>> {
     part.map.fabric.heal_everything();
-    let folder: Arc<Path> = stock::common_folder(part).into();
-    for &node in part.daemons.keys().filter(|node| **node > part.layout.owner()) {
-        let address = listening_for(part.layout.places[node].address);
+    let folder = stock::common_folder(part);
+    let (files, mut processes) = (Arc::new(Files::new(folder.clone())), Vec::new());
+    for &node in part.daemons.keys() {
+        let Some(device) = part.layout.device_at(node) else { continue };
+        let place = &part.layout.places[node];
+        let address = listening_for(place.address);
         vacated(address).await;
-        let (mut listener, folder) =
-            (part.network(node, node).listen(&address.to_string()).await?, folder.clone());
-        tokio::spawn(async move {
-            while let Some(connection) = listener.accept().await {
-                tokio::spawn(serve(connection, folder.clone()));
-            }
-        });
+        if place.duty == Duty::Process {
+            let threads = part.plan.device_group(device).cores;
+            let seed = part.plan.scenario.seed;
+            processes.push(plain::launch(seed, &place.name, address, &folder, threads)?.start()?);
+        } else {
+            let listener = part.network(node, node).listen(&address.to_string()).await?;
+            tokio::spawn(plain::accept(listener, files.clone()));
+        }
     }
-    Ok(())
+    try_join_all(processes.iter_mut().map(|process| process.expect("serving"))).await?;
+    Ok(processes)
 }
 
 /// Plays the part's agents, and returns their waits after the warm-up.
-pub async fn read(part: &'static Part, clock: Clock, until: Micros) -> Result<Histogram> {
+pub async fn read(part: &'static Part, clock: Clock, until: Micros) -> Result<ControlWaits> {
     let (mut fetchers, mut agents, open) = (BTreeMap::new(), Vec::new(), TaskTracker::new());
     for agent in part.agents() {
         let node = part.layout.device(part.plan.agents[agent as usize].device);
@@ -78,7 +81,7 @@ pub async fn read(part: &'static Part, clock: Clock, until: Micros) -> Result<Hi
     try_join_all(agents).await?.into_iter().collect::<io::Result<()>>()?;
     open.close();
     open.wait().await;
-    let mut waits = Histogram::default();
+    let mut waits = ControlWaits::default();
     fetchers.values().for_each(|fetcher| waits.merge(&fetcher.waits.lock()));
     Ok(waits)
 }
@@ -114,32 +117,10 @@ impl Fetcher {
         match replies {
             _ if read.at < part.plan.warmup => {}
             Ok(replies) if replies.iter().all(Result::is_ok) => {
-                self.waits.lock().add(clock.now().saturating_sub(read.at), 1);
+                let wait = clock.now().saturating_sub(read.at);
+                self.waits.lock().of_length(read.length).add(wait, 1);
             }
-            _ => self.waits.lock().add_misses(1),
+            _ => self.waits.lock().of_length(read.length).add_misses(1),
         }
-    }
-}
-
-async fn serve(connection: Connection, folder: Arc<Path>) -> io::Result<()> {
-    let Connection { mut reader, mut writer, .. } = connection;
-    loop {
-        let frame = match reader.buffered()? {
-            Some(frame) if writer.pending() < FLUSH_BYTES => frame,
-            next => {
-                writer.flush().await?;
-                if let Some(frame) = next { frame } else { reader.frame().await? }
-            }
-        };
-        let ToPeer::Request { id, operation: Operation::Read { path, offset, length, .. }, .. } =
-            decode(&frame)?.0
-        else {
-            return Err(io::ErrorKind::InvalidData.into());
-        };
-        writer.push_with(&FromPeer::Served { id }, |out| {
-            let start = out.len();
-            out.resize(start + length.min(OPERATION_BYTES) as usize, 0);
-            File::open(folder.join(path.as_str()))?.read_exact_at(&mut out[start..], offset)
-        })??;
     }
 }

@@ -13,6 +13,7 @@ mod gauges;
 mod layout;
 mod line;
 mod part;
+pub mod plain;
 mod reader;
 mod revoke;
 mod samples;
@@ -26,10 +27,10 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use countdown_check::record::Fault;
+use countdown_check::record::{ControlWaits, Fault};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Histogram, Micros, NEVER, Plan, Record, Report, SECOND};
+use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
@@ -237,7 +238,7 @@ impl Machine<'_> {
         faults.extend(record.shared_faults());
         let mut report = verdict::report_of(self.plan, record, &faults)?;
         if self.args.control || is_failed_by_timing(&report) {
-            record.control = Some(self.control(None).await?);
+            record.control = self.control(None).await?;
             report = verdict::report_of(self.plan, record, &faults)?;
         }
         verdict::publish(&report, &self.args.out)
@@ -248,20 +249,20 @@ impl Machine<'_> {
         let clock = Clock::starting_at(origin);
         clock.sleep_until(end).await;
         if self.args.control {
-            record.control = Some(self.control(Some(origin + (end + CHANGE_OVER) as i64)).await?);
+            record.control = self.control(Some(origin + (end + CHANGE_OVER) as i64)).await?;
             clock.sleep_until(end + CHANGE_OVER + self.control_length() + self.plan.give_up).await;
         }
         verdict::write_summary(&self.args.story, self.plan, record, &self.args.out)?;
         Ok(true)
     }
 
-    async fn control(&mut self, origin: Option<i64>) -> Result<Histogram> {
+    async fn control(&mut self, origin: Option<i64>) -> Result<ControlWaits> {
         eprintln!("playing the schedule against plain range servers");
         self.tell_all(&self.control_length().to_string()).await?;
         self.all_print("ready").await?;
         self.tell_all(&origin.unwrap_or(uptime_us() + LEAD_US).to_string()).await?;
         self.all_print("done").await?;
-        let mut waits = Histogram::default();
+        let mut waits = ControlWaits::default();
         self.results("control")?.iter().for_each(|part| waits.merge(part));
         Ok(waits)
     }

@@ -257,7 +257,7 @@ impl Part {
         println!("done");
         if let Some(length) = parent.next_line().await? {
             self.stop_daemons().await;
-            control::listen(self).await?;
+            let _servers = control::listen(self).await?;
             println!("ready");
             let waits =
                 control::read(self, clock(parent.next_line().await?)?, length.parse()?).await?;

@@ -110,7 +110,8 @@ impl Reader {
             let log = self.log.lock();
             last_starved(&log.reads, &log.replies)
         };
-        let planned = starved.into_iter().filter(|it| (it.cap as usize) < self.part.plan.caps.len());
+        let planned =
+            starved.into_iter().filter(|it| (it.cap as usize) < self.part.plan.caps.len());
         join_all(planned.map(|Read { cap, file, offset, length, peer, .. }| async move {
             let (at, stray) = (self.part.now(), false);
             let read = PlannedRead { at, cap, file, offset, length, peer, stray };

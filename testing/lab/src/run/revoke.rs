@@ -119,7 +119,8 @@ impl Part {
         };
         let (parent, count) =
             (self.plan.caps[cap as usize].parent, self.plan.caps[cap as usize].count);
-        self.record.lock().delegations.push(Delegation { cap, parent, count, sent });
+        let made = self.now();
+        self.record.lock().delegations.push(Delegation { cap, parent, count, sent, made });
         self.assign(&[cap], ids);
         self.revoke(job.replaces).await
     }
@@ -152,8 +153,8 @@ impl Part {
         let Ok(ids) = issued(&self.link(self.holder_of(parent)), command).await else {
             return Ok(None);
         };
-        let cap = self.extra_cap();
-        self.record.lock().delegations.push(Delegation { cap, parent: Some(parent), count, sent });
+        let (cap, parent, made) = (self.extra_cap(), Some(parent), self.now());
+        self.record.lock().delegations.push(Delegation { cap, parent, count, sent, made });
         Ok(Some(Lease { cap, id: ids[0] }))
     }
 
