@@ -68,3 +68,5 @@ run that collapsed, it then reported the whole rest of a count as lost: 14,868 u
 record alone cannot tell a slow window from a lost one, and dropping those refusals would have hidden lost
 windows. So the lab now asks again once the load is over. Being served then excuses only a leaf that had
 more than a window left and was never told "exhausted". Its refused reads still count as misses.
+Played again with the same seed and product, the run missed 90% of its reads, and no reply said "exhausted".
+Three leaves ended it refused for their window, and all three were served after the load.
