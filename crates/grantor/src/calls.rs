@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query};
@@ -9,8 +10,8 @@ use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::sleep;
 
 use crate::access::{Required, judge};
-use crate::members::Channel;
 use crate::members::protocol::{Change, Request, Response};
+use crate::members::{Channel, RETRY};
 use crate::replica::Replica;
 
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
@@ -86,7 +87,8 @@ impl Replica {
         }
     }
 
-    /// Sees a command through changes of leader. Its id makes a repeat harmless.
+    /// Sees a command through changes of leader, and through a large revocation that its result
+    /// waits for. Its id makes a repeat harmless.
     async fn command(
         &self,
         by: DeviceId,
@@ -104,7 +106,13 @@ impl Replica {
                 _ => None,
             }
         };
-        let (position, result) = self.ask_leader(execute).await;
+        let mut retry = RETRY;
+        let (position, result) = loop {
+            match self.ask_leader(execute).await {
+                (_, Err(refusal)) if refusal == unfinished() => sleep(retry.next_delay()).await,
+                executed => break executed,
+            }
+        };
         // The device's next request here must see this one.
         let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
         result

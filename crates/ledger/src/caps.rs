@@ -5,11 +5,13 @@ use std::ops::{Index, IndexMut};
 
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use crate::counts::Counts;
 use crate::devices::DeviceRef;
 use crate::ids::Scramble;
 use crate::scopes::ScopeRef;
+use crate::selection::Selection;
 use crate::table::{Found, Slot, Table};
 
 /// One capability.
@@ -42,6 +44,20 @@ pub struct Caps {
     pub by_id: imbl::OrdSet<u64>,
     /// Revoked records, next to be collected first.
     pub revoked: imbl::Vector<Slot>,
+    /// What is revoked and not yet all marked so. Stored with the sweeps that mark it.
+    #[serde(skip)]
+    pub fences: Vec<Arc<Selection>>,
+    #[serde(skip)]
+    pub derived: Derived,
+}
+
+/// Indexes that are not stored. [`Caps::derive`] works them out from the records.
+#[derive(Clone, Default, PartialEq)]
+pub struct Derived {
+    /// The records of capabilities for copying, by their holder and share.
+    pub for_mirror: imbl::OrdSet<(DeviceRef, ShareId, Slot)>,
+    /// How many of each share's are [`Cap::in_force`]. Never 0.
+    pub in_force: imbl::OrdMap<ShareId, u64>,
 }
 
 impl Caps {
@@ -53,7 +69,20 @@ impl Caps {
             by_holder: Default::default(),
             by_id: Default::default(),
             revoked: Default::default(),
+            fences: Vec::new(),
+            derived: Derived::default(),
         }
+    }
+
+    pub fn derive(&self) -> Derived {
+        let mut derived = Derived::default();
+        for (slot, cap) in self.records() {
+            derived.for_mirror.extend(cap.for_mirror.then_some((cap.holder, cap.share, slot)));
+            if cap.in_force() {
+                *derived.in_force.entry(cap.share).or_default() += 1;
+            }
+        }
+        derived
     }
 
     pub fn count(&self) -> u64 {
@@ -74,8 +103,9 @@ impl Caps {
 
     /// Adds a record. It is live, and has no units yet.
     pub fn insert(&mut self, cap: Cap) -> Slot {
-        let (parent, holder) = (cap.parent, cap.holder);
+        let Cap { parent, holder, share, for_mirror, .. } = cap;
         let slot = self.table.insert(cap);
+        self.derived.for_mirror.extend(for_mirror.then_some((holder, share, slot)));
         if let Some(parent) = parent {
             self.by_parent.insert((parent, slot));
             self[parent].children += 1;
@@ -92,6 +122,7 @@ impl Caps {
         self.count_as_collected(slot);
         let cap = self.table.remove(slot);
         self.by_holder.remove(&(cap.holder, slot));
+        self.derived.for_mirror.remove(&(cap.holder, cap.share, slot));
         if let Some(parent) = cap.parent {
             self.by_parent.remove(&(parent, slot));
             self[parent].children -= 1;
@@ -146,25 +177,36 @@ impl Caps {
 
     /// `top` and the descendants reached through those that `enter` accepts, parents first.
     pub fn subtree(&self, top: Slot, enter: impl Fn(&Cap) -> bool) -> Vec<Slot> {
-        let mut found = vec![top];
+        self.search([top].into_iter(), |_| true, enter, usize::MAX).expect("there is no limit")
+    }
+
+    /// The same for each of `tops` that `start` accepts, unless that means looking at more than `most`.
+    pub fn search(
+        &self,
+        tops: impl Iterator<Item = Slot>,
+        start: impl Fn(Slot) -> bool,
+        enter: impl Fn(&Cap) -> bool,
+        mut most: usize,
+    ) -> Option<Vec<Slot>> {
+        let mut found = Vec::new();
+        for top in tops {
+            most = most.checked_sub(1)?;
+            found.extend(start(top).then_some(top));
+        }
         let mut visited = 0;
         while let Some(&parent) = found.get(visited) {
+            most = most.checked_sub(self[parent].children as usize)?;
             if self[parent].children > 0 {
                 found.extend(self.children(parent, 0).filter(|child| enter(&self[*child])));
             }
             visited += 1;
         }
-        found
+        Some(found)
     }
 
     /// The counts that a leaf draws on: its own, and its ancestors' up to the first that is not pooled.
     pub fn drawn_on(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
         successors(Some(leaf), |slot| self[*slot].parent.filter(|_| self[*slot].pooled))
-    }
-
-    /// `count`, and the descendants that have units out which they drew on it.
-    pub fn pool(&self, count: Slot) -> Vec<Slot> {
-        self.subtree(count, |cap| cap.pooled && cap.units().outstanding > 0)
     }
 
     /// Whether a count that the leaf draws on has nothing free and nothing outstanding.

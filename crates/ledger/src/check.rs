@@ -53,6 +53,7 @@ impl Ledger {
             let current = device.latest_run == Some(self.runs.serial(slot)) && !device.removed;
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
+        ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         self.check_scopes()
@@ -92,7 +93,8 @@ impl Ledger {
         let sum = free + delegated + outstanding + served + forfeited + returned;
         ensure!(granted == sum, "its units do not add up to its count");
         ensure!(if cap.is_revoked() { free == 0 } else { returned == 0 }, "units are misplaced");
-        ensure!(cap.is_revoked() || !self.devices[cap.holder].removed, "its holder was removed");
+        let is_removed = self.devices[cap.holder].removed;
+        ensure!(!is_removed || self.caps.is_revoked(slot), "its holder was removed");
 
         let mut subtree = Subtree {
             live: u64::from(!cap.is_revoked()),
@@ -143,7 +145,8 @@ impl Ledger {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
             ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
             let mut enrolled = credit::within(&self.credits.enrolled, cap.share, credit.epoch);
-            let is_own = credit.epoch == self.epoch() && !cap.is_revoked();
+            let is_spare = credit.units > 0 && self.caps.is_revoked(slot);
+            let is_own = credit.epoch == self.epoch() && !cap.is_revoked() && !is_spare;
             let may_be_claimed = credit.epoch < self.epoch() && enrolled.next().is_some();
             ensure!(is_own || may_be_claimed, "its credit is stranded");
             window += credit.units;

@@ -8,6 +8,7 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::devices::DeviceRef;
 use crate::steps::{Effects, Refused, Request};
+use crate::sweep::unfinished;
 
 /// The command being applied: who asked, when, and what it has caused.
 pub struct Call<'a> {
@@ -48,25 +49,33 @@ impl Ledger {
             return Ok(Done::Joined(self.devices[device].name.clone()));
         };
         if let Some(result) = self.requests.recall(device, request) {
-            return result;
+            return if self.owes_answer(device, request) { Err(unfinished()) } else { result };
         }
         // Not remembered: a removal is for good, so a repeat is refused as well.
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
             return Err(Refusal::Removed);
         }
-        let mut call = call(device, effects);
+        if self.has_too_many_sweeps(device, command) {
+            return Err(unfinished());
+        }
+        let (mut call, sweeps) = (call(device, effects), self.sweeps());
         let result = self.dispatch(&mut call, command);
         self.scopes.trim();
         if result.is_ok() || self.replays_format3() {
             self.requests.remember(device, request, position, result.clone());
         }
-        result
+        match result {
+            Ok(done) if self.sweeps() > sweeps => self.answer_when_known(request, done),
+            Err(refusal) if self.may_lift(request, command, &refusal) => Err(unfinished()),
+            result => result,
+        }
     }
 
     /// Keeps a refusal in the leader's words, so that this build's own play no part in the state.
     pub(crate) fn remember_refusal(&mut self, refused: &Refused) {
         let Refused { position, by, id, ref refusal } = *refused;
-        if let Some(device) = self.first_sent_by(by, id) {
+        // No sender is told that its command is unfinished. The command is tried again.
+        if let Some(device) = self.first_sent_by(by, id).filter(|_| *refusal != unfinished()) {
             self.requests.remember(device, id, position, Err(refusal.clone()));
         }
     }

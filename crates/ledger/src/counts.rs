@@ -93,6 +93,7 @@ impl Counts {
 }
 
 impl Cap {
+    /// Whether the record is marked so. [`Caps::is_revoked`] also knows of those that soon will be.
     pub fn is_revoked(&self) -> bool {
         self.counts.revoked
     }
@@ -128,6 +129,16 @@ impl Cap {
 
 /// Counts.
 impl Caps {
+    /// Whether a revocation has reached the capability, even if its record is not yet marked.
+    pub fn is_revoked(&self, slot: Slot) -> bool {
+        self[slot].counts.revoked || self.is_fenced(slot)
+    }
+
+    #[inline]
+    fn is_fenced(&self, slot: Slot) -> bool {
+        self.fences.iter().any(|fence| fence.covers(self, slot))
+    }
+
     /// Counts a record that was just inserted as live. It has no unit until [`Self::add_units`].
     pub fn count_as_live(&mut self, slot: Slot) {
         self.change_lineage(Some(slot), |counts, _| counts.subtree.live += 1);
@@ -137,7 +148,7 @@ impl Caps {
     /// pooled, which makes its count only a ceiling.
     pub fn add_units(&mut self, slot: Slot, units: u64) {
         let mut units = units.min(COUNT - self[slot].counts.units.granted);
-        if self[slot].counts.revoked {
+        if self.is_revoked(slot) {
             return;
         }
         if let Some(parent) = self.reserves_from(slot) {
@@ -156,7 +167,8 @@ impl Caps {
             return Vec::new();
         };
         // Children come first, so that free units climb the whole way in one pass.
-        let mut live = self.subtree(top, |cap| !cap.counts.revoked);
+        let mut live =
+            if before.live == 1 { vec![top] } else { self.subtree(top, |cap| !cap.counts.revoked) };
         live.reverse();
         for &slot in &live {
             let counts = &mut self[slot].counts;
@@ -282,12 +294,12 @@ impl Caps {
     }
 
     /// Puts as many of `units` into the window as it and every count that the leaf draws on allow.
-    /// A revoked leaf has none free.
+    /// A revoked leaf has none free, or is behind a fence.
     fn draw(&mut self, leaf: Slot, units: u64) -> u64 {
         let room = WINDOW - self[leaf].counts.window;
         let frees = self.drawn_on(leaf).map(|slot| self[slot].counts.units.free);
         let units = frees.fold(units.min(room), u64::min);
-        if units == 0 {
+        if units == 0 || self.is_fenced(leaf) {
             return 0;
         }
         self[leaf].counts.window += units;

@@ -9,6 +9,7 @@ use crate::Ledger;
 pub struct Added {
     /// Whether the rules of format 4 are in force.
     in_force: bool,
+    pub sweeps: crate::sweep::Sweeps,
 }
 
 impl Ledger {

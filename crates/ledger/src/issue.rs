@@ -1,6 +1,6 @@
 //! Making capabilities and adding to their counts: grant, delegate, top-up and renew.
 
-use countdown_model::command::{Done, Issue};
+use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
@@ -147,16 +147,32 @@ impl Ledger {
         let slot = self.renewable(call.by, id)?;
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
         self.return_credit_under(slot, call.effects);
+        self.require_room_to_renew(slot)?;
+        let selection = self.selection(vec![slot]);
+        self.cancel_renewals(&selection);
+        if !self.fits_one_entry(&selection) {
+            // The sweep issues the new capability, and puts its id here.
+            let receipt = self.revoke_by_sweep(call, selection, Some(slot));
+            return Ok(Done::Renewed { cap: id, receipt });
+        }
+        let receipt = self.receipt(&self.busy_leaves_under(slot));
+        let (revoked, reads) = self.revoke_subtree(call, slot);
+        let cap = self.issue_again(call, slot, reads);
+        Ok(Done::Renewed { cap, receipt: Receipt { revoked, ..receipt } })
+    }
+
+    pub(crate) fn require_room_to_renew(&self, slot: Slot) -> Result<(), Refusal> {
+        let subtree = self.caps[slot].subtree();
+        self.caps[slot].parent.map_or(Ok(()), |parent| {
+            self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())
+        })
+    }
+
+    /// Issues a capability like one that has just been revoked.
+    pub(crate) fn issue_again(&mut self, call: &Call, slot: Slot, reads: u64) -> CapId {
         let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
             self.caps[slot];
-        let (subtree, before) = (self.caps[slot].subtree(), self.caps[slot].units());
         let published_unix_ms = self.caps[slot].published_unix_ms;
-        if let Some(parent) = parent {
-            self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())?;
-        }
-        let mut receipt = self.receipt(&[slot]);
-        receipt.revoked = self.revoke_subtree(call, slot);
-        let reads = self.caps[slot].units().returned - before.returned;
         let model = Cap {
             parent,
             share,
@@ -168,8 +184,7 @@ impl Ledger {
             leaves,
             ..Cap::default()
         };
-        let cap = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
-        Ok(Done::Renewed { cap, receipt })
+        self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0]
     }
 
     /// Makes a copy of `model` for each holder. Everything has been checked.
@@ -182,7 +197,7 @@ impl Ledger {
         holders: &[DeviceRef],
     ) -> Vec<CapId> {
         let count = holders.len() as u64;
-        self.owned_mut(model.share).capabilities += count;
+        self.charge_capabilities(model.share, count);
         let mut ids = Vec::with_capacity(holders.len());
         for &holder in holders {
             let audit_row = self.audit.next_row();
@@ -210,10 +225,10 @@ impl Ledger {
     }
 
     /// The record of `id`, if `allowed` accepts it and it is not revoked.
-    fn live(&self, id: CapId, allowed: impl Fn(Slot) -> bool) -> Result<Slot, Refusal> {
+    pub(crate) fn live(&self, id: CapId, allowed: impl Fn(Slot) -> bool) -> Result<Slot, Refusal> {
         match self.caps.slot(id)? {
             slot if !allowed(slot) => Err(Refusal::NotYours),
-            slot if self.caps[slot].is_revoked() => Err(Refusal::Revoked),
+            slot if self.caps.is_revoked(slot) => Err(Refusal::Revoked),
             slot => Ok(slot),
         }
     }

@@ -26,6 +26,7 @@ mod lookalikes;
 mod owners;
 mod query;
 mod quotas;
+mod receipt;
 mod removal;
 mod requests;
 mod revoke;
@@ -33,10 +34,12 @@ mod routes;
 mod runs;
 mod scopes;
 mod screening;
+mod selection;
 mod shares;
 mod snapshot;
 mod stand_ins;
 mod steps;
+mod sweep;
 mod table;
 
 use countdown_model::{DeviceId, GroupId, Name};
@@ -45,6 +48,9 @@ use serde::{Deserialize, Serialize};
 pub use allocator::Allocator;
 pub use routes::RouteTable;
 pub use steps::{Request, Steps};
+pub use sweep::unfinished;
+#[cfg(debug_assertions)]
+pub use table::records_touched;
 
 /// The whole replicated state. A clone shares its pages with the original until either changes
 /// them, so a snapshot can be written from a clone while the original carries on.

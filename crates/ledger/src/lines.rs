@@ -95,7 +95,7 @@ impl Ledger {
         if cap.is_revoked() && settlement.total() > 0 {
             let ended = self.caps.lineage(leaf).filter(|slot| !self.caps[*slot].in_force());
             let (ended, share) = (ended.count() as u64, cap.share);
-            self.owned_mut(share).capabilities -= ended;
+            self.discharge_capabilities(share, ended);
         }
     }
 

@@ -11,7 +11,6 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::table::Slot;
 
 impl Ledger {
     /// Safe to repeat. What a former owner granted stays, as does an appointment that it has.
@@ -84,12 +83,11 @@ impl Ledger {
         passed
     }
 
-    /// Ends every appointment to `share`, and returns its grants for the caller to revoke.
-    pub(crate) fn close_share(&mut self, call: &mut Call, share: ShareId) -> Vec<Slot> {
+    /// Ends every appointment to `share`. The caller must revoke its grants.
+    pub(crate) fn close_share(&mut self, call: &mut Call, share: ShareId) {
         for peer in self.shares[share].appointments.keys().copied().collect::<Vec<_>>() {
             self.end_appointment(call, share, peer);
         }
-        self.shares.grants_of(share).collect()
     }
 
     /// For a restored ledger. The device keeps the shares that it publishes, as it has their files.

@@ -29,12 +29,12 @@ impl Ledger {
             Query::Resolve(prefix) => Answer::Resolved(self.resolve(by, prefix)?),
             Query::Capability(id) => {
                 let slot = self.visible(by, *id)?;
-                let held_by = self.receipt(&[slot]).held_by;
+                let held_by = self.receipt(&self.busy_leaves_under(slot)).held_by;
                 Answer::Capability(Box::new(CapView { held_by, ..self.cap_view(slot) }))
             }
             Query::Holdings { cursor } => {
                 let live =
-                    self.caps.held_by(by, from(cursor)).filter(|s| !self.caps[*s].is_revoked());
+                    self.caps.held_by(by, from(cursor)).filter(|s| !self.caps.is_revoked(*s));
                 Answer::Capabilities(page(live.map(|slot| (slot.into(), self.cap_view(slot)))))
             }
             Query::Tree { cap, cursor } => {
@@ -158,7 +158,7 @@ impl Ledger {
 
     fn cap_view(&self, slot: Slot) -> CapView {
         let cap = &self.caps[slot];
-        let state = if cap.is_revoked() {
+        let state = if self.caps.is_revoked(slot) {
             CapState::Revoked
         } else if self.caps.is_exhausted(slot) {
             CapState::Exhausted

@@ -36,6 +36,23 @@ impl Ledger {
         &mut self.devices.owned[self.shares[share].publisher]
     }
 
+    /// That many capabilities of `share` have come into force.
+    pub(crate) fn charge_capabilities(&mut self, share: ShareId, count: u64) {
+        self.owned_mut(share).capabilities += count;
+        *self.caps.derived.in_force.entry(share).or_default() += count;
+    }
+
+    pub(crate) fn discharge_capabilities(&mut self, share: ShareId, count: u64) {
+        self.owned_mut(share).capabilities -= count;
+        let in_force = &mut self.caps.derived.in_force;
+        if let Some(left) = in_force.get_mut(&share) {
+            *left -= count;
+            if *left == 0 {
+                in_force.remove(&share);
+            }
+        }
+    }
+
     pub(crate) fn require_room_for_share(&self, by: DeviceRef) -> Result<(), Refusal> {
         let shares = self.devices.owned[by].shares + 1;
         within(shares, SHARES_OWNED, || {
@@ -48,9 +65,7 @@ impl Ledger {
     /// Charges `share` to `to` in place of its publisher, if `to` has room for it.
     pub(crate) fn move_charges(&mut self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
         self.require_room_for_share(to)?;
-        let grants = self.shares.grants_of(share).filter(|grant| self.caps[*grant].in_force());
-        let caps =
-            grants.map(|grant| self.caps.subtree(grant, Cap::in_force).len() as u64).sum::<u64>();
+        let caps = self.caps.derived.in_force.get(&share).copied().unwrap_or(0);
         let bytes = appointed_bytes(&self.shares[share]);
         let mut owned = self.devices.owned[to];
         owned.shares += 1;

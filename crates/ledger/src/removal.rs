@@ -1,5 +1,7 @@
 //! Removing a device, which ends all access that it had or alone answered for.
 
+use std::collections::BTreeSet;
+
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
@@ -9,6 +11,7 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::selection::Selection;
 use crate::table::Slot;
 
 impl Ledger {
@@ -59,13 +62,16 @@ impl Ledger {
         device: DeviceRef,
         shares: &[ShareId],
     ) -> Receipt {
-        let mut caps: Vec<Slot> =
-            shares.iter().flat_map(|share| self.close_share(call, *share)).collect();
-        let unsettled = caps.iter().filter(|grant| self.caps[**grant].subtree().outstanding > 0);
-        let unsettled: Vec<_> = unsettled.map(|grant| self.caps.id(*grant)).collect();
+        shares.iter().for_each(|share| self.close_share(call, *share));
+        let mut selection = Selection { shares: shares.to_vec(), ..self.selection(Vec::new()) };
+        selection.shares.sort_unstable();
+        let busy = self.busy_leaves_of(&selection).into_iter();
+        let grants = busy.map(|leaf| self.caps.lineage(leaf).last().unwrap_or(leaf));
+        let unsettled: BTreeSet<_> = grants.map(|grant| (self.caps[grant].share, grant)).collect();
+        let unsettled: Vec<_> = unsettled.iter().map(|(_, grant)| self.caps.id(*grant)).collect();
         self.devices[device].closed_grants.extend(unsettled);
-        caps.extend(self.caps.held_by(device, 0));
-        let revoked = self.revoke_all(call, caps).revoked;
+        selection.holder = Some(device);
+        let revoked = self.revoke_selected(call, selection).revoked;
         Receipt { revoked, ..self.outstanding_for(device, |_| true) }
     }
 
@@ -76,10 +82,12 @@ impl Ledger {
         is_visible: impl Fn(Slot) -> bool,
     ) -> Receipt {
         let closed = self.devices[device].closed_grants.iter();
-        let all =
-            self.caps.held_by(device, 0).chain(closed.filter_map(|id| self.caps.slot(*id).ok()));
-        let revoked = all.filter(|slot| self.caps[*slot].is_revoked() && is_visible(*slot));
-        self.receipt(&self.topmost(revoked.collect()))
+        let closed = closed.filter_map(|id| self.caps.slot(*id).ok()).collect();
+        let all = Selection { holder: Some(device), ..self.selection(closed) };
+        let candidates = self.candidates(&all, Default::default()).map(|(_, slot)| slot);
+        let is_chosen =
+            |slot| all.names(&self.caps, slot) && self.caps.is_revoked(slot) && is_visible(slot);
+        self.receipt(&self.busy_leaves(candidates, is_chosen))
     }
 
     /// An administrator other than `leaving`: `preferred`, or else the one that joined first.

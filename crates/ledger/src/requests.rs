@@ -55,6 +55,14 @@ impl Requests {
             self.forgotten.insert(key.0, position);
         }
     }
+
+    /// Changes a result, unless it is forgotten.
+    pub fn replace(&mut self, by: DeviceRef, nonce: u64, result: Result<Done, Refusal>) {
+        if let Some(known) = self.results.get_mut(&(by, nonce)) {
+            self.bytes = self.bytes + cost(&result) - cost(known);
+            *known = result;
+        }
+    }
 }
 
 fn cost(result: &Result<Done, Refusal>) -> usize {

@@ -1,17 +1,14 @@
-//! Revocation, its receipt, and the collection of revoked records.
+//! Revocation, and the collection of revoked records.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-
-use countdown_model::command::{Done, Holding, Receipt};
-use countdown_model::limits::PAGE_ROWS;
+use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Name, Refusal};
 
 use crate::Ledger;
+use crate::caps::Cap;
 use crate::command::Call;
-use crate::credit;
 use crate::devices::DeviceRef;
+use crate::selection::{Authority, Selection, Source};
 use crate::steps::Effects;
 use crate::table::{Found, Slot};
 
@@ -39,9 +36,10 @@ impl Ledger {
                 self.end_appointment(call, share, holder);
             }
         }
-        let held = self.caps.held_by(holder, 0);
-        let caps = held.filter(|slot| self.may_revoke(call.by, *slot)).collect();
-        Ok(Done::Revoked(self.revoke_all(call, caps)))
+        let owned = self.shares.owned_by(call.by, 0).collect();
+        let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
+        let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };
+        Ok(Done::Revoked(self.revoke_selected(call, selection)))
     }
 
     /// Whether `by` holds the capability or an ancestor, owns the share or is an administrator.
@@ -57,78 +55,113 @@ impl Ledger {
 
     /// Revokes each of `caps` that is still live, with all that is derived from it.
     pub(crate) fn revoke_all(&mut self, call: &mut Call, caps: Vec<Slot>) -> Receipt {
-        let tops = self.topmost(caps);
-        let revoked = tops.iter().map(|top| self.revoke_subtree(call, *top)).sum();
-        Receipt { revoked, ..self.receipt(&tops) }
+        self.revoke_selected(call, self.selection(caps))
     }
 
-    /// Returns how many capabilities it revoked.
-    pub(crate) fn revoke_subtree(&mut self, call: &mut Call, top: Slot) -> u64 {
-        if self.caps[top].is_revoked() {
-            return 0;
+    pub(crate) fn selection(&self, mut listed: Vec<Slot>) -> Selection {
+        listed.sort_unstable();
+        listed.dedup();
+        Selection { before_row: self.audit.next_row(), listed, ..Selection::default() }
+    }
+
+    /// Every revocation comes through here. One that is too large for an entry starts a sweep.
+    pub(crate) fn revoke_selected(&mut self, call: &mut Call, selection: Selection) -> Receipt {
+        self.cancel_renewals(&selection);
+        if !self.fits_one_entry(&selection) {
+            return self.revoke_by_sweep(call, selection, None);
+        }
+        let candidates = self.candidates(&selection, Default::default());
+        let tops = candidates.filter(|(source, slot)| selection.is_top(&self.caps, *source, *slot));
+        let mut tops: Vec<_> = tops.map(|(_, slot)| slot).collect();
+        tops.sort_unstable();
+        let revoked = tops.iter().map(|top| self.revoke_subtree(call, *top).0).sum();
+        Receipt { revoked, ..self.receipt(&self.busy_leaves_of(&selection)) }
+    }
+
+    pub(crate) fn fits_one_entry(&self, selection: &Selection) -> bool {
+        let slots = self.candidates(selection, Default::default()).map(|(_, slot)| slot);
+        let is_live = |cap: &Cap| !cap.is_revoked();
+        let start = |slot| selection.names(&self.caps, slot) && !self.caps.is_revoked(slot);
+        self.caps.search(slots, start, is_live, self.slice()).is_some()
+    }
+
+    /// Does at once all that the promises and the receipt need, and leaves the rest to a sweep.
+    pub(crate) fn revoke_by_sweep(
+        &mut self,
+        call: &mut Call,
+        selection: Selection,
+        renews: Option<Slot>,
+    ) -> Receipt {
+        let leaves = self.busy_leaves_of(&selection);
+        leaves.iter().for_each(|leaf| self.return_credit(*leaf, call.effects));
+        call.effects.revoked.extend(leaves.iter().filter(|leaf| !self.caps.is_revoked(**leaf)));
+        Receipt { revoked: self.start_sweep(call, selection, renews), ..self.receipt(&leaves) }
+    }
+
+    /// Returns what [`Self::mark_revoked`] does.
+    pub(crate) fn revoke_subtree(&mut self, call: &mut Call, top: Slot) -> (u64, u64) {
+        if self.caps.is_revoked(top) {
+            return (0, 0);
         }
         self.return_credit_under(top, call.effects);
         let outstanding = self.caps[top].subtree().outstanding;
         self.record(self.row_about(call, AuditAction::Revoked, top, outstanding));
+        self.mark_revoked(call, top)
+    }
+
+    /// Returns how many records it marked, and how many free units left `top`.
+    pub(crate) fn mark_revoked(&mut self, call: &mut Call, top: Slot) -> (u64, u64) {
+        let returned = self.caps[top].units().returned;
         let revoked = self.caps.revoke_tree(top);
         for &slot in &revoked {
-            // Credit of no units is not outstanding, so the search above passed it by.
+            // Credit of no units is not outstanding, so no search for busy leaves has found it.
             self.return_credit(slot, call.effects);
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());
             self.caps.revoked.push_back(slot);
-            self.owned_mut(share).capabilities -= u64::from(!in_force);
+            self.discharge_capabilities(share, u64::from(!in_force));
         }
         call.effects.freed.push(top);
         call.effects.revoked.extend(&revoked);
-        revoked.len() as u64
+        (revoked.len() as u64, self.caps[top].units().returned - returned)
     }
 
     /// The leader that logs a revocation advances no more under it, so its credit leaks nothing.
     pub(crate) fn return_credit_under(&mut self, top: Slot, effects: &mut Effects) {
-        for leaf in self.caps.subtree(top, |cap| cap.subtree().outstanding > 0) {
+        for leaf in [top].into_iter().chain(self.busy_leaves_under(top)) {
             self.return_credit(leaf, effects);
         }
     }
 
-    /// Those of `caps` that are not derived from another of them, once each.
-    pub(crate) fn topmost(&self, caps: Vec<Slot>) -> Vec<Slot> {
-        let all: BTreeSet<Slot> = caps.into_iter().collect();
-        let is_top = |slot: &Slot| !self.caps.lineage(*slot).skip(1).any(|up| all.contains(&up));
-        all.iter().copied().filter(is_top).collect()
+    /// All that `selection` may name, from `first` on.
+    pub(crate) fn candidates(
+        &self,
+        selection: &Selection,
+        first: (Source, Slot),
+    ) -> impl Iterator<Item = (Source, Slot)> {
+        // The slot at which a source begins, unless it is wholly behind.
+        let from = move |source| match first {
+            (current, slot) if current == source => Some(slot),
+            (current, _) => (current < source).then_some(0),
+        };
+        let listed = from(Source::Listed).into_iter().flat_map(|first| {
+            let rest = &selection.listed[selection.listed.partition_point(|slot| *slot < first)..];
+            rest.iter().map(|slot| (Source::Listed, *slot))
+        });
+        let held = selection.holder.zip(from(Source::Holder)).into_iter();
+        let held = held.flat_map(|(holder, first)| self.caps.held_by(holder, first));
+        let done = selection.shares.partition_point(|share| Source::Share(*share) < first.0);
+        let granted = selection.shares[done..].iter().flat_map(move |&share| {
+            let first = from(Source::Share(share)).unwrap_or_default();
+            self.shares.grants_of(share, first).map(move |slot| (Source::Share(share), slot))
+        });
+        listed.chain(held.map(|slot| (Source::Holder, slot))).chain(granted)
     }
 
-    /// What is out on peers under `tops`, none of which may be derived from another.
-    pub(crate) fn receipt(&self, tops: &[Slot]) -> Receipt {
-        let (mut held, mut orphaned) = (BTreeMap::<DeviceRef, u64>::new(), BTreeMap::new());
-        for &top in tops.iter().filter(|top| self.caps[**top].subtree().outstanding > 0) {
-            for leaf in self.caps.subtree(top, |cap| cap.subtree().outstanding > 0) {
-                let cap = &self.caps[leaf];
-                for line in cap.lines() {
-                    *held.entry(self.runs[line.run].device).or_default() += line.totals.held();
-                }
-                if let Some(credit) = cap.credit().filter(|credit| credit.epoch < self.epoch()) {
-                    *orphaned.entry((cap.share, credit.epoch)).or_default() += credit.units;
-                }
-            }
-        }
-        // Any run that has yet to make its claims may have any of an earlier leader's credit.
-        for ((share, epoch), units) in
-            orphaned.into_iter().filter(|(_, units): &(_, u64)| *units > 0)
-        {
-            for run in credit::within(&self.credits.enrolled, share, epoch) {
-                *held.entry(self.runs[run].device).or_default() += units;
-            }
-        }
-        let outstanding = tops.iter().map(|top| self.caps[*top].subtree().outstanding).sum();
-        let mut held: Vec<_> = held.into_iter().collect();
-        held.sort_by_key(|(_, units)| Reverse(*units));
-        let held_by = held.into_iter().take(PAGE_ROWS).map(|(peer, units)| {
-            let peer = &self.devices[peer];
-            Holding { peer: peer.name.clone(), device: peer.key, units }
-        });
-        Receipt { revoked: 0, outstanding, held_by: held_by.collect() }
+    pub(crate) fn busy_leaves_of(&self, selection: &Selection) -> Vec<Slot> {
+        let slots = self.candidates(selection, Default::default()).map(|(_, slot)| slot);
+        self.busy_leaves(slots, |slot| selection.names(&self.caps, slot))
     }
 
     /// Forgets old revoked records, in step with `issued` new ones. Only issuing makes the ledger

@@ -97,9 +97,9 @@ impl Shares {
         self.by_owner.range((device, first)..=(device, ShareId::MAX)).map(|(_, share)| *share)
     }
 
-    /// The share's capabilities that have no parent, live or revoked.
-    pub fn grants_of(&self, share: ShareId) -> impl Iterator<Item = Slot> {
-        self.grants.range((share, 0)..=(share, Slot::MAX)).map(|(_, slot)| *slot)
+    /// The share's capabilities that have no parent, live or revoked, in slots from `first` on.
+    pub fn grants_of(&self, share: ShareId, first: Slot) -> impl Iterator<Item = Slot> {
+        self.grants.range((share, first)..=(share, Slot::MAX)).map(|(_, slot)| *slot)
     }
 
     /// Says whether that changed anything.
@@ -256,8 +256,8 @@ impl Ledger {
         share: ShareId,
         peer: DeviceRef,
     ) -> impl Iterator<Item = Slot> {
-        let held = self.caps.held_by(peer, 0);
-        held.filter(move |cap| self.caps[*cap].for_mirror && self.caps[*cap].share == share)
+        let held = self.caps.derived.for_mirror.range((peer, share, 0)..=(peer, share, Slot::MAX));
+        held.map(|(.., slot)| *slot)
     }
 
     pub(crate) fn end_appointment(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {

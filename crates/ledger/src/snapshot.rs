@@ -62,6 +62,8 @@ impl Ledger {
         }
         let mut ledger: Self = envelope.decode()?;
         ledger.index_names();
+        ledger.raise_fences();
+        ledger.caps.derived = ledger.caps.derive();
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
     }

@@ -88,6 +88,8 @@ pub enum Step {
     },
     /// Follows its command, or stands alone if the leader would not log that.
     Refused(Box<Refused>),
+    /// The next slice of a large revocation.
+    Sweep,
 }
 
 /// What steps have done that the leader must follow up.
@@ -97,6 +99,8 @@ pub struct Effects {
     /// Capabilities that have more free units, or more room in their window.
     pub freed: Vec<Slot>,
     pub revoked: Vec<Slot>,
+    /// A fence went up, so leaves that have no units out were revoked without being listed.
+    pub fenced: bool,
     /// Runs that must stop.
     pub superseded: Vec<RunId>,
     /// Runs that may no longer serve a share.
@@ -180,6 +184,7 @@ impl Ledger {
             Step::Unenrol { run } if self.runs.get(run).is_some() && !self.owes_claims(run) => {
                 self.unenrol(run, false, effects);
             }
+            Step::Sweep => self.sweep(effects),
             Step::Batch { .. } | Step::Enrol { .. } | Step::Unenrol { .. } => {}
         }
     }

@@ -15,6 +15,21 @@ const LAST_GENERATION: u32 = (1 << (SERIAL_BITS - SLOT_BITS)) - 1;
 /// A place in a [`Table`]. Used again once its record is removed.
 pub type Slot = u32;
 
+#[cfg(debug_assertions)]
+thread_local!(static TOUCHED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+
+/// How often this thread has looked up a record, so that tests can bound work without a clock.
+#[cfg(debug_assertions)]
+pub fn records_touched() -> u64 {
+    TOUCHED.get()
+}
+
+#[inline(always)]
+fn touch() {
+    #[cfg(debug_assertions)]
+    TOUCHED.set(TOUCHED.get() + 1);
+}
+
 /// An array that only grows.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paged<T>(Vec<Arc<Vec<T>>>);
@@ -62,11 +77,12 @@ impl<T: Clone> Paged<T> {
     }
 
     pub fn get(&self, index: u32) -> Option<&T> {
+        touch();
         self.0.get(index as usize / PAGE)?.get(index as usize % PAGE)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
-        (0..).zip(self.0.iter().flat_map(|page| page.iter()))
+        (0..).zip(self.0.iter().flat_map(|page| page.iter()).inspect(|_| touch()))
     }
 }
 
@@ -150,6 +166,7 @@ impl<T> Index<u32> for Paged<T> {
     type Output = T;
 
     fn index(&self, index: u32) -> &T {
+        touch();
         &self.0[index as usize / PAGE][index as usize % PAGE]
     }
 }
@@ -157,6 +174,7 @@ impl<T> Index<u32> for Paged<T> {
 impl<T: Clone> IndexMut<u32> for Paged<T> {
     #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
+        touch();
         let page = &mut self.0[index as usize / PAGE];
         if !page.is_unique() {
             unshare(page);

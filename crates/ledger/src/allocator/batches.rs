@@ -141,7 +141,7 @@ impl Allocator {
         let line = LineKey { leaf, run: reporter.run, id: report.line };
         let appointed = self.is_appointed(reporter, self.ledger.caps[leaf].share);
         let (record, mut terms) = (&self.ledger.caps[leaf], None);
-        let revoked = record.is_revoked();
+        let revoked = self.ledger.caps.is_revoked(leaf);
         if appointed && let Some(reader) = &report.reader {
             if **reader != self.ledger.devices[record.holder].key {
                 return self.hold(reporter, bare(Verdict::NotYours));

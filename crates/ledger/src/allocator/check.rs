@@ -27,14 +27,17 @@ impl Allocator {
         let (ledger, line) = (&self.ledger, wish.line);
         let cap = ledger.caps.get(line.leaf).ok_or("it outlived its leaf")?;
         ensure!(ledger.runs.find(wish.run) == Found::At(line.run), "it outlived its run");
-        ensure!(ledger.may_serve(line.run, cap.share) && !cap.is_revoked(), "it waits in vain");
+        ensure!(
+            ledger.may_serve(line.run, cap.share) && !ledger.caps.is_revoked(line.leaf),
+            "it waits in vain"
+        );
         ensure!(wish.need > ledger.line_totals(line, wish.reported).granted, "it needs nothing");
         let credit = |leaf| ledger.own_credit(leaf).unwrap_or(0);
         if let Some(count) = *on {
             let units = ledger.caps[count].units();
             ensure!(units.free == 0, "it waits beside free units");
             ensure!(units.outstanding > 0, "it waits although its count is exhausted");
-            let mut pool = ledger.caps.pool(count).into_iter();
+            let mut pool = ledger.pool(count).into_iter();
             ensure!(pool.all(|leaf| credit(leaf) == 0), "it waits beside credit");
         } else {
             let holds = cap.lines().iter().any(|open| open.run == line.run);

@@ -166,7 +166,7 @@ impl Allocator {
         let (caps, leaf) = (&self.ledger.caps, wish.line.leaf);
         let dry = caps.drawn_on(leaf).find(|count| caps[*count].units().free == 0);
         let leaves = match dry {
-            Some(count) if self.parking.first_for(count).is_none() => caps.pool(count),
+            Some(count) if self.parking.first_for(count).is_none() => self.ledger.pool(count),
             None if self.parking.of(leaf).iter().all(|parked| parked.on.is_some()) => vec![leaf],
             _ => Vec::new(),
         };
@@ -182,7 +182,7 @@ impl Allocator {
     fn recall(&mut self, leaf: Slot) {
         let (cap, id) = (&self.ledger.caps[leaf], self.ledger.caps.id(leaf));
         // A revoked leaf's lines have already been told to give everything back.
-        for open in cap.lines().iter().filter(|_| !cap.is_revoked()) {
+        for open in cap.lines().iter().filter(|_| !self.ledger.caps.is_revoked(leaf)) {
             let line = LineKey { leaf, run: open.run, id: open.id };
             if self.parking.wish(line).is_none() {
                 let verdict = Verdict::Recall;

@@ -35,6 +35,8 @@ pub struct Allocator {
     parking: Parking,
     /// What has yet to be followed up.
     effects: Effects,
+    /// The entry that holds the latest slice of a sweep, until that commits.
+    slice_in: Option<u64>,
 }
 
 /// Shows all but the ledger.
@@ -48,13 +50,16 @@ impl Allocator {
     /// Takes office with the ledger as [`Ledger::begin_epoch`] left it, once that is committed.
     pub fn new(ledger: Ledger) -> Self {
         let key = ledger.credits.key.expect("an epoch has begun");
-        Self {
+        let mut allocator = Self {
             outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
             dispenser: Dispenser::new(key),
             parking: Parking::default(),
             effects: Effects::default(),
+            slice_in: None,
             ledger,
-        }
+        };
+        allocator.sweep(&mut Vec::new());
+        allocator
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -113,7 +118,10 @@ impl Allocator {
 
     /// The oldest entry that was taken has committed, and [was next](Ledger::is_next).
     pub fn on_commit(&mut self, out: &mut Out) {
-        self.dispenser.on_commit(self.outbox.on_commit(out));
+        let serial = self.outbox.on_commit(out);
+        self.dispenser.on_commit(serial);
+        self.slice_in.take_if(|entry| *entry <= serial);
+        self.sweep(out);
     }
 
     /// Roughly how much waits for a commit. The caller bounds it, by taking no more requests.
@@ -135,6 +143,15 @@ impl Allocator {
     fn log(&mut self, step: &Step) {
         self.outbox.push(step);
         self.ledger.apply(step, &mut self.effects);
+    }
+
+    /// Logs one slice for each commit, so that all else gets its turn in between.
+    fn sweep(&mut self, out: &mut Out) {
+        if self.slice_in.is_none() && self.ledger.sweeps() > 0 {
+            self.log(&Step::Sweep);
+            self.slice_in = Some(self.outbox.serial());
+            self.follow_up(out);
+        }
     }
 
     fn return_credit(&mut self, leaf: Slot) {
@@ -159,13 +176,19 @@ impl Allocator {
             let own = caps[*count].units();
             (own.free + 1..=own.free + own.outstanding).contains(&units)
         };
-        for leaf in count.filter(helps).map(|count| caps.pool(count)).unwrap_or_default() {
+        for leaf in count.filter(helps).map(|count| self.ledger.pool(count)).unwrap_or_default() {
             self.return_credit(leaf);
         }
     }
 
     /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
     fn follow_up(&mut self, out: &mut Out) {
+        if std::mem::take(&mut self.effects.fenced) {
+            let parked = self.parking.all().map(|parked| parked.wish.line.leaf);
+            self.effects.revoked.extend(parked.filter(|leaf| self.ledger.caps.is_revoked(*leaf)));
+            self.effects.revoked.sort_unstable();
+            self.effects.revoked.dedup();
+        }
         for leaf in std::mem::take(&mut self.effects.revoked) {
             // A renewal may have collected the record already.
             let lines = self.ledger.caps.get(leaf).into_iter().flat_map(|cap| cap.lines());
@@ -178,7 +201,8 @@ impl Allocator {
             let mut lines = BTreeSet::from_iter(self.ledger.lines_of(slot));
             lines.extend(self.parking.lines_of_run(run));
             let cap = |line: &LineKey| &self.ledger.caps[line.leaf];
-            lines.retain(|line| cap(line).share == share && !cap(line).is_revoked());
+            lines
+                .retain(|line| cap(line).share == share && !self.ledger.caps.is_revoked(line.leaf));
             self.turn_away(lines, Verdict::NotAppointed);
         }
         for run in std::mem::take(&mut self.effects.superseded) {

@@ -44,6 +44,7 @@ pub(super) fn ledger(old: &old::Ledger) -> Ledger {
         },
         ..Ledger::empty(old.group)
     };
+    new.caps.derived = new.caps.derive();
     for (leaf, _) in old.caps.records().filter(|(_, cap)| cap.window > 0) {
         place_window(old, leaf, &mut new);
     }
@@ -139,6 +140,8 @@ fn caps(old: &old::caps::Caps) -> Caps {
         by_holder: old.by_holder.clone(),
         by_id: old.by_id.clone(),
         revoked: old.revoked.clone(),
+        fences: Vec::new(),
+        derived: Default::default(),
     }
 }
 

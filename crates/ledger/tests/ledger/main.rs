@@ -18,4 +18,7 @@ mod replay;
 mod routes;
 mod runs;
 mod state;
+mod sweeps;
+#[cfg(debug_assertions)]
+mod work;
 mod world;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_ledger::{Allocator, Ledger, Request, Steps, unfinished};
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, CapView, Query};
 use countdown_model::refill::{Batch, LineTotals, Notice, Report, Update, Verdict};
@@ -102,6 +102,12 @@ impl World {
         Self { leader, ledger, uncommitted, position: 1, out, runs, checked: true }
     }
 
+    /// Has one entry revoke at most this many records, from the next leader on.
+    pub fn set_slice(&mut self, records: u32) {
+        self.ledger.set_slice(records);
+        self.elect();
+    }
+
     /// Hands the leader's entries to the log, where they wait for their commit.
     pub fn propose(&mut self) {
         self.uncommitted.extend(std::iter::from_fn(|| self.leader.take_entry()));
@@ -116,11 +122,12 @@ impl World {
         self.check();
     }
 
-    /// Commits all that the leader has decided.
+    /// Commits all that the leader has decided, and every slice of its sweeps.
     pub fn commit(&mut self) {
         self.propose();
         while !self.uncommitted.is_empty() {
             self.commit_one();
+            self.propose();
         }
     }
 
@@ -160,9 +167,13 @@ impl World {
     }
 
     pub fn send(&mut self, by: &str, id: RequestId, command: &Command) -> Result<Done, Refusal> {
-        let result = self.submit(by, id, command.clone()).1;
-        self.commit();
-        result
+        loop {
+            let result = self.submit(by, id, command.clone()).1;
+            self.commit();
+            if result != Err(unfinished()) {
+                return result;
+            }
+        }
     }
 
     /// Gives the leader a command. Returns the entry that its result must wait for, and the result.

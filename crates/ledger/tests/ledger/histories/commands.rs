@@ -1,5 +1,6 @@
 //! The commands of a history, and what their issuers learn once those have committed.
 
+use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::{CapId, Scope};
 
@@ -50,7 +51,7 @@ impl History {
             Order::Reappoint { peer } => {
                 let (share, peer) = (name("reel"), name(PEERS[peer.index(PEERS.len())]));
                 let dismiss = Command::Dismiss { share: share.clone(), peer: peer.clone() };
-                self.world.submit("owner", self.world.next_request(), dismiss).1.unwrap();
+                self.world.submit("owner", self.world.next_request(), dismiss).1.ok();
                 ("owner", Command::Appoint { share, peer, scope: Scope::everything() })
             }
         };
@@ -58,6 +59,7 @@ impl History {
         let (serial, result) = self.world.submit(by, self.world.next_request(), command);
         let done = match (&order, result) {
             (Order::Delegate { .. } | Order::TopUp { .. } | Order::Renew { .. }, Err(_)) => return,
+            (_, Err(refusal)) if refusal == unfinished() => return,
             (_, result) => result.unwrap(),
         };
         if let Done::Revoked(receipt) = &done {

@@ -49,9 +49,10 @@ proptest! {
     fn no_history_breaks_a_promise_or_strands_a_unit(
         count in select(vec![300, 500, 1_000]),
         lies in any::<bool>(),
+        slice in select(vec![1, 3, 2_048]),
         events in prop::collection::vec(event(), 1..250),
     ) {
-        let mut history = History::new(count, lies);
+        let mut history = History::new(count, lies, slice);
         for event in events.into_iter().filter(|it| lies || !matches!(it, Event::Lie { .. })) {
             history.take(event);
             history.check_promises();
@@ -65,8 +66,9 @@ proptest! {
 }
 
 impl History {
-    fn new(count: u64, lies: bool) -> Self {
+    fn new(count: u64, lies: bool, slice: u32) -> Self {
         let mut world = World::new();
+        world.set_slice(slice);
         world.add_peer(LIAR, Scope::everything());
         let runs = PEERS.map(|name| (Peer::new(name, world.runs[name]), 0)).into();
         let liar = Peer::new(LIAR, world.runs[LIAR]);
@@ -272,6 +274,7 @@ impl History {
     /// Once every honest run has settled and the liar is gone, no unit is out.
     fn heal(&mut self) {
         self.commit(usize::MAX);
+        self.world.commit();
         self.world.ok("admin", remove(LIAR, true));
         self.announce();
         // The first round finds lost grants and withdraws needs, and the second gives all back.

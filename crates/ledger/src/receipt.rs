@@ -1,0 +1,81 @@
+//! Finds the units that are out under some capabilities, however many idle ones lie among them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use countdown_model::command::{Holding, Receipt};
+use countdown_model::limits::PAGE_ROWS;
+
+use crate::Ledger;
+use crate::caps::Cap;
+use crate::credit;
+use crate::devices::DeviceRef;
+use crate::table::Slot;
+
+impl Ledger {
+    /// The leaves with units out, at or under the capabilities that `is_chosen` accepts, in order.
+    /// `candidates` must include all of those.
+    ///
+    /// It searches downward while that is quicker than going through every open line.
+    pub(crate) fn busy_leaves(
+        &self,
+        candidates: impl Iterator<Item = Slot>,
+        is_chosen: impl Fn(Slot) -> bool,
+    ) -> Vec<Slot> {
+        let is_busy = |cap: &Cap| cap.subtree().outstanding > 0;
+        let enter = |slot| self.caps.get(slot).is_some_and(is_busy) && is_chosen(slot);
+        let all = self.totals.lines + self.runs.count() + self.credits.leaves.len() as u64;
+        let mut leaves =
+            self.caps.search(candidates, enter, is_busy, all as usize).unwrap_or_else(|| {
+                let lines =
+                    self.runs.iter().flat_map(|(_, run)| run.leaves.iter().flatten().copied());
+                let leaves = lines.chain(self.credits.leaves.iter().map(|(.., leaf)| *leaf));
+                leaves.filter(|leaf| self.caps.lineage(*leaf).any(&is_chosen)).collect()
+            });
+        leaves.retain(|leaf| self.caps[*leaf].window() > 0);
+        leaves.sort_unstable();
+        leaves.dedup();
+        leaves
+    }
+
+    pub(crate) fn busy_leaves_under(&self, top: Slot) -> Vec<Slot> {
+        self.busy_leaves([top].into_iter(), |slot| slot == top)
+    }
+
+    /// The leaves that have units out which they drew on `count`.
+    pub(crate) fn pool(&self, count: Slot) -> Vec<Slot> {
+        let mut leaves = self.busy_leaves_under(count);
+        leaves.retain(|leaf| self.caps.drawn_on(*leaf).any(|drawn_on| drawn_on == count));
+        leaves
+    }
+
+    /// What is out on peers in the windows of `leaves`.
+    pub(crate) fn receipt(&self, leaves: &[Slot]) -> Receipt {
+        let (mut held, mut orphaned) = (BTreeMap::<DeviceRef, u64>::new(), BTreeMap::new());
+        let mut outstanding = 0;
+        for cap in leaves.iter().map(|leaf| &self.caps[*leaf]) {
+            outstanding += cap.window();
+            for line in cap.lines() {
+                *held.entry(self.runs[line.run].device).or_default() += line.totals.held();
+            }
+            if let Some(credit) = cap.credit().filter(|credit| credit.epoch < self.epoch()) {
+                *orphaned.entry((cap.share, credit.epoch)).or_default() += credit.units;
+            }
+        }
+        // Any run that has yet to make its claims may have any of an earlier leader's credit.
+        for ((share, epoch), units) in
+            orphaned.into_iter().filter(|(_, units): &(_, u64)| *units > 0)
+        {
+            for run in credit::within(&self.credits.enrolled, share, epoch) {
+                *held.entry(self.runs[run].device).or_default() += units;
+            }
+        }
+        let mut held: Vec<_> = held.into_iter().collect();
+        held.sort_by_key(|(_, units)| Reverse(*units));
+        let held_by = held.into_iter().take(PAGE_ROWS).map(|(peer, units)| {
+            let peer = &self.devices[peer];
+            Holding { peer: peer.name.clone(), device: peer.key, units }
+        });
+        Receipt { revoked: 0, outstanding, held_by: held_by.collect() }
+    }
+}

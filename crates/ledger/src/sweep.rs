@@ -1,0 +1,300 @@
+//! Revocations that are too large for one entry.
+//!
+//! The command's entry puts up a *fence*: from then on [`Caps::is_revoked`] holds for all that it
+//! selects, so none of that draws a unit, delegates or is topped up. A *sweep* then marks the records,
+//! children first, a slice in each [`Step::Sweep`]. That frees their units, scopes and quotas. Sweeps
+//! are part of the state, so a new leader carries them on.
+//!
+//! [`Caps::is_revoked`]: crate::caps::Caps::is_revoked
+//! [`Step::Sweep`]: crate::steps::Step::Sweep
+
+use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::query::AuditAction;
+use countdown_model::{Position, Refusal};
+use serde::{Deserialize, Serialize};
+use triomphe::Arc;
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::selection::{Selection, Source};
+use crate::steps::Effects;
+use crate::table::Slot;
+
+/// Most records that one entry revokes.
+const SLICE: u32 = 2_048;
+/// A slice counts this many records in place of revoking one.
+const COUNTED_PER_RECORD: usize = 8;
+/// An audit row takes as long as this many records.
+const RECORDS_PER_ROW: usize = 2;
+/// Every refill is checked against every fence, so one device may not put up more.
+const SWEEPS_PER_DEVICE: usize = 8;
+const UNFINISHED: &str = "a large revocation is being finished; try again";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sweeps {
+    /// They take turns.
+    pending: imbl::Vector<Sweep>,
+    slice: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Sweep {
+    selection: Arc<Selection>,
+    /// The command's, for its audit rows.
+    position: Position,
+    at_unix_ms: u64,
+    by: DeviceRef,
+    /// The selection is gone through twice: quickly for the receipt's count, and then to revoke.
+    counted: bool,
+    count: u64,
+    next: (Source, Slot),
+    /// From a top down to the record in hand, each with the slot at which its next child is sought.
+    path: Vec<(Slot, Slot)>,
+    /// The capability that is issued anew at the end.
+    renews: Option<Slot>,
+    /// The command's nonce and result, while that lacks the count or the new capability.
+    owed: Option<(u64, Done)>,
+}
+
+impl Default for Sweeps {
+    fn default() -> Self {
+        Self { pending: Default::default(), slice: SLICE }
+    }
+}
+
+/// The result of a command that must be sent again, with the same id, until it has another.
+pub fn unfinished() -> Refusal {
+    Refusal::Unavailable(UNFINISHED.into())
+}
+
+impl Ledger {
+    /// Sets how many records one entry revokes, so that tests can sweep small trees. Every replica
+    /// must do so at the same entry.
+    pub fn set_slice(&mut self, records: u32) {
+        self.added.sweeps.slice = records.max(1);
+    }
+
+    /// Revocations that are in force, and have records left to mark.
+    pub fn sweeps(&self) -> usize {
+        self.added.sweeps.pending.len()
+    }
+
+    /// Format 3 revoked any number in one entry.
+    pub(crate) fn slice(&self) -> usize {
+        if self.replays_format3() { usize::MAX } else { self.added.sweeps.slice as usize }
+    }
+
+    /// Fences `selection` off. Returns how many capabilities that revokes, if one slice can count them.
+    pub(crate) fn start_sweep(
+        &mut self,
+        call: &mut Call,
+        selection: Selection,
+        renews: Option<Slot>,
+    ) -> u64 {
+        let Call { position, at_unix_ms, by, .. } = *call;
+        let mut sweep = Sweep {
+            selection: Arc::new(selection),
+            position,
+            at_unix_ms,
+            by,
+            counted: false,
+            count: 0,
+            next: Default::default(),
+            path: Vec::new(),
+            renews,
+            owed: None,
+        };
+        self.count_slice(&mut sweep);
+        // So that the row of a single capability's revocation is written with its receipt.
+        if sweep.counted {
+            self.enter_next_top(call, &mut sweep);
+        }
+        let count = sweep.count;
+        self.added.sweeps.pending.push_back(sweep);
+        self.raise_fences();
+        call.effects.fenced = true;
+        count
+    }
+
+    /// A capability that is revoked while it is being renewed must not come back.
+    pub(crate) fn cancel_renewals(&mut self, selection: &Selection) {
+        let caps = &self.caps;
+        for sweep in self.added.sweeps.pending.iter_mut() {
+            sweep.renews.take_if(|slot| caps.get(*slot).is_some() && selection.covers(caps, *slot));
+        }
+    }
+
+    /// Whether `command` must wait for earlier sweeps of its device.
+    pub(crate) fn has_too_many_sweeps(&self, by: DeviceRef, command: &Command) -> bool {
+        use Command::{Appoint, Dismiss, Renew, RenewAlone, Revoke, RevokeHolder};
+        let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
+        let may_sweep = matches!(command, Revoke { .. } | RevokeHolder { .. })
+            || matches!(
+                command,
+                Renew { .. } | RenewAlone { .. } | Appoint { .. } | Dismiss { .. }
+            );
+        may_sweep && own.count() >= SWEEPS_PER_DEVICE
+    }
+
+    /// Whether the command may have been refused for want of what a revocation that its sender knows
+    /// of has yet to free.
+    pub(crate) fn may_lift(&self, id: RequestId, command: &Command, refusal: &Refusal) -> bool {
+        use Command::{Delegate, Grant, Renew, RenewAlone, TopUp};
+        let lacks = match command {
+            Grant { .. } | Delegate { .. } | TopUp { .. } | Renew { .. } => {
+                matches!(refusal, Refusal::Denied(_) | Refusal::TooFewLeft { .. })
+            }
+            RenewAlone { .. } => true,
+            _ => false,
+        };
+        lacks && self.added.sweeps.pending.iter().any(|sweep| sweep.position <= id.floor)
+    }
+
+    /// For a command that has just started a sweep: keeps `done` back until that has completed it.
+    pub(crate) fn answer_when_known(&mut self, id: RequestId, done: Done) -> Result<Done, Refusal> {
+        let sweep = self.added.sweeps.pending.back_mut().expect("a sweep has started");
+        let waits = match done {
+            Done::Revoked(_) | Done::Removed { .. } => !sweep.counted,
+            _ => sweep.renews.is_some(),
+        };
+        if !waits {
+            return Ok(done);
+        }
+        sweep.owed = Some((id.nonce, done));
+        Err(unfinished())
+    }
+
+    /// Whether the result that is remembered for this request is not yet complete.
+    pub(crate) fn owes_answer(&self, by: DeviceRef, id: RequestId) -> bool {
+        let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
+        own.filter_map(|sweep| sweep.owed.as_ref()).any(|(nonce, _)| *nonce == id.nonce)
+    }
+
+    /// Does one slice of the sweep whose turn it is.
+    pub(crate) fn sweep(&mut self, effects: &mut Effects) {
+        let Some(mut sweep) = self.added.sweeps.pending.pop_front() else { return };
+        let Sweep { position, at_unix_ms, by, .. } = sweep;
+        let call = &mut Call { position, at_unix_ms, by, effects };
+        let is_over = if sweep.counted {
+            self.revoke_slice(call, &mut sweep)
+        } else {
+            self.count_slice(&mut sweep);
+            false
+        };
+        let is_known = |(_, done): &mut (u64, Done)| match done {
+            Done::Renewed { .. } => is_over,
+            _ => sweep.counted,
+        };
+        let (owed, count, renews) = (sweep.owed.take_if(is_known), sweep.count, sweep.renews);
+        if is_over {
+            self.raise_fences();
+        } else {
+            self.added.sweeps.pending.push_back(sweep);
+        }
+        if let Some((nonce, done)) = owed {
+            let result = self.complete(call, done, count, renews);
+            self.requests.replace(by, nonce, result);
+        }
+        self.scopes.trim();
+    }
+
+    /// Hands the selections to the code that changes counts, which does not store them.
+    pub(crate) fn raise_fences(&mut self) {
+        let pending = self.added.sweeps.pending.iter();
+        self.caps.fences = pending.map(|sweep| sweep.selection.clone()).collect();
+    }
+
+    fn complete(
+        &mut self,
+        call: &mut Call,
+        mut done: Done,
+        count: u64,
+        renews: Option<Slot>,
+    ) -> Result<Done, Refusal> {
+        if let Done::Renewed { cap, .. } = &mut done {
+            let slot = renews.ok_or(Refusal::Revoked)?;
+            let renewed = self.live(*cap, |_| true).and_then(|_| {
+                self.require_room_for_capabilities(self.caps[slot].share, 1)?;
+                self.require_room_to_renew(slot)
+            });
+            let freed =
+                if self.caps.slot(*cap).is_ok() { self.mark_revoked(call, slot).1 } else { 0 };
+            // The old one is revoked in any case, and the state may hold no build's own wording.
+            renewed.map_err(|_| Refusal::Revoked)?;
+            *cap = self.issue_again(call, slot, freed);
+        }
+        if let Done::Revoked(receipt)
+        | Done::Removed { receipt, .. }
+        | Done::Renewed { receipt, .. } = &mut done
+        {
+            receipt.revoked = count;
+        }
+        Ok(done)
+    }
+
+    fn count_slice(&self, sweep: &mut Sweep) {
+        let (caps, selection) = (&self.caps, sweep.selection.clone());
+        // What an earlier revocation has fenced off is in that one's count.
+        let earlier = caps.fences.iter().take_while(|fence| !Arc::ptr_eq(fence, &selection));
+        let mut candidates = self.candidates(&selection, sweep.next);
+        for (source, slot) in candidates.by_ref().take(self.slice() * COUNTED_PER_RECORD) {
+            if selection.is_top(caps, source, slot)
+                && !earlier.clone().any(|it| it.covers(caps, slot))
+            {
+                sweep.count += caps[slot].subtree().live;
+            }
+        }
+        let next = candidates.next();
+        (sweep.counted, sweep.next) = (next.is_none(), next.unwrap_or_default());
+    }
+
+    /// Returns whether all is revoked, apart from a capability that is being renewed.
+    fn revoke_slice(&mut self, call: &mut Call, sweep: &mut Sweep) -> bool {
+        let mut work = 0;
+        while work < self.slice() {
+            work += 1;
+            let Some(&(slot, next)) = sweep.path.last() else {
+                if !self.enter_next_top(call, sweep) {
+                    return true;
+                }
+                work += RECORDS_PER_ROW * sweep.path.len();
+                continue;
+            };
+            // Another revocation may have marked it since the last slice, and its slot be reused.
+            let cap = self.caps.get(slot).filter(|cap| cap.audit_row < sweep.selection.before_row);
+            match cap.map_or(0, |cap| cap.subtree().live) {
+                0 => drop(sweep.path.pop()),
+                1 if sweep.renews == Some(slot) => return true,
+                1 => {
+                    self.mark_revoked(call, slot);
+                    sweep.path.pop();
+                }
+                _ => {
+                    let child = self.caps.children(slot, next).next().expect("one is live");
+                    *sweep.path.last_mut().expect("it has `slot`") = (slot, child + 1);
+                    if self.caps[child].subtree().live > 1 {
+                        sweep.path.push((child, 0));
+                    } else {
+                        self.mark_revoked(call, child);
+                    }
+                }
+            }
+        }
+        false
+    }
+
+    /// Takes the next candidate, if there is one. A live top gets its audit row, and starts the path.
+    fn enter_next_top(&mut self, call: &Call, sweep: &mut Sweep) -> bool {
+        let Some((source, slot)) = self.candidates(&sweep.selection, sweep.next).next() else {
+            return false;
+        };
+        sweep.next = (source, slot + 1);
+        if sweep.selection.is_top(&self.caps, source, slot) && !self.caps[slot].is_revoked() {
+            let outstanding = self.caps[slot].subtree().outstanding;
+            self.record(self.row_about(call, AuditAction::Revoked, slot, outstanding));
+            sweep.path.push((slot, 0));
+        }
+        true
+    }
+}

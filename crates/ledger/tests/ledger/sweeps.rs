@@ -1,0 +1,190 @@
+//! Revocations that take several entries must look like those that take one.
+
+use countdown_ledger::{Ledger, unfinished};
+use countdown_model::command::{Command, Done, Issue};
+use countdown_model::query::{Answer, AuditAction, CapState, Query};
+use countdown_model::refill::Verdict::*;
+use countdown_model::{CapId, Refusal};
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+use crate::world::*;
+
+/// A grant to ann, one child of it for bob, and 20 leaves under that for cy.
+fn tree(pooled: bool) -> (World, CapId, CapId, Vec<CapId>) {
+    let mut world = World::new();
+    world.set_slice(2);
+    let roomy = |to, reads| Issue { leaves: Some(22), ..issue(&[to], reads) };
+    let root = world.issued("owner", grant(roomy("ann", 2_000)))[0];
+    let issue = roomy("bob", 2_000);
+    let top = world.issued("ann", Command::Delegate { parent: root, issue, pooled })[0];
+    let leaves = (0..20).map(|_| world.delegate(top, "cy", 100, pooled)).collect();
+    (world, root, top, leaves)
+}
+
+/// Commits the command's own entry, and no slice.
+fn begin(world: &mut World, by: &str, command: Command) -> Result<Done, Refusal> {
+    let result = world.submit(by, world.next_request(), command).1;
+    world.propose();
+    world.commit_one();
+    result
+}
+
+#[test]
+fn the_revoking_entry_stops_everything_under_it_and_has_the_whole_receipt() {
+    let (mut world, _, top, leaves) = tree(true);
+    let (busy, idle) = (leaves[18], leaves[19]);
+    world.fill_window(busy);
+    let parked = world.next_batch(world.runs["p3"], vec![report(busy, 0, 0, 9)]);
+    world.apply("p3", &parked);
+    world.pushes();
+
+    let Ok(Done::Revoked(receipt)) = begin(&mut world, "ann", Command::Revoke { cap: top }) else {
+        panic!("no receipt")
+    };
+    assert_eq!((receipt.revoked, receipt.outstanding, receipt.held_by.len()), (21, 64, 4));
+    assert_eq!((world.ledger.sweeps(), world.ledger.totals().revoked_records), (1, 0));
+    assert_eq!(world.pushes().iter().filter(|push| push.2 == Revoked).count(), 4);
+    assert_eq!((world.leader.parked(), world.show(idle).state), (0, CapState::Revoked));
+
+    let child = Command::Delegate { parent: idle, issue: issue(&["cy"], 1), pooled: true };
+    for (by, command) in [("cy", child), ("bob", Command::TopUp { cap: idle, reads: 1 })] {
+        assert_eq!(world.submit(by, world.next_request(), command).1, Err(Refusal::Revoked));
+    }
+    assert_eq!(world.refill("p0", report(idle, 0, 0, 1)), (0, Revoked));
+    assert_eq!((world.ledger.sweeps(), world.ledger.totals().revoked_records), (0, 21));
+}
+
+#[test]
+fn a_new_leader_finishes_a_sweep_from_a_snapshot() {
+    let (mut world, root, top, leaves) = tree(false);
+    begin(&mut world, "ann", Command::Revoke { cap: top }).unwrap();
+    world.ledger = Ledger::read_from(&bytes(&world.ledger)[..]).unwrap();
+    world.elect();
+    assert_eq!(world.refill("p0", report(leaves[19], 0, 0, 1)), (0, Revoked));
+    assert_eq!((world.ledger.sweeps(), world.show(root).units.free), (0, 2_000));
+}
+
+#[test]
+fn a_command_that_needs_what_a_sweep_frees_waits_for_it() {
+    let (mut world, root, top, _) = tree(false);
+    begin(&mut world, "ann", Command::Revoke { cap: top }).unwrap();
+    let again = Command::Delegate { parent: root, issue: issue(&["bob"], 2_000), pooled: false };
+    let id = world.next_request();
+    assert_eq!(world.submit("ann", id, again.clone()).1, Err(unfinished()));
+    assert!(matches!(world.send("ann", id, &again), Ok(Done::Issued(_))));
+}
+
+#[test]
+fn what_a_holder_is_granted_during_its_sweep_stays_live() {
+    let (mut world, ..) = tree(true);
+    let (id, command) = (world.next_request(), Command::RevokeHolder { holder: name("cy") });
+    assert_eq!(world.submit("owner", id, command.clone()).1, Err(unfinished()));
+    let later = world.grant("cy", 5);
+    let done = world.send("owner", id, &command);
+    assert!(matches!(done, Ok(Done::Revoked(receipt)) if receipt.revoked == 20));
+    assert_eq!(world.refill("p0", report(later, 0, 0, 1)), (1, Open));
+}
+
+#[test]
+fn a_capability_that_is_revoked_during_its_renewal_does_not_come_back() {
+    for revoke in 0..3 {
+        let (mut world, root, top, _) = tree(true);
+        let (id, renew) = (world.next_request(), Command::Renew { cap: top });
+        assert_eq!(world.submit("ann", id, renew.clone()).1, Err(unfinished()));
+        let holder = Command::RevokeHolder { holder: name("bob") };
+        let commands = [holder, Command::Revoke { cap: root }, remove("bob", false)];
+        world.ok("admin", commands[revoke].clone());
+        assert_eq!(world.send("ann", id, &renew), Err(Refusal::Revoked));
+        assert_eq!(world.ledger.totals().live_capabilities, u64::from(revoke != 1));
+    }
+}
+
+#[test]
+fn one_device_has_only_a_few_sweeps_at_once_and_holds_up_no_other() {
+    let (mut world, _, top, _) = tree(true);
+    for _ in 0..20 {
+        let command = Command::RevokeHolder { holder: name("cy") };
+        world.submit("p0", world.next_request(), command).1.unwrap_err();
+    }
+    assert_eq!(world.leader.ledger().sweeps(), 8);
+    world.submit("ann", world.next_request(), Command::Revoke { cap: top }).1.unwrap();
+    world.commit();
+}
+
+#[derive(Clone, Debug)]
+enum Act {
+    Grant,
+    Delegate(Index, bool),
+    Read(Index),
+    Revoke(Index),
+    Renew(Index),
+    RevokeHolder(&'static str),
+    Remove,
+}
+
+fn act() -> impl Strategy<Value = (Act, &'static str)> {
+    let act = prop_oneof![
+        8 => Just(Act::Grant),
+        40 => any::<(Index, bool)>().prop_map(|(at, pooled)| Act::Delegate(at, pooled)),
+        20 => any::<Index>().prop_map(Act::Read),
+        2 => any::<Index>().prop_map(Act::Revoke),
+        2 => any::<Index>().prop_map(Act::Renew),
+        2 => select(&["ann", "bob", "owner", "admin"][..]).prop_map(Act::RevokeHolder),
+        1 => Just(Act::Remove),
+    ];
+    (act, select(&["ann", "bob", "cy", "owner"][..]))
+}
+
+/// Every result, then every capability, then the audit rows of revocations.
+fn play(acts: &[(Act, &str)], slice: u32) -> Vec<String> {
+    let (mut world, mut seen) = (World::new(), Vec::new());
+    world.set_slice(slice);
+    let mut caps = vec![world.grant("ann", 1_000)];
+    for (act, to) in acts {
+        let cap = |at: &Index| *at.get(&caps);
+        let roomy = |reads| Issue { leaves: Some(99), ..issue(&[to], reads) };
+        let (by, command) = match act {
+            Act::Grant => ("owner".into(), grant(roomy(1_000))),
+            Act::Delegate(at, pooled) => {
+                let parent = world.show(cap(at));
+                let issue = Issue { leaves: Some(parent.leaves), ..roomy(parent.units.free / 3) };
+                let command = Command::Delegate { parent: parent.id, issue, pooled: *pooled };
+                (parent.holder.to_string(), command)
+            }
+            Act::Read(at) => {
+                seen.push(format!("{:?}", world.refill("p0", report(cap(at), 0, 0, 2))));
+                continue;
+            }
+            Act::Revoke(at) => ("admin".into(), Command::Revoke { cap: cap(at) }),
+            Act::Renew(at) => ("admin".into(), Command::Renew { cap: cap(at) }),
+            Act::RevokeHolder(by) => (by.to_string(), Command::RevokeHolder { holder: name(to) }),
+            Act::Remove => ("admin".into(), remove(to, false)),
+        };
+        let result = world.ask(&by, command);
+        match &result {
+            Ok(Done::Issued(ids)) => caps.extend(ids),
+            Ok(Done::Renewed { cap, .. }) => caps.push(*cap),
+            _ => {}
+        }
+        seen.push(format!("{result:?}"));
+    }
+    seen.extend(caps.iter().map(|cap| format!("{:?}", world.show(*cap))));
+    let trail = world.query("admin", Query::Audit { cap: None, device: None, cursor: 0 });
+    let Ok(Answer::Audit(trail)) = trail else { panic!("{trail:?}") };
+    let revoked = trail.rows.iter().filter(|row| row.action == AuditAction::Revoked);
+    let mut rows: Vec<_> =
+        revoked.map(|row| format!("{:?}", (row.cap, &row.by, row.units))).collect();
+    rows.sort();
+    [seen, rows].concat()
+}
+
+proptest! {
+    #[test]
+    fn slices_of_any_size_give_the_same_results_records_and_trail(
+        acts in prop::collection::vec(act(), 1..80),
+        slice in 1..5u32,
+    ) {
+        prop_assert_eq!(play(&acts, slice), play(&acts, u32::MAX >> 8));
+    }
+}
