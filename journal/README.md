@@ -8,7 +8,7 @@ Figures here are as measured at the time. The current ones are in [docs/performa
 | Start here | [Prior art, and where we depart](prior-art.md), [the baseline](baseline.md) |
 | The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md), [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md) |
 | Refills today | [Tracing a refill](tracing-a-refill.md), [amounts in the log](amounts-in-the-log.md), [advances](advances.md), [checking them](checking-advances.md), [simulating them](simulating-advances.md), [the leader's cost](leader-cost.md), [the link to the leader](link-to-the-leader.md), [why vouchers went](why-vouchers-went.md), [silent peers](silent-peers.md) |
-| Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) |
+| Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [the log](log-store.md), [order of batches](intake-order.md), [speed](grantor-speed.md), [early commit](early-commit.md), [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md), [units that follow their reader](units-follow-the-reader.md), [refill path](refill-path.md), [pacing](pacing.md), [intake](intake.md), [serving](serving.md), [its speed](serving-speed.md), [threading](threading.md), [block size](block-size.md) |
 | Content | [The salted folder tree](folder-tree.md), [the library on disk](library-layout.md), [mirrors](mirrors.md), [cold reads](cold-reads.md) |

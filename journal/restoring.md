@@ -31,3 +31,22 @@ Admitting nobody would be safest, but a removal is for good, so one forgotten na
 to run without a list would break the documented command. So members stay and are listed, and the two roles that give
 access unasked stay only for those named in `--trust`. An administrator who was not named cannot be promoted again, and
 must be invited afresh.
+
+## A version that was replaced
+
+A backup names each share's newest version as it was then. After a restore, a fresh grant gave that version although the owner had
+replaced it, and a mirror that still held it served it without a word.
+
+| Option | Verdict |
+|---|---|
+| Tell the operator to share everything again | A forgotten share still gives a wrong answer |
+| Refuse grants until an owner shares again | Safe, but it publishes a folder as it is now, perhaps half written, and the documented steps stop working |
+| Let any publisher's `serve` confirm what it last published | Wrong if another owner published after the backup |
+| **Refuse grants until the share is published again, which a sole owner's `serve` does from its library** | Kept. With several owners, a person has to say who has the latest files |
+
+## A backup that is cut short
+
+A grantor takes an incomplete last write for a power cut and drops it. `restore` opened a folder the same way, so an interrupted copy
+was simply an older backup, in which a removed device was a member. `grantor backup` now writes one file under one hash. Folders must
+still be read, since they are the only backups that exist. Their newest segment is filled with zeros ahead of use, so a short one is
+whole only if zeros follow its last frame. A folder that lacks its newest segment altogether is caught only if that segment began at a restart.

@@ -125,6 +125,12 @@ pub fn table(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> V
     rows.iter().map(line).collect()
 }
 
+/// In UTC, to the second.
+pub fn time(unix_ms: u64) -> String {
+    let time = jiff::Timestamp::from_second((unix_ms / 1000) as i64);
+    time.map_or("-".into(), |time| time.to_string())
+}
+
 /// `48,000`.
 pub fn number(count: u64) -> String {
     HumanCount(count).to_string()

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::inspect::brief;
 use crate::context::Context;
-use crate::output::{counted, number, table, word};
+use crate::output::{counted, number, table, time, word};
 
 #[derive(clap::Args)]
 pub struct Audit {
@@ -35,7 +35,7 @@ impl Audit {
 fn described(record: &AuditRecord) -> Value {
     json!({
         "position": record.position,
-        "time": time(record),
+        "time": time(record.at_unix_ms),
         "by": record.by,
         "action": record.action,
         "device": record.device,
@@ -65,16 +65,11 @@ fn row(record: &AuditRecord) -> Vec<String> {
         }),
     ];
     vec![
-        time(record),
+        time(record.at_unix_ms),
         record.by.to_string(),
         word(record.action),
         record.device.as_ref().map_or("-".into(), Name::to_string),
         record.cap.map_or("-".into(), |cap| cap.to_string()),
         details.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]
-}
-
-fn time(record: &AuditRecord) -> String {
-    let time = jiff::Timestamp::from_second((record.at_unix_ms / 1000) as i64);
-    time.map_or("-".into(), |time| time.to_string())
 }

@@ -39,6 +39,10 @@ pub enum GrantorCommand {
     },
     /// Tell this device where grantors are, if they all moved while it could not be told
     Locate(super::locate::Locate),
+    /// List the whole keys of the grantors that a grantor's home names, former ones included
+    Keys(super::backup::Keys),
+    /// Write the running group's devices, shares and audit trail to one file
+    Backup(super::backup::TakeBackup),
     /// Make a new group from a backup. Devices and shares are kept; no capability is
     Restore(super::restore::Restore),
 }
@@ -66,6 +70,8 @@ impl GrantorCommand {
         let roster = match self {
             Self::Run(run) => return run.run(context).await,
             Self::Locate(locate) => return locate.run(context).await,
+            Self::Keys(keys) => return keys.run(context).await,
+            Self::Backup(backup) => return backup.run(context).await,
             Self::Init { members, name } => {
                 if context.home.roster()?.is_some() {
                     let why = "this device already belongs to a group; found with another --home";
@@ -157,7 +163,7 @@ pub fn full_size(members: Vec<Endpoint>) -> Result<Vec<Endpoint>, Refusal> {
 }
 
 /// The members as a new connection hears of them.
-async fn current_roster(context: &Context) -> Result<Roster> {
+pub async fn current_roster(context: &Context) -> Result<Roster> {
     let group = context.group()?;
     group.query(Query::Myself).await?;
     Ok(group.roster())

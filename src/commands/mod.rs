@@ -1,6 +1,7 @@
 //! The commands. Each has its arguments and its `run` in one of these modules.
 
 mod audit;
+mod backup;
 mod demo;
 mod devices;
 mod gateway;

@@ -1,25 +1,21 @@
 //! `grantor restore`: a new group from a backup.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{fs, io};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use countdown_grantor::MemberRights;
+use countdown_grantor::{Backup, MemberRights};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{Name, Refusal};
-use countdown_storage::FileDisk;
 use serde_json::{Value, json};
 
 use super::grantor::{endpoint, full_size};
 use crate::context::Context;
-use crate::input::shown;
 use crate::output::table;
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// A copy of the folder `grantor` in any grantor's home
+    /// What `grantor backup` wrote, or a copy of the folder `grantor` in a stopped grantor's home
     backup: PathBuf,
     /// Waiting grantors with new homes
     #[arg(required_unless_present = "dry_run", value_name = "KEY@ADDR", value_parser = endpoint)]
@@ -38,12 +34,12 @@ pub struct Restore {
 impl Restore {
     /// Gives the new group, unless this is a dry run.
     pub async fn run(self, context: &Context) -> Result<Option<Roster>> {
-        // Opening a log may repair it, and the backup must stay as it is.
-        let scratch = tempfile::tempdir()?;
-        let disk = copy_of(&self.backup, scratch.path()).map_err(|error| {
-            Refusal::BadInput(format!("cannot read `{}`: {error}", shown(&self.backup)))
-        })?;
-        let (backup, network) = (countdown_grantor::read_backup(disk).await?, context.network()?);
+        let Backup { ledger: backup, heading } = super::backup::read(&self.backup).await?;
+        let network = context.network()?;
+        context.out.note(match heading {
+            Some(heading) => format!("the backup is of {}", super::backup::described(heading)),
+            None => "a folder has no date; `countdown grantor backup` writes a dated file".into(),
+        });
         let devices = backup.member_rights();
         let is_named = |device: &&MemberRights| {
             self.trust_all || device.key == network.device() || self.trust.contains(&device.name)
@@ -78,16 +74,4 @@ fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
     let powers = if powers.is_empty() { "-".into() } else { powers.join(", ") };
     let (keeps, loses) = if trusted { (powers, "-".into()) } else { ("-".into(), powers) };
     vec![device.name.to_string(), format!("{:.16}", device.key), keeps, loses]
-}
-
-fn copy_of(backup: &Path, scratch: &Path) -> io::Result<Arc<FileDisk>> {
-    let copy = scratch.join("grantor");
-    fs::create_dir(&copy)?;
-    for file in fs::read_dir(backup)? {
-        let file = file?;
-        if file.path().is_file() {
-            fs::copy(file.path(), copy.join(file.file_name()))?;
-        }
-    }
-    FileDisk::with_witness(&copy, &scratch.join("witness"), &[])
 }

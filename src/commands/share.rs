@@ -70,7 +70,10 @@ impl Share {
                 bind(share.id).await?;
                 let is_new = (share.newest, &share.publisher) != (version, &myself.name);
                 // Publishing the same version again has every mirror check its disk again.
-                if is_new || (self.wait && !share.appointments.is_empty()) {
+                if is_new
+                    || share.unconfirmed.is_some()
+                    || (self.wait && !share.appointments.is_empty())
+                {
                     client.publish(name.clone(), version).await?;
                 }
             }

@@ -1,5 +1,7 @@
 //! A group restored from a backup that is older than what its devices know.
 
+use std::fs;
+
 use countdown_client::Client;
 use countdown_model::command::Version;
 
@@ -12,7 +14,7 @@ fn a_restored_backup_is_a_new_group_in_which_old_capabilities_do_not_work() {
     let mut group = Group::found(&sandbox, 31);
     let (admin, agent) = (sandbox.device("admin"), group.admit("agent"));
     let old = share_with_self(&sandbox, &admin);
-    group.back_up();
+    group.copy_a_folder();
 
     group.restore("", &[&agent]);
     let _peer = admin.start("serve");
@@ -81,6 +83,83 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
     assert_eq!(other.bytes(&format!("cat {cap} f")), noise("f", 100));
 }
 
+#[test]
+fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 111);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    write(sandbox.path("folder/f"), "old");
+    admin.ok("share folder --name own");
+    admin.ok("share folder --name joint");
+    admin.ok("owners joint --add partner");
+    group.copy_a_folder();
+    write(sandbox.path("later/f"), "new");
+    admin.ok("share later --name own");
+    partner.ok("share later --name joint");
+
+    group.restore(" --trust partner", &[&partner]);
+    let grant = |share| format!("grant {share} --to admin --reads 9");
+    assert!(admin.refused(6, &grant("own")).contains("restart `countdown serve` on `admin`"));
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    assert!(admin.refused(6, &grant("joint")).contains("share it again"));
+    partner.ok("share later --name joint");
+    for share in ["own", "joint"] {
+        assert_eq!(admin.ok(&format!("cat {} f", admin.ok(&grant(share)))), "new");
+    }
+
+    let trail = admin.json("audit");
+    let rows = trail.as_array().unwrap();
+    let at = rows.iter().position(|row| row["action"] == "restored").expect("the restore's row");
+    assert_eq!(rows[at]["by"], "admin");
+    assert!(rows[at - 1..=at + 1].is_sorted_by_key(|row| row["time"].as_str()));
+}
+
+#[test]
+fn a_backup_that_is_cut_short_or_damaged_is_refused() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 121);
+    let (admin, left) = (sandbox.device("admin"), group.admit("left"));
+    left.refused(4, "grantor backup file");
+    admin.ok("grantor backup file");
+    admin.ok("remove left");
+    admin.ok("grantor backup file");
+    group.copy_a_folder();
+    let members = |backup| admin.json(&format!("grantor restore {backup} --dry-run"));
+    assert!(["file", "backup"].map(members).iter().all(|it| it.as_array().unwrap().len() == 1));
+
+    let whole = fs::read(sandbox.path("file")).unwrap();
+    let mut flipped = whole.clone();
+    flipped[20] ^= 1;
+    for bad in [&whole[..0], &whole[..30], &whole[..whole.len() - 1], &flipped] {
+        write(sandbox.path("bad"), bad);
+        admin.refused(2, "grantor restore bad --dry-run");
+    }
+    let log = sandbox.path("backup/log-000000000000");
+    let whole = fs::read(&log).unwrap();
+    let used = whole.iter().rposition(|byte| *byte != 0).unwrap();
+    for length in (used / 2..used).step_by(97) {
+        write(&log, &whole[..length]);
+        assert!(admin.refused(2, "grantor restore backup --dry-run").contains("cut short"));
+    }
+
+    write(sandbox.path("notes"), "mine");
+    admin.refused(2, "grantor backup notes");
+    assert_eq!(fs::read(sandbox.path("notes")).unwrap(), b"mine");
+}
+
+#[test]
+fn an_old_folder_gives_the_whole_key_of_a_former_grantor() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 131);
+    let (admin, former) = (sandbox.device("admin"), host(&sandbox, 133).ok("id"));
+    group.copy_a_folder();
+    admin.ok(&format!("grantor remove {former}"));
+    let keys = admin.json("grantor keys backup");
+    let (gone, stayed): (Vec<_>, Vec<_>) =
+        keys.as_array().unwrap().iter().partition(|row| row["state"] == "former");
+    assert_eq!((gone.len(), stayed.len(), gone[0]["key"].as_str()), (1, 2, Some(&former[..])));
+}
+
 /// Three grantors on the hosts from `first` on, whose founder is `admin`.
 struct Group<'a> {
     sandbox: &'a Sandbox,
@@ -105,8 +184,12 @@ impl<'a> Group<'a> {
         device
     }
 
-    /// Copies the leader's folder to `backup`, and carries on.
     fn back_up(&mut self) {
+        self.sandbox.device("admin").ok("grantor backup backup");
+    }
+
+    /// Copies the leader's folder to `backup`, and carries on.
+    fn copy_a_folder(&mut self) {
         let admin = self.sandbox.device("admin");
         let leader = admin.json("status")["leader"].clone();
         let hosts = (self.first..self.first + 3).map(|n| host(self.sandbox, n));
@@ -125,7 +208,7 @@ impl<'a> Group<'a> {
         let ran = admin.run(&format!("grantor restore backup {members}{options}"));
         assert_eq!(ran.code, 0, "{}", ran.stderr);
         for device in devices {
-            std::fs::copy(admin.home.join("group.json"), device.home.join("group.json")).unwrap();
+            fs::copy(admin.home.join("group.json"), device.home.join("group.json")).unwrap();
         }
         ran.stderr
     }

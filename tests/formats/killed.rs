@@ -109,8 +109,8 @@ async fn an_old_backup_is_restored_as_a_new_group() -> Result<()> {
     let stage = Stage::new(copy.path())?;
     let (folder, witness) = (stage.home("grantor-2").grantor_dir(), runtime.path().join("witness"));
     let backup =
-        countdown_grantor::read_backup(FileDisk::with_witness(&folder, &witness, b"boot")?);
-    let (backup, grantor) = (backup.await?, stage.grantor(u64::MAX).await?);
+        countdown_grantor::Backup::from_folder(FileDisk::with_witness(&folder, &witness, b"boot")?);
+    let (backup, grantor) = (backup.await?.ledger, stage.grantor(u64::MAX).await?);
     let members = vec![grantor.endpoint()];
     let roster = countdown_grantor::restore(stage.network("owner")?, members, &backup, |_| true);
     stage.home("owner").save_roster(&roster.await?)?;
@@ -120,7 +120,7 @@ async fn an_old_backup_is_restored_as_a_new_group() -> Result<()> {
     let count = |kind| stored.lines().filter(|line| line.starts_with(kind)).count();
     assert_eq!(owner.devices(false).await?.len(), count("device "));
     assert_eq!(owner.shares().await?.len(), count("share "));
-    assert_eq!(owner.audit(None, None).await?.len(), count("audit "));
+    assert_eq!(owner.audit(None, None).await?.len(), count("audit ") + 1);
     let (_, ledger) = grantor.ledger().expect("the grantor works");
     assert_eq!((ledger.check(), ledger.totals().live_capabilities), (Ok(()), 0));
     Ok(())

@@ -22,7 +22,9 @@ pub fn judge(ledger: &Ledger, by: DeviceId, need: Required) -> Result<(), Refusa
             "the group does not know this device; ask for an invitation and run `countdown join`"
         }
         (Standing::Removed, Required::Member | Required::Admin) => return Err(Refusal::Removed),
-        (Standing::Member, Required::Admin) => "only an administrator may change the grantors",
+        (Standing::Member, Required::Admin) => {
+            "only an administrator may change or back up the grantors"
+        }
         _ => return Ok(()),
     };
     Err(Refusal::Denied(why.into()))

@@ -27,6 +27,7 @@ pub enum Proposal {
     Epoch {
         token: u64,
         key: [u8; 32],
+        at_unix_ms: u64,
     },
 }
 

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_ledger::{Ledger, MemberRights, Standing};
+use countdown_ledger::{Ledger, Standing};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
-use countdown_storage::Disk;
 use countdown_wire::{Connection, Group, Network};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -21,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::members::protocol::{self, CHUNK_BYTES, GroupInfo, Opening};
 use crate::node::Node;
-use crate::raft::log::{Log, load_state};
+use crate::raft::log::Log;
 use crate::state::{Head, State};
 
 const DISK_LIMIT: Duration = Duration::from_secs(10);
@@ -38,21 +37,10 @@ pub async fn found(
     admin_name: Name,
 ) -> Result<Roster, Refusal> {
     let admin = network.device();
-    establish(&*network, members, |group| Ledger::found(group, admin, admin_name)).await
+    establish(&*network, members, |group| Ok(Ledger::found(group, admin, admin_name))).await
 }
 
-/// The ledger in a copy of any one grantor's data folder.
-pub async fn read_backup(backup: Arc<dyn Disk>) -> Result<Ledger, Refusal> {
-    let unreadable = |error| Refusal::BadInput(format!("cannot read the backup: {error}"));
-    let (log, condition) = Log::open(backup).await.map_err(unreadable)?;
-    let state = replay(&log).await;
-    log.store.close().await.map_err(unreadable)?;
-    state.map_err(unreadable)?.map(|state| Ledger::clone(&state.ledger)).ok_or_else(|| {
-        Refusal::BadInput(format!("the backup holds no ledger ({condition:?}); try another"))
-    })
-}
-
-/// Like [`found`], but starts from `backup`, as [`Ledger::restored_as`] describes. `trusted` must
+/// Like [`found`], but starts from `backup`, as [`Ledger::restore`] describes. `trusted` must
 /// include this device.
 pub async fn restore(
     network: Arc<dyn Network>,
@@ -60,11 +48,7 @@ pub async fn restore(
     backup: &Ledger,
     trusted: impl Fn(&Name) -> bool,
 ) -> Result<Roster, Refusal> {
-    let is_me = |it: &MemberRights| it.key == network.device() && it.admin && trusted(&it.name);
-    if !backup.member_rights().iter().any(is_me) {
-        return Err(Refusal::Denied("this device is no administrator in the backup".into()));
-    }
-    establish(&*network, members, |group| backup.restored_as(group, trusted)).await
+    establish(&*network, members, |group| backup.restore(group, network.device(), trusted)).await
 }
 
 /// Adds a grantor, moves one to a new address, or brings back one that has only its key left.
@@ -99,7 +83,7 @@ fn fresh_group(network: &dyn Network) -> GroupId {
 async fn establish(
     network: &dyn Network,
     mut members: Vec<Endpoint>,
-    ledger: impl FnOnce(GroupId) -> Ledger,
+    ledger: impl FnOnce(GroupId) -> Result<Ledger, Refusal>,
 ) -> Result<Roster, Refusal> {
     members.sort();
     let keys: BTreeSet<_> = members.iter().map(|member| member.device).collect();
@@ -111,7 +95,7 @@ async fn establish(
     let begun: Vec<_> = infos.iter().flatten().collect();
     let group = begun.first().map_or_else(|| fresh_group(network), |begun| begun.roster.group);
     let roster = Roster { group, members };
-    let genesis = State::genesis(&roster, ledger(group));
+    let genesis = State::genesis(&roster, ledger(group)?);
     let genesis = genesis.map_err(|error| Refusal::Unavailable(error.to_string()))?;
 
     let origins: BTreeSet<_> = begun.iter().filter_map(|begun| begun.origin).collect();
@@ -135,17 +119,6 @@ async fn establish(
     Ok(roster)
 }
 
-async fn replay(log: &Log) -> io::Result<Option<State>> {
-    let Some(snapshot) = log.store.snapshot() else { return Ok(None) };
-    let mut state = load_state(&snapshot).await?;
-    while let page = log.page(state.position() + 1..u64::MAX).await?
-        && !page.is_empty()
-    {
-        page.iter().try_for_each(|entry| state.apply(entry).map(drop))?;
-    }
-    Ok(Some(state))
-}
-
 async fn ask<T: DeserializeOwned>(
     network: &dyn Network,
     member: &Endpoint,
@@ -158,7 +131,7 @@ async fn ask<T: DeserializeOwned>(
 
 /// Members give each other two seconds to answer, which a busy machine can miss. An operator would
 /// rather wait, and every opening is safe to repeat.
-async fn reach(
+pub(crate) async fn reach(
     network: &dyn Network,
     member: &Endpoint,
     opening: Opening,
@@ -172,7 +145,7 @@ async fn reach(
     }
 }
 
-fn failed(member: &Endpoint, error: io::Error) -> Refusal {
+pub(crate) fn failed(member: &Endpoint, error: io::Error) -> Refusal {
     let grantor = format!("the grantor at {}", escape(&member.address));
     match error.downcast::<Refusal>() {
         Ok(refusal) => Refusal::Denied(format!("{grantor} refuses: {refusal}")),
@@ -239,7 +212,7 @@ pub(crate) async fn accept_enlistment(node: &Node, roster: &Roster) -> Result<()
     // A roster decides whose keys may write the log, and `--founder` outlives its device's removal.
     let state = match node.replica() {
         Some(replica) => Some(replica.core.state.read().clone()),
-        None => replay(&log).await.map_err(refused)?,
+        None => log.replay().await.map_err(refused)?,
     };
     let founder = state.zip(node.config.founder).map(|(state, key)| state.ledger.standing(key));
     if founder == Some(Standing::Removed) {

@@ -68,7 +68,10 @@ impl Replica {
         let (office, network) = (&self.core.office, &self.members.network);
         let (token, key) = (network.random(), std::array::from_fn(|_| network.random() as u8));
         office.stand(token);
-        self.raft.client_write(Proposal::Epoch { token, key }).await.ok()?;
+        self.raft
+            .client_write(Proposal::Epoch { token, key, at_unix_ms: (self.clock)() })
+            .await
+            .ok()?;
         let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
         idle.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

@@ -16,9 +16,10 @@
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
-//! | The process | `node`, then `tasks`, `recovery`, `founding`, `devices`, `members::server`, `connections`, `lifecycle` |
+//! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `devices`, `members::server`, `connections`, `lifecycle` |
 
 mod access;
+mod backup;
 mod calls;
 mod config;
 mod connections;
@@ -56,9 +57,10 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use backup::{Backup, Heading, grantors_in};
 pub use config::{GrantorConfig, OpenDisk, SaveRoster};
 pub use countdown_ledger::MemberRights;
-pub use founding::{add, found, read_backup, remove, restore};
+pub use founding::{add, found, remove, restore};
 use node::Node;
 pub use recovery::rule as recovery_rule;
 pub use stats::GrantorStats;

@@ -33,6 +33,8 @@ pub struct Replica {
     pub core: Arc<Core>,
     pub members: Arc<Members>,
     pub queries: Queries,
+    /// Milliseconds since 1970. Only for dates that people read.
+    pub clock: fn() -> u64,
     pub rounds: ReadRounds,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Mutex<Detector>,
@@ -92,6 +94,7 @@ impl Replica {
             core,
             members,
             queries: Queries::default(),
+            clock: config.clock,
             rounds: ReadRounds::default(),
             leader: watch::Sender::new(None),
             detector: Mutex::new(Detector::new(Instant::now())),

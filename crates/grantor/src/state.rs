@@ -90,7 +90,11 @@ impl State {
             Proposal::Format3Epoch { key, .. } => {
                 self.ledger.upgrade().replay_epoch(position, *key)
             }
-            Proposal::Epoch { key, .. } => self.ledger.upgrade().begin_epoch(position, *key),
+            Proposal::Epoch { key, at_unix_ms, .. } => {
+                let ledger = self.ledger.upgrade_here();
+                ledger.begin_epoch(position, *key);
+                ledger.date_unlogged_rows(position, *at_unix_ms);
+            }
             Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
         }

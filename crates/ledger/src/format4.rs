@@ -10,6 +10,8 @@ pub struct Added {
     /// Whether the rules of format 4 are in force.
     in_force: bool,
     pub sweeps: crate::sweep::Sweeps,
+    pub unconfirmed: crate::restoring::Unconfirmed,
+    pub unlogged: crate::unlogged::Unlogged,
 }
 
 impl Ledger {

@@ -19,7 +19,11 @@ impl Ledger {
         issue: &Issue,
         for_mirror: bool,
     ) -> Result<Done, Refusal> {
-        let root = self.shares[self.shares.named(name)?].newest.root;
+        let share = self.shares.named(name)?;
+        if !for_mirror && self.shares[share].is_owner(call.by) {
+            self.require_confirmed(share)?;
+        }
+        let root = self.shares[share].newest.root;
         self.grant_version(call, name, root, issue, for_mirror)
     }
 

@@ -29,6 +29,7 @@ mod quotas;
 mod receipt;
 mod removal;
 mod requests;
+mod restoring;
 mod revoke;
 mod routes;
 mod runs;
@@ -41,6 +42,7 @@ mod stand_ins;
 mod steps;
 mod sweep;
 mod table;
+mod unlogged;
 
 use countdown_model::{DeviceId, GroupId, Name};
 use serde::{Deserialize, Serialize};
@@ -146,6 +148,7 @@ impl Ledger {
         }
         ledger.scopes.trim();
         ledger.leave_format3();
+        ledger.added.unlogged = self.added.unlogged.clone();
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;

@@ -193,6 +193,7 @@ impl Ledger {
         ShareView {
             id,
             name: share.name.clone(),
+            unconfirmed: self.added.unconfirmed.0.get(&id).copied(),
             creator: share.creator.clone(),
             publisher: self.devices[share.publisher].name.clone(),
             owners: share.owners.iter().map(|owner| self.devices[*owner].name.clone()).collect(),

@@ -144,6 +144,7 @@ impl Ledger {
         let record = &mut self.shares.all[share];
         record.published_unix_ms = next_date(record.published_unix_ms, call.at_unix_ms);
         let previous = std::mem::replace(&mut record.newest, newest);
+        self.added.unconfirmed.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))

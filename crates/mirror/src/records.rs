@@ -9,8 +9,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
+use countdown_content::Library;
 use countdown_host::files;
-use countdown_model::query::ShareView;
+use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{GroupId, Name, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
@@ -38,8 +39,8 @@ impl<'a> ShareRecords<'a> {
         Self(home)
     }
 
-    /// Stops serving each share that the device's group does not know as it was recorded. Call it
-    /// before serving. It asks the group only if that has changed.
+    /// Stops serving each share that the device's group does not know as it was recorded, and
+    /// confirms the others' versions. Call it before serving. It asks only if the group has changed.
     pub async fn review(&self, client: &Client) -> Result<(), Refusal> {
         if self.folder().exists() {
             let _alone = self.lock().await?;
@@ -78,8 +79,11 @@ impl<'a> ShareRecords<'a> {
             };
             let Some(id) = record.id else { continue };
             let stands = match client.share(name.clone()).await {
-                Ok(ShareView { id: now, creator, .. }) => now == id && creator == record.owner,
-                Err(Refusal::NoSuchName(_)) => false,
+                Ok(share) if share.id == id && share.creator == record.owner => {
+                    self.confirm(client, share).await?;
+                    true
+                }
+                Ok(_) | Err(Refusal::NoSuchName(_)) => false,
                 Err(refusal) => return Err(refusal),
             };
             if !stands {
@@ -89,6 +93,23 @@ impl<'a> ShareRecords<'a> {
             self.save(&name, &Record { group, id: stands.then_some(id), ..record })?;
         }
         Ok(())
+    }
+
+    /// Tells a restored group the share's newest version, if only this device could have published one.
+    async fn confirm(&self, client: &Client, share: ShareView) -> Result<(), Refusal> {
+        if share.unconfirmed != Some(Confirmer::Publisher)
+            || share.publisher != client.myself().await?.name
+        {
+            return Ok(());
+        }
+        let library = self.0.library_dir();
+        match blocking(move || Library::open(library)?.newest(share.id)).await {
+            Ok(Some(version)) => client.publish(share.name, version).await.map(drop),
+            _ => {
+                tracing::warn!(share = %share.name, "its newest version is unknown; share it again");
+                Ok(())
+            }
+        }
     }
 
     async fn lock(&self) -> Result<File, Refusal> {

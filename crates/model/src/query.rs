@@ -164,8 +164,18 @@ pub struct ShareView {
     /// Who may publish, grant, top up and appoint, in the order of joining.
     pub owners: Vec<Name>,
     pub newest: Version,
+    /// Set from a restore until the share is published again. `newest` may have been replaced.
+    pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.
     pub appointments: Vec<(Name, Scope)>,
+}
+
+/// Who knows the newest version of a share that was restored from a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Confirmer {
+    /// It had no other owner.
+    Publisher,
+    AnyOwner,
 }
 
 /// A device as it stands.
@@ -224,4 +234,6 @@ pub enum AuditAction {
     Revoked,
     OwnerAdded,
     OwnerRemoved,
+    /// The group was made from a backup, which ended every capability and invitation above.
+    Restored,
 }

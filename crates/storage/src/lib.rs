@@ -42,7 +42,7 @@ mod writer;
 pub use disk::{Disk, DiskFile, Job, Lane, Sizes};
 pub use file_disk::FileDisk;
 pub use format::Register;
-pub use recovery::Condition;
+pub use recovery::{Condition, is_cut_short};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
 pub use snapshot::{Incoming, Snapshot, SnapshotInfo};

@@ -67,6 +67,26 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     Ok(Recovered { condition, entries, registers, snapshot, writer })
 }
 
+/// Whether a copy of a folder lacks the end of its log. Opening it would take that for a torn write.
+///
+/// The newest segment is made of zeros, so the copy is whole if some follow the last frame, or if the
+/// segment has its full size. A start cuts the zeros off the earlier ones.
+pub fn is_cut_short(disk: &dyn Disk) -> io::Result<bool> {
+    let newest = disk.list()?.iter().filter_map(|name| format::segment_number(name)).max();
+    let Some(newest) = newest else { return Ok(false) };
+    let file = disk.open(&format::segment_name(newest))?;
+    if file.size()? >= disk.sizes().segment {
+        return Ok(false);
+    }
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let mut rest = bytes.get(FILE_HEADER..).unwrap_or_default();
+    while let Some(frame) = Frame::parse(rest) {
+        rest = &rest[FRAME_HEADER + frame.records.len()..];
+    }
+    Ok(rest.len() < FRAME_HEADER || rest.iter().any(|byte| *byte != 0))
+}
+
 #[derive(Default)]
 struct Replay {
     history: History,

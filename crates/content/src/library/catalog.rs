@@ -2,6 +2,7 @@
 
 use std::io;
 
+use countdown_model::command::Version;
 use countdown_model::{Hash, Refusal, Scope, ShareId};
 
 use super::layout::ShareDir;
@@ -21,6 +22,11 @@ impl Library {
         StoredVersion::open(share_dir.clone(), root)
             .map(Catalog)
             .map_err(|f| unusable(&share_dir, root, f))
+    }
+
+    /// The version that was last bound to `share`, if any was.
+    pub fn newest(&self, share: ShareId) -> Result<Option<Version>, LibraryError> {
+        self.layout.newest(share)?.map(|root| Ok(self.manifest(share, root)?.version())).transpose()
     }
 
     /// The whole manifest of a bound version. Refused as [`Refusal::NotHere`] if there is none.

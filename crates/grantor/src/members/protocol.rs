@@ -50,6 +50,8 @@ pub enum Opening {
     Removed(GroupId),
     /// From a grantor whose calls the receiver refuses: a [`Report`] comes back.
     Report(GroupId),
+    /// From an administrator: a `Result<(), Refusal>` comes back, and then a backup in chunks.
+    Backup(GroupId),
 }
 
 /// The group that a grantor belongs to.

@@ -15,7 +15,7 @@ use crate::node::{Node, REMOVED};
 use crate::raft::{Vote, machine};
 use crate::recovery::rule::{Report, Trust};
 use crate::replica::Replica;
-use crate::{founding, recovery};
+use crate::{backup, founding, recovery};
 
 const OPEN_REQUESTS: usize = 1_024;
 const UNSENT_BYTES: usize = 1 << 20;
@@ -61,6 +61,9 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
                 .send(&Report { trust: Trust::Recovering, leads: false, ..report })
                 .await
         }
+        Opening::Backup(_) => {
+            backup::send(&*node.replica().ok_or_else(held_back)?, connection).await
+        }
         Opening::Inquire => connection.writer.send(&founding::group_info(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
@@ -77,10 +80,13 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         // An old home may name none of the present members, who wait for its report all the same.
         // That changes nothing here, and shows no more than a status does.
         Opening::Report(group) if is_of(node, *group) => Ok(()),
-        Opening::InstallSnapshot(..) if node.replica().is_none() => {
+        Opening::InstallSnapshot(..) | Opening::Backup(_) if node.replica().is_none() => {
             Err(Refusal::Unavailable(held_back().to_string()))
         }
+        // The ledger decides, once this replica has caught up.
+        Opening::Backup(group) if is_of(node, *group) => Ok(()),
         Opening::Calls(group)
+        | Opening::Backup(group)
         | Opening::InstallSnapshot(group, _)
         | Opening::Removed(group)
         | Opening::Report(group)

@@ -168,6 +168,18 @@ impl Log {
         entries.iter().map(|entry| Ok(decode(entry)?.0)).collect()
     }
 
+    /// The state after the last entry, committed or not. `None` if the disk is empty.
+    pub async fn replay(&self) -> io::Result<Option<State>> {
+        let Some(snapshot) = self.store.snapshot() else { return Ok(None) };
+        let mut state = load_state(&snapshot).await?;
+        while let page = self.page(state.position() + 1..u64::MAX).await?
+            && !page.is_empty()
+        {
+            page.iter().try_for_each(|entry| state.apply(entry).map(drop))?;
+        }
+        Ok(Some(state))
+    }
+
     /// Writes a snapshot of `state` in the background, and installs it.
     pub async fn save_state(&self, state: State) -> io::Result<SnapshotFile> {
         if !state.ledger.is_upgraded() {
@@ -375,7 +387,10 @@ mod tests {
         assert!(log.save_state(state.clone()).await.is_err());
         assert!(log.head()?.is_none());
 
-        state.apply(&entry(2, EntryPayload::Normal(Proposal::Epoch { token: 0, key: [0; 32] })))?;
+        state.apply(&entry(
+            2,
+            EntryPayload::Normal(Proposal::Epoch { token: 0, key: [0; 32], at_unix_ms: 0 }),
+        ))?;
         log.save_state(state).await?;
         assert_eq!(log.head()?.map(|head| head.applied.index), Some(2));
         Ok(())

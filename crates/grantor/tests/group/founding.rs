@@ -1,7 +1,7 @@
 //! Making groups.
 
-use countdown_grantor::{Grantor, GrantorConfig, found, read_backup, restore};
-use countdown_model::command::Command;
+use countdown_grantor::{Backup, Grantor, GrantorConfig, found, restore};
+use countdown_model::command::{Command, Version};
 use countdown_model::group::{Endpoint, Hello};
 use countdown_model::query::Query;
 use countdown_model::{Hash, Outcome, Refusal};
@@ -73,11 +73,13 @@ async fn a_restored_backup_is_a_new_group_in_which_no_old_capability_works() {
     for _ in 0..3 {
         new.another().await;
     }
-    let backup = read_backup(old.members[0].drive.mount()).await.unwrap();
+    let backup = Backup::from_folder(old.members[0].drive.mount()).await.unwrap().ledger;
     let roster = restore(new.admin.clone(), new.endpoints(), &backup, |_| true).await.unwrap();
     assert_ne!(roster.group, group.roster().group);
     let restored = Group::new(new.admin.clone(), roster);
     assert!(!is_live(&restored, cap).await);
+    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+    command(&restored, Command::Publish { share: name("reel"), version }).await;
     let fresh = grant(&restored).await;
     assert!(is_live(&restored, fresh).await);
 }

@@ -78,7 +78,8 @@ fn finish_narrowings(new: &mut Ledger) {
     }
 }
 
-/// Its audit rows get the place and time of the last one. No peer is connected to hear of it.
+/// Its audit rows get the place and time of the last one, as format 3 gave them. No peer is
+/// connected to hear of it.
 fn upgrade_call<'a>(new: &Ledger, by: DeviceRef, effects: &'a mut Effects) -> Call<'a> {
     let last = new.audit.rows_from(new.audit.next_row.saturating_sub(1)).next();
     let (position, at_unix_ms) = last.map_or((0, 0), |(_, row)| (row.position, row.at_unix_ms));

@@ -34,6 +34,7 @@ use serde::Deserialize;
 use self::messages::{BATCH_LINES, Frame, Request};
 use crate::snapshot::{Envelope, damaged};
 use crate::table::{Slot, Table};
+use crate::unlogged::Unlogged;
 
 /// The number of this format, in snapshots and in log entries.
 pub const FORMAT: u8 = 2;
@@ -128,6 +129,18 @@ impl Upgradable {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Like [`Self::upgrade`], where this release is the first to convert the ledger. The audit rows
+    /// of the conversion then get its date, and name no device as their author.
+    pub fn upgrade_here(&mut self) -> &mut crate::Ledger {
+        let first_row = self.old.as_ref().map(|old| old.audit.next_row);
+        let ledger = self.upgrade();
+        if let Some(rows) = first_row.map(|first| first..ledger.audit.next_row()) {
+            ledger.leave_format3();
+            ledger.added.unlogged = Unlogged { undated: vec![rows.clone()], of_upgrade: rows };
+        }
+        ledger
     }
 
     /// Leaves format 2 for good, if that is still to do, and returns the current ledger.

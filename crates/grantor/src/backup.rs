@@ -1,0 +1,156 @@
+//! Backups: one file from a running group, or a copy of a stopped grantor's data folder.
+//!
+//! A file is a magic, a [`Heading`], a ledger's snapshot, and the BLAKE3 hash of all three. It holds
+//! only what a restore keeps, so no capability, invitation or sealing key.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use countdown_ledger::Ledger;
+use countdown_model::group::Endpoint;
+use countdown_model::query::Query;
+use countdown_model::{GroupId, Outcome, Position, Refusal};
+use countdown_storage::{Condition, Disk};
+use countdown_wire::{Connection, Group, decode};
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+
+use crate::access::{Required, judge};
+use crate::founding::{failed, reach};
+use crate::members::protocol::{self, CHUNK_BYTES, Opening};
+use crate::raft::{self, log::Log};
+use crate::replica::Replica;
+
+/// What every backup file starts with. The last byte is the format's version.
+const MAGIC: &[u8; 9] = b"CDBACKUP\x01";
+
+/// A group as it was.
+pub struct Backup {
+    pub ledger: Ledger,
+    /// A data folder has none.
+    pub heading: Option<Heading>,
+}
+
+/// Where and when a backup was taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heading {
+    pub group: GroupId,
+    pub position: Position,
+    pub at_unix_ms: u64,
+}
+
+impl Backup {
+    /// The bytes of a backup file that has all that the group acknowledged before this call. For
+    /// administrators. They are checked as a restore would check them.
+    pub async fn take(group: &Group) -> Result<(Heading, Vec<u8>), Refusal> {
+        group.query(Query::Myself).await?;
+        let (roster, mut last) = (group.roster(), Refusal::NoMajority);
+        for member in &roster.members {
+            match fetch(group, member).await.unwrap_or_else(|error| Err(failed(member, error))) {
+                Ok(file) => return Ok((decode_file(&file)?.0, file)),
+                Err(refusal) if refusal.outcome() == Outcome::Unavailable => last = refusal,
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        Err(last)
+    }
+
+    /// Whether a file that starts with `bytes` is meant as a backup, whole or not.
+    pub fn starts(bytes: &[u8]) -> bool {
+        bytes.starts_with(&MAGIC[..8])
+    }
+
+    /// Reads what [`Self::take`] gave.
+    pub fn from_file(file: &[u8]) -> Result<Self, Refusal> {
+        decode_file(file).map(|(heading, ledger)| Self { ledger, heading: Some(heading) })
+    }
+
+    /// Reads a copy of any one grantor's data folder, and may repair it.
+    pub async fn from_folder(folder: Arc<dyn Disk>) -> Result<Self, Refusal> {
+        if countdown_storage::is_cut_short(&*folder).map_err(unreadable)? {
+            return Err(unreadable("its log is cut short"));
+        }
+        let mut state = with_log(folder, async |log| log.replay().await).await?;
+        Ok(Self { ledger: state.ledger.upgrade_here().clone(), heading: None })
+    }
+}
+
+/// Every grantor that a copy of a data folder names, in its snapshot or its log.
+pub async fn grantors_in(folder: Arc<dyn Disk>) -> Result<BTreeSet<Endpoint>, Refusal> {
+    let history = with_log(folder, async |log| log.member_history().map(Some)).await?;
+    Ok(history.memberships.iter().flat_map(raft::nodes).collect())
+}
+
+async fn with_log<T>(
+    folder: Arc<dyn Disk>,
+    read: impl AsyncFnOnce(&Log) -> io::Result<Option<T>>,
+) -> Result<T, Refusal> {
+    let (log, condition) = Log::open(folder).await.map_err(unreadable)?;
+    let found = read(&log).await;
+    log.store.close().await.map_err(unreadable)?;
+    match (condition, found.map_err(unreadable)?) {
+        (Condition::Damaged(why), _) => Err(unreadable(why)),
+        (Condition::Empty, _) | (_, None) => Err(unreadable("it holds no ledger")),
+        (_, Some(found)) => Ok(found),
+    }
+}
+
+async fn fetch(group: &Group, member: &Endpoint) -> io::Result<Result<Vec<u8>, Refusal>> {
+    let opening = Opening::Backup(group.roster().group);
+    // A grantor that is held back refuses the opening, and another may well answer.
+    let opened = reach(&**group.network(), member, opening).await;
+    let mut connection = opened.map_err(|error| io::Error::other(error.to_string()))?;
+    if let Err(refusal) = protocol::answer::<Result<(), Refusal>>(&mut connection).await? {
+        return Ok(Err(refusal));
+    }
+    let mut file = Vec::new();
+    while let Some(chunk) = protocol::receive_chunk(&mut connection).await? {
+        file.extend_from_slice(&chunk);
+    }
+    Ok(Ok(file))
+}
+
+/// The grantor's side of [`Opening::Backup`].
+pub(crate) async fn send(replica: &Replica, mut connection: Connection) -> io::Result<()> {
+    let state = replica.while_in_majority(replica.catch_up().map(Ok)).await.and_then(|()| {
+        let state = replica.core.state.read().clone();
+        judge(&state.ledger, connection.remote, Required::Admin).map(|()| state)
+    });
+    let state = match state {
+        Ok(state) => state,
+        Err(refusal) => return connection.writer.send(&Err::<(), _>(refusal)).await,
+    };
+    let (group, position) = (state.head.group, state.position());
+    let heading = Heading { group, position, at_unix_ms: (replica.clock)() };
+    let encode = move || encode_file(heading, &state.ledger.restored_as(group, |_| true));
+    let file = Bytes::from(replica.log.store.in_background(encode).await?);
+    connection.writer.push(&Ok::<(), Refusal>(()))?;
+    for chunk in file.chunks(CHUNK_BYTES) {
+        protocol::send_chunk(&mut connection, file.slice_ref(chunk)).await?;
+    }
+    protocol::send_chunk(&mut connection, Bytes::new()).await
+}
+
+fn encode_file(heading: Heading, ledger: &Ledger) -> io::Result<Vec<u8>> {
+    let mut file = postcard::to_extend(&heading, MAGIC.to_vec()).map_err(io::Error::other)?;
+    ledger.write_to(&mut file)?;
+    file.extend(*blake3::hash(&file).as_bytes());
+    Ok(file)
+}
+
+fn decode_file(file: &[u8]) -> Result<(Heading, Ledger), Refusal> {
+    if !Backup::starts(file) {
+        return Err(unreadable("`countdown grantor backup` did not write it"));
+    }
+    let whole = file.split_last_chunk().filter(|(rest, hash)| blake3::hash(rest) == **hash);
+    let (rest, _) = whole.ok_or_else(|| unreadable("it is cut short or damaged"))?;
+    let rest = rest.strip_prefix(MAGIC).ok_or_else(|| unreadable("a later release wrote it"))?;
+    let (heading, snapshot) = decode(rest).map_err(unreadable)?;
+    Ok((heading, Ledger::read_from(snapshot).map_err(unreadable)?))
+}
+
+fn unreadable(why: impl std::fmt::Display) -> Refusal {
+    Refusal::BadInput(format!("cannot use the backup: {why}; try another"))
+}
