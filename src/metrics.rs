@@ -86,9 +86,7 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
     figures["is_recovering"] = json!(stats.status.role == Role::Recovering);
     figures["ledger_differs"] = json!(stats.status.ledger_differs);
     // Dashboards know this figure by its name among the ledger's, too.
-    if let Some(ledger) = figures["ledger"].as_object_mut() {
-        ledger.insert("parked".into(), json!(stats.parked));
-    }
+    figures["ledger"]["parked"] = json!(stats.parked);
     figures["term"] = json!(stats.status.term);
     figures["applied"] = json!(stats.status.applied);
     write_figures(&mut page, "countdown_grantor", &figures);
@@ -98,7 +96,7 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
 /// A serving peer's `/metrics`.
 pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
     let figures = json!({
-        "served_total": stats.budget.served,
+        "served_total": stats.served,
         "waited_total": stats.budget.waited,
         "timed_out_total": stats.budget.timed_out,
         "refills_total": stats.budget.refills,

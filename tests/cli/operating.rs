@@ -116,6 +116,16 @@ fn metrics_count_reads_and_health_follows_the_majority() {
 }
 
 #[test]
+fn a_grantor_that_is_not_at_work_has_both_names_for_parked_requests() {
+    let cluster = Cluster::with(0, 0);
+    let (_grantor, address) =
+        start_monitored(&cluster, "spare", "grantor run --listen 127.0.0.1:0");
+    for name in ["parked", "ledger_parked"] {
+        assert!(get(&address, "/metrics").contains(&format!("\ncountdown_grantor_{name} 0\n")));
+    }
+}
+
+#[test]
 fn a_second_up_or_serve_on_the_same_folder_is_refused() {
     let cluster = Cluster::new();
     assert!(cluster.admin().refused(2, "up homes").contains("already"));

@@ -57,6 +57,9 @@ pub struct Peer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStats {
     pub budget: BudgetStats,
+    /// Replies that have begun to leave. The budget counts them only after their last byte.
+    #[serde(default)]
+    pub served: u64,
     /// Bytes of replies, proofs included.
     pub bytes_sent: u64,
     pub refused: u64,
@@ -71,6 +74,7 @@ struct Shared {
     source: Arc<dyn Source>,
     nudge: Notify,
     removals: Removals,
+    served: AtomicU64,
     bytes_sent: AtomicU64,
     refused: AtomicU64,
     connections: AtomicU64,
@@ -108,6 +112,7 @@ impl Peer {
             source,
             nudge: Notify::new(),
             removals: Removals::default(),
+            served: 0.into(),
             bytes_sent: 0.into(),
             refused: 0.into(),
             connections: 0.into(),
@@ -138,6 +143,7 @@ impl Peer {
         PeerStats {
             budget,
             holding,
+            served: self.shared.served.load(Ordering::Relaxed),
             bytes_sent: self.shared.bytes_sent.load(Ordering::Relaxed),
             refused: self.shared.refused.load(Ordering::Relaxed),
             connections: self.shared.connections.load(Ordering::Relaxed),

@@ -244,6 +244,8 @@ impl Session {
     async fn flush(&mut self) -> io::Result<()> {
         let bytes = self.connection.writer.pending();
         if bytes > 0 {
+            // First, so that whoever has a reply finds it counted.
+            self.shared.served.fetch_add(self.leaving.len() as u64, Relaxed);
             timeout(STALL_LIMIT, self.connection.writer.flush()).await??;
             self.shared.bytes_sent.fetch_add(bytes as u64, Relaxed);
         }
