@@ -22,7 +22,7 @@ frames for six pages, so only files that were *not opened* count.
 
 The listing matters for more than cost. ffmpeg finds a sequence's end with `stat`, and takes any
 failure for the end. With a count of 12 and 40 frames it now sees 40 and fails at a read. The first
-three probes can still be refused; the manual says so.
+three probes can still be refused; see [hidden-refusals.md](hidden-refusals.md).
 
 **Wrong guesses.**
 

@@ -1,8 +1,10 @@
 //! What the commands that run until they are stopped have in common.
 
 use std::io;
+use std::process::{Command, Stdio};
 
 use anyhow::Result;
+use nix::sys::signal::SigSet;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -15,6 +17,8 @@ pub const PEER_FILE: &str = "peer.json";
 pub const END_WITH_PARENT: &str = "COUNTDOWN_END_WITH_PARENT";
 /// Where a process listens unless it is given an address.
 pub const LOOPBACK: &str = "127.0.0.1:0";
+/// All that a background process gets of its caller's environment, which may hold a job's secrets.
+const KEPT_VARIABLES: [&str; 4] = ["PATH", "LD_LIBRARY_PATH", "COUNTDOWN_LOG", "RUST_BACKTRACE"];
 
 /// Where a process listened last, and will again unless it is told otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,8 +28,12 @@ pub struct Listening {
     pub advertise: Option<String>,
 }
 
-/// Lets the process open as many files as it may, and ties it to its parent if asked to.
+/// Lets the process open as many files as it may, and ties it to its parent if asked to. Call it
+/// before any thread is started.
 pub fn prepare_process() -> io::Result<()> {
+    // No child is to hold the caller's pipes and locks, or to be deaf to signals that it had blocked.
+    close_fds::set_fds_cloexec(3, &[]);
+    SigSet::empty().thread_set_mask()?;
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // If this is refused, the lower limit still serves all but the largest loads.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -33,6 +41,14 @@ pub fn prepare_process() -> io::Result<()> {
         rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
     }
     Ok(())
+}
+
+/// This program, to be run as a process that outlives its caller and keeps nothing of it.
+pub fn background_command() -> io::Result<Command> {
+    let kept = KEPT_VARIABLES.iter().filter_map(|name| Some((name, std::env::var_os(name)?)));
+    let mut command = Command::new(std::env::current_exe()?);
+    command.env_clear().envs(kept).current_dir("/").stdin(Stdio::null());
+    Ok(command)
 }
 
 /// Completes at SIGTERM or Ctrl-C. Signals are caught from this call on, not from the first poll.

@@ -68,7 +68,7 @@ impl Output {
         }
         let refusal = error.chain().find_map(|e| e.downcast_ref());
         let outcome = refusal.map_or(Outcome::LocalFault, Refusal::outcome);
-        let code = outcome as u8;
+        let code = outcome.code();
         let line = if self.json {
             json!({"error": format!("{error:#}"), "outcome": outcome, "code": code}).to_string()
         } else {

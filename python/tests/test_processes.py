@@ -35,6 +35,12 @@ def test_threads_share_one_gateway_that_outlives_them(cluster, share, fs):
     assert gateways_of(cap) == []
 
 
+def test_a_gateway_keeps_no_folder_of_its_interpreter(share, fs):
+    cap = share({"f": b"x"})
+    fs.ls(cap)
+    assert os.readlink(f"/proc/{gateways_of(cap)[0]}/cwd") == "/"
+
+
 def test_a_killed_gateway_is_replaced(cluster, share, fs):
     cap = share({"f": b"x"})
     fs.ls(cap)

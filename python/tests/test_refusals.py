@@ -13,6 +13,7 @@ from countdown import (
     CountdownFileSystem,
     DeniedError,
     ExhaustedError,
+    ReplacedError,
     UnavailableError,
 )
 
@@ -84,6 +85,14 @@ def test_a_file_that_changed_at_its_only_peer_is_corrupt(share, fs, source):
     cap = share({"f": b"right"})
     (source / "f").write_bytes(b"wrong")
     with pytest.raises(CorruptError):
+        fs.cat(f"{cap}/f")
+
+
+def test_a_file_that_a_newer_version_replaced_says_so(cluster, share, fs, source):
+    cap = share({"f": b"first"})
+    (source / "f").write_bytes(b"second")
+    cluster.run("admin", "share", source, "--name", cluster.run("admin", "show", cap)["share"])
+    with pytest.raises(ReplacedError, match="newer version"):
         fs.cat(f"{cap}/f")
 
 

@@ -3,17 +3,19 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
 use countdown_model::Refusal;
-use countdown_mount::{MountPoint, Readers};
+use countdown_mount::{MountPoint, Readers, Refused};
+use rustix::fs::Mode;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
+use crate::output::counted;
 
 /// The file in a home that its background mounts log to.
 const LOG_FILE: &str = "mount.log";
@@ -42,6 +44,9 @@ pub struct Mount {
 pub struct Unmount {
     /// The folder that was given to `mount`
     dir: PathBuf,
+    /// If the mount has refused anything, unmount it and then exit with that refusal's code
+    #[arg(long)]
+    check: bool,
 }
 
 impl Mount {
@@ -54,38 +59,47 @@ impl Mount {
     }
 
     async fn serve(self, context: &Context) -> Result<()> {
+        if self.detached {
+            rustix::process::umask(Mode::RWXG | Mode::RWXO);
+        }
         let capability = context.capability(&self.cap).await?;
         let id = capability.id();
         let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
         let point = MountPoint::prepare(&self.dir).map_err(failed("mount on", &self.dir))?;
         let readers = if self.allow_other { Readers::Everyone } else { Readers::Owner };
         let stop = daemon::stop_signal()?;
+        if self.detached {
+            // From here on Ctrl-C is not meant for this process, or for the one that `Mount` starts.
+            rustix::process::setsid()?;
+        }
         let mount = countdown_mount::Mount::new(blocks, &point, readers).with_context(|| {
             format!("cannot mount on `{}` (it takes /dev/fuse and fuse3)", shown(&self.dir))
         })?;
         if self.detached {
-            detach(&context.home.path().join(LOG_FILE))?;
+            log_to(&context.home.path().join(LOG_FILE))?;
         }
         let dir = point.path();
         let value = json!({"id": id, "dir": dir.to_string_lossy(), "pid": std::process::id()});
         let text = format!("mounted {id} at {}", shown(dir));
         context.out.result(&value, &text)?;
+        if self.detached {
+            rustix::stdio::dup2_stdout(nowhere()?)?;
+        }
         tracing::info!("{text}");
         Ok(mount.serve(stop).await?)
     }
 
     /// Runs this command again, and passes on its result or its exit code.
     fn start_in_background(self, context: &Context) -> Result<()> {
-        let mut command = Command::new(std::env::current_exe()?);
-        // Absolute paths, so that the process keeps no folder of the user's busy.
-        command.arg("--home").arg(std::path::absolute(context.home.path())?).current_dir("/");
+        let (mut command, home) = (daemon::background_command()?, context.home.path());
+        // The way to the home may lead through a folder that the caller is about to delete.
+        command.arg("--home").arg(home.canonicalize().or_else(|_| std::path::absolute(home))?);
         command.args(context.dial_from.map(|address| format!("--dial-from={address}")));
         command.args(context.out.json.then_some("--json"));
         command.args(["mount", "--detached", &format!("--cache-mib={}", self.cache_mib)]);
         command.args(self.allow_other.then_some("--allow-other"));
         command.args(["--", &self.cap]).arg(std::path::absolute(&self.dir)?);
-        command.env_remove(daemon::END_WITH_PARENT).stdin(Stdio::null()).stdout(Stdio::piped());
-        let mut child = command.spawn()?;
+        let mut child = command.stdout(Stdio::piped()).spawn()?;
 
         let mut result = String::new();
         BufReader::new(child.stdout.take().expect("it is piped")).read_line(&mut result)?;
@@ -100,19 +114,35 @@ impl Mount {
 
 impl Unmount {
     pub fn run(self, context: &Context) -> Result<()> {
-        countdown_mount::unmount(&self.dir).map_err(failed("unmount", &self.dir))?;
-        let value = json!({"dir": self.dir.to_string_lossy()});
-        context.out.result(&value, format!("unmounted {}", shown(&self.dir)))
+        let refused = countdown_mount::unmount(&self.dir).map_err(failed("unmount", &self.dir))?;
+        let calls = refused.as_ref().map(|refused| refused.calls);
+        let text = format!("unmounted {}", shown(&self.dir));
+        let trouble = match refused {
+            Some(Refused { calls, latest }) => latest.map(|latest| {
+                anyhow!(latest).context(format!("the mount refused {}", counted(calls, "call")))
+            }),
+            None => {
+                Some(anyhow!("the mount's process had died or stopped, so reads may have failed"))
+            }
+        };
+        match trouble {
+            Some(trouble) if self.check => return Err(trouble.context(text)),
+            Some(trouble) => context.out.note(format!("{trouble:#}")),
+            None => {}
+        }
+        context.out.result(&json!({"dir": self.dir.to_string_lossy(), "refused": calls}), text)
     }
 }
 
-/// Lets go of the terminal and of the caller's stderr, which a script may be waiting to see closed.
-fn detach(log: &Path) -> io::Result<()> {
-    rustix::process::setsid()?;
+/// Lets go of the caller's stderr, which a script may be waiting to see closed.
+fn log_to(log: &Path) -> io::Result<()> {
     // A full disk should not keep anyone from reading.
     let log = File::options().append(true).create(true).open(log);
-    let log = log.or_else(|_| File::options().write(true).open("/dev/null"))?;
-    Ok(rustix::stdio::dup2_stderr(log)?)
+    Ok(rustix::stdio::dup2_stderr(log.or_else(|_| nowhere())?)?)
+}
+
+fn nowhere() -> io::Result<File> {
+    File::options().write(true).open("/dev/null")
 }
 
 fn failed(verb: &str, dir: &Path) -> impl FnOnce(io::Error) -> anyhow::Error {

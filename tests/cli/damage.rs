@@ -23,7 +23,7 @@ fn a_file_that_is_away_means_try_later_stops_no_other_download_and_comes_back_by
 }
 
 #[test]
-fn an_old_version_is_unavailable_while_its_mirror_is_down_and_corrupt_once_it_has_none() {
+fn an_old_version_is_unavailable_while_its_mirror_is_down_and_gone_once_it_has_none() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("f", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
@@ -43,7 +43,7 @@ fn an_old_version_is_unavailable_while_its_mirror_is_down_and_corrupt_once_it_ha
 }
 
 #[test]
-fn reading_what_a_publish_overwrote_raises_no_alert() {
+fn reading_what_a_publish_overwrote_says_so_and_raises_no_alert() {
     let cluster = Cluster::new();
     cluster.share(&[("changed", 10), ("deleted", 10), ("kept", 10)]);
     let old = cluster.grant(100);
@@ -51,7 +51,11 @@ fn reading_what_a_publish_overwrote_raises_no_alert() {
     fs::remove_file(cluster.path("reel/deleted")).unwrap();
     cluster.admin().ok("share reel --name reel");
     for path in ["changed", "deleted"] {
-        cluster.agent(1).refused(7, &format!("cat {old} {path}"));
+        for line in [format!("cat {old} {path}"), format!("get {old} out --path {path}")] {
+            let error = cluster.agent(1).refused(7, &format!("{line} --json"));
+            assert!(error.contains(r#""outcome":"replaced""#), "{error}");
+            assert!(error.contains("in a newer version"), "{error}");
+        }
     }
     assert_eq!(cluster.admin().json("status")["withdrawn"], json!([]));
 }

@@ -17,6 +17,7 @@ mod operating;
 mod owners;
 mod publishing;
 mod receipts;
+mod render_jobs;
 mod restore;
 mod rival_groups;
 mod slow_disk;

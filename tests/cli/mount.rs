@@ -445,7 +445,7 @@ fn errno<T>(result: io::Result<T>) -> Errno {
     Errno::from_io_error(&result.err().expect("it should fail")).unwrap()
 }
 
-fn child_of(parent: Pid) -> Pid {
+pub fn child_of(parent: Pid) -> Pid {
     let parent = format!("\nPPid:\t{}\n", parent.as_raw_nonzero());
     let child = fs::read_dir("/proc").unwrap().flatten().find(|process| {
         fs::read_to_string(process.path().join("status")).is_ok_and(|text| text.contains(&parent))

@@ -131,7 +131,9 @@ impl Capability {
             Err(refusal @ (Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere)) => {
                 Err(Box::pin(self.explain(refusal)).await)
             }
-            Err(Refusal::Corrupt(path)) => Err(Box::pin(self.explain_corrupt(path, started)).await),
+            Err(refusal @ (Refusal::Corrupt(_) | Refusal::Replaced(_))) => {
+                Err(Box::pin(self.explain_no_copy(path, refusal, started)).await)
+            }
             result => result,
         }
     }
@@ -240,12 +242,17 @@ impl Capability {
     }
 
     /// Routes name only running peers, so only the group knows whether every copy was tried.
-    pub(crate) async fn explain_corrupt(&self, path: SharePath, started: Instant) -> Refusal {
+    pub(crate) async fn explain_no_copy(
+        &self,
+        path: &SharePath,
+        refusal: Refusal,
+        started: Instant,
+    ) -> Refusal {
         let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
         let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
         match timeout_at(deadline, stopped).await.unwrap_or(Err(Refusal::NoMajority)) {
-            Ok(peers) if peers.is_empty() => Refusal::Corrupt(path),
-            Ok(peers) => Refusal::OtherCopiesStopped(path, peers),
+            Ok(peers) if peers.is_empty() => refusal,
+            Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),
             Err(refusal) => refusal,
         }
     }

@@ -25,7 +25,7 @@ impl Capability {
             asked_all &= served() != before;
         }
         Err(if asked_all {
-            self.explain_corrupt(top, Instant::now()).await
+            self.explain_no_copy(&top, Refusal::Corrupt(top.clone()), Instant::now()).await
         } else {
             Refusal::NoPeer
         })

@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::header;
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use countdown_client::OpenFile;
-use countdown_model::Refusal;
+use countdown_model::{Refusal, SharePath};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
@@ -67,12 +69,7 @@ impl Pieces {
             }
             match pieces.next().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
-                Err(refusal) => {
-                    tracing::warn!("a reply of `{}` was cut short: {refusal}", pieces.file.path());
-                    // The server drops what it has buffered when a body fails, headers included.
-                    sleep(HANG_UP_DELAY).await;
-                    Err(refusal)
-                }
+                Err(refusal) => Err(break_off(pieces.file.path(), refusal).await),
             }
         }))
     }
@@ -91,4 +88,18 @@ impl Pieces {
         }
         Ok(Some(chunk))
     }
+}
+
+/// A body that breaks before its first byte.
+pub fn broken(path: SharePath, refusal: Refusal) -> impl IntoResponse {
+    let failure = async move { Err::<Bytes, _>(break_off(&path, refusal).await) };
+    // With no length, ffmpeg would take the closed connection for the end of an empty file.
+    ([(header::CONTENT_LENGTH, "1")], Body::from_stream(futures::stream::once(failure)))
+}
+
+async fn break_off(path: &SharePath, refusal: Refusal) -> Refusal {
+    tracing::warn!("a reply of `{path}` was cut short: {refusal}");
+    // The server drops what it has buffered when a body fails, headers included.
+    sleep(HANG_UP_DELAY).await;
+    refusal
 }

@@ -13,13 +13,13 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::body::{Piece, Pieces};
 use crate::frames::Frame;
 use crate::range::Wanted;
-use crate::{listing, refusal};
+use crate::{Shared, body, frames, listing, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
 /// Sends the file or folder at `path`.
 pub async fn reply(
-    blocks: &BlockReader,
+    Shared { blocks, probes, .. }: &Shared,
     path: SharePath,
     request: &Parts,
     permit: OwnedSemaphorePermit,
@@ -29,7 +29,12 @@ pub async fn reply(
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
     let frame = Frame::asked_for(&path, headers);
     let kind = match frame {
-        Some(_) => look_up_in_listing(blocks, &path).await?,
+        Some(_) => match probes.look_up(blocks, &path).await {
+            Err(refusal) if frames::may_pass(&refusal) => {
+                return Ok(body::broken(path, refusal).into_response());
+            }
+            kind => kind?,
+        },
         None => look_up(blocks, &path, first_byte(request, wanted.as_ref())).await?,
     };
     let Kind::File(entry) = kind else { return listing::folder(blocks, &path, request).await };
@@ -84,12 +89,6 @@ async fn look_up(
         }
     }
     blocks.capability().stat(path).await
-}
-
-/// Once the folder is listed this cannot be refused, even after a revocation.
-async fn look_up_in_listing(blocks: &BlockReader, path: &SharePath) -> Result<Kind, Refusal> {
-    let listed = blocks.capability().list(&path.parent().unwrap_or_default()).await?;
-    listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
 }
 
 fn failed_precondition(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {

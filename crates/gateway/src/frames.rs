@@ -3,9 +3,20 @@
 //! It finds a sequence's length by opening URLs and hanging up after the headers, and takes any
 //! failure for a missing frame. A refusal there would silently shorten the clip. So its requests
 //! for frames get their headers from the folder's listing, and a refusal breaks the body instead.
+//!
+//! If the listing is refused for now, the next probe may get it, and the clip would lack its first
+//! frames. So such a probe also finds a frame, whose body is broken.
+
+use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
-use countdown_model::SharePath;
+use countdown_client::{BlockReader, Kind};
+use countdown_model::{Outcome, Refusal, SharePath};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// ffmpeg gives up on a sequence with no end after 30 probes. They must not each wait out an outage.
+const REFUSAL_MEMORY: Duration = Duration::from_millis(250);
 
 /// The formats of ffmpeg's image reader that sequences come in.
 const STILLS: [&str; 28] = [
@@ -18,6 +29,37 @@ const STILLS: [&str; 28] = [
 pub struct Frame {
     /// The frame before it, if it can have one.
     pub previous: Option<SharePath>,
+}
+
+/// Answers probes from listings.
+#[derive(Default)]
+pub struct Probes {
+    /// The folder whose listing was last found to be unavailable.
+    refused: Mutex<Option<(SharePath, Instant, Refusal)>>,
+}
+
+impl Probes {
+    /// Once the folder is listed this cannot be refused, even after a revocation.
+    pub async fn look_up(&self, blocks: &BlockReader, path: &SharePath) -> Result<Kind, Refusal> {
+        let folder = path.parent().unwrap_or_default();
+        if let Some((refused, at, refusal)) = &*self.refused.lock()
+            && *refused == folder
+            && at.elapsed() < REFUSAL_MEMORY
+        {
+            return Err(refusal.clone());
+        }
+        let listed = blocks.capability().list(&folder).await.inspect_err(|refusal| {
+            if refusal.outcome() == Outcome::Unavailable {
+                *self.refused.lock() = Some((folder.clone(), Instant::now(), refusal.clone()));
+            }
+        })?;
+        listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
+    }
+}
+
+/// Whether a later probe may be answered although this one was refused.
+pub fn may_pass(refusal: &Refusal) -> bool {
+    matches!(refusal.outcome(), Outcome::Exhausted | Outcome::Unavailable)
 }
 
 impl Frame {

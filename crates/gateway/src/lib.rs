@@ -34,6 +34,8 @@ use countdown_model::{Refusal, escape};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
+use crate::frames::Probes;
+
 /// Each holds a block in memory.
 const MAX_RESPONSES: usize = 1_024;
 /// Whatever the kernel buffers for a reader that then hangs up was paid for in vain.
@@ -51,6 +53,7 @@ struct Shared {
     /// The first part of every path.
     secret: String,
     responses: Arc<Semaphore>,
+    probes: Probes,
 }
 
 impl Gateway {
@@ -72,7 +75,8 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        Ok(Self { listener, base_url, shared: Arc::new(Shared { blocks, secret, responses }) })
+        let shared = Arc::new(Shared { blocks, secret, responses, probes: Probes::default() });
+        Ok(Self { listener, base_url, shared })
     }
 
     /// The URL of the capability's top folder, ending in a slash. It is a secret.
@@ -106,7 +110,7 @@ async fn answer(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
         Refusal::Unavailable(format!("the gateway has {MAX_RESPONSES} replies open; try later"))
     })?;
     match request.uri.query().unwrap_or("") {
-        "" => file::reply(&shared.blocks, path, request, permit).await,
+        "" => file::reply(shared, path, request, permit).await,
         "stat" => listing::stat(&shared.blocks, &path).await,
         "list" => listing::list(&shared.blocks, &path).await,
         other => Err(Refusal::BadInput(format!(

@@ -8,7 +8,7 @@ use serde_json::json;
 
 const OUTCOME: HeaderName = HeaderName::from_static("countdown-outcome");
 
-/// The outcome is also in a header, for HEAD, and because two outcomes share a status.
+/// The outcome is also in a header, for HEAD, and because some outcomes share a status.
 pub fn reply(refusal: Refusal) -> Response {
     let outcome = refusal.outcome();
     let status = match outcome {
@@ -17,11 +17,11 @@ pub fn reply(refusal: Refusal) -> Response {
         Outcome::NotFound => StatusCode::NOT_FOUND,
         Outcome::Denied | Outcome::Exhausted => StatusCode::FORBIDDEN,
         Outcome::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        Outcome::Corrupt => StatusCode::BAD_GATEWAY,
+        Outcome::Corrupt | Outcome::Replaced => StatusCode::BAD_GATEWAY,
     };
     let retry = (outcome == Outcome::Unavailable).then_some([(header::RETRY_AFTER, "1")]);
     let word = json!(outcome);
-    let body = json!({"error": refusal.to_string(), "outcome": word, "code": outcome as u8});
+    let body = json!({"error": refusal.to_string(), "outcome": word, "code": outcome.code()});
     (status, retry, [(OUTCOME, word.as_str().unwrap_or_default())], Json(body)).into_response()
 }
 
@@ -41,6 +41,7 @@ mod tests {
             (Refusal::Exhausted, 403, "exhausted"),
             (Refusal::NotHere, 503, "unavailable"),
             (Refusal::Corrupt(SharePath::root()), 502, "corrupt"),
+            (Refusal::Replaced(SharePath::root()), 502, "replaced"),
         ] {
             let response = reply(refusal);
             assert_eq!(response.status(), status);

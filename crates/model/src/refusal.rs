@@ -70,19 +70,41 @@ pub enum Refusal {
     /// A fault of the caller's own machine, such as a full disk.
     #[error("{0}")]
     LocalFault(String),
+    /// The owner has published other bytes at this path, or none, and no peer kept the old ones.
+    #[error(
+        "`{0}` was replaced or deleted in a newer version of the share, and no peer has kept this \
+         one; ask for a capability for the newer version"
+    )]
+    Replaced(SharePath),
 }
 
-/// The outcomes that stay distinct on every interface. The value is the exit code.
+/// The outcomes that stay distinct on every interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    LocalFault = 1,
-    BadInput = 2,
-    NotFound = 3,
-    Denied = 4,
-    Exhausted = 5,
-    Unavailable = 6,
-    Corrupt = 7,
+    LocalFault,
+    BadInput,
+    NotFound,
+    Denied,
+    Exhausted,
+    Unavailable,
+    Corrupt,
+    Replaced,
+}
+
+impl Outcome {
+    /// The command's exit code. Under 7 no copy verifies, whether or not anything is damaged.
+    pub fn code(self) -> u8 {
+        match self {
+            Self::LocalFault => 1,
+            Self::BadInput => 2,
+            Self::NotFound => 3,
+            Self::Denied => 4,
+            Self::Exhausted => 5,
+            Self::Unavailable => 6,
+            Self::Corrupt | Self::Replaced => 7,
+        }
+    }
 }
 
 impl Refusal {
@@ -113,12 +135,19 @@ impl Refusal {
             | Self::StaleRequest
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
+            Self::Replaced(_) => Outcome::Replaced,
         }
     }
 
     /// Whether it concerns the copies of one file, so that other files may still be read.
     pub fn concerns_one_file(&self) -> bool {
-        matches!(self, Self::Corrupt(_) | Self::Unreadable(_) | Self::OtherCopiesStopped(..))
+        matches!(
+            self,
+            Self::Corrupt(_)
+                | Self::Replaced(_)
+                | Self::Unreadable(_)
+                | Self::OtherCopiesStopped(..)
+        )
     }
 }
 

@@ -12,16 +12,18 @@ use countdown_model::{Refusal, SharePath};
 use fuser::{
     Errno, FileAttr, FileHandle, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
     LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty,
-    ReplyEntry, ReplyOpen, Request,
+    ReplyEntry, ReplyOpen, ReplyXattr, Request,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::errno::Refusals;
 use crate::inodes::Inodes;
 use crate::names::Names;
+use crate::probes::{Frame, Probes};
+use crate::process::Process;
 use crate::reader::Reader;
+use crate::refusals::{self, Refusals};
 use crate::sequences::Sequences;
 
 /// How long the kernel may keep names and attributes. A version never changes.
@@ -45,6 +47,7 @@ pub struct State {
     pub blocks: BlockReader,
     pub inodes: Mutex<Inodes>,
     names: Names,
+    probes: Mutex<Probes>,
     sequences: Mutex<Sequences>,
     readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
     next_handle: AtomicU64,
@@ -97,13 +100,14 @@ impl fuser::Filesystem for Filesystem {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         // Every name in a share is UTF-8.
         let Some(name) = name.to_str().map(str::to_owned) else {
             return reply.error(Errno::ENOENT);
         };
+        let thread = request.pid();
         self.answer(|state| async move {
-            match state.look_up(parent, &name).await {
+            match state.look_up(parent, &name, thread).await {
                 Ok(attributes) => reply.entry(&CACHE_TTL, &attributes, Generation(0)),
                 Err(errno) => reply.error(errno),
             }
@@ -124,9 +128,22 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if inode != INodeNo::ROOT || name != refusals::ATTRIBUTE {
+            // Unlike "no such attribute", this keeps `ls -l` from asking again for every file.
+            return reply.error(Errno::ENOTSUP);
+        }
+        let value = self.state.refusals.to_json();
+        match room as usize {
+            0 => reply.size(value.len() as u32),
+            room if room < value.len() => reply.error(Errno::ERANGE),
+            _ => reply.data(&value),
+        }
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-        match self.state.open(inode) {
+        match self.state.open(inode, request.pid()) {
             Ok(handle) => reply.opened(handle, flags),
             Err(errno) => reply.error(errno),
         }
@@ -226,6 +243,7 @@ impl State {
     pub fn new(blocks: BlockReader) -> Self {
         Self {
             names: Names::new(blocks.clone()),
+            probes: Mutex::new(Probes::new()),
             sequences: Mutex::new(Sequences::new(blocks.most_bytes())),
             blocks,
             inodes: Mutex::new(Inodes::new()),
@@ -235,26 +253,35 @@ impl State {
         }
     }
 
-    async fn look_up(&self, parent: INodeNo, name: &str) -> Result<FileAttr, Errno> {
+    async fn look_up(&self, parent: INodeNo, name: &str, thread: u32) -> Result<FileAttr, Errno> {
         let (folder, _) = self.node(parent)?;
         // Parsing finds either Unicode spelling.
         let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
         let known = self.inodes.lock().kind_of(&path);
         let kind = match known {
-            Some(kind) => kind,
-            None => self.names.look_up(&path).await.map_err(|refusal| self.refuse(refusal))?,
+            Some(kind) => Ok(kind),
+            None => self.names.look_up(&path).await,
         };
+        if let Some(frame) = Frame::of(&path) {
+            let process = Process::of(thread);
+            self.probes.lock().on_look_up(process, frame, kind.as_ref().err());
+        }
+        let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let mut inodes = self.inodes.lock();
         let inode = inodes.number(&path);
         inodes.refer(inode, path, kind);
         Ok(inodes.attributes(inode, kind))
     }
 
-    fn open(&self, inode: INodeNo) -> Result<FileHandle, Errno> {
+    fn open(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
         let (path, Kind::File(entry)) = self.node(inode)? else { return Err(Errno::EISDIR) };
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
         self.check()?;
+        if let Some(frame) = Frame::of(&path) {
+            let process = Process::of(thread);
+            self.probes.lock().on_open(process, frame).map_err(|refusal| self.refuse(refusal))?;
+        }
         self.names.note_opened(&path);
         let handle = FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed));
         self.readers.lock().insert(handle, Arc::new(Reader::new(self.blocks.file(path, entry))));

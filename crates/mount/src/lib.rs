@@ -12,12 +12,14 @@
 //! # }
 //! ```
 
-mod errno;
 mod filesystem;
 mod inodes;
 mod names;
 mod point;
+mod probes;
+mod process;
 mod reader;
+mod refusals;
 mod sequences;
 
 use std::io;
@@ -30,6 +32,7 @@ use tokio::task::spawn_blocking;
 use crate::filesystem::{Filesystem, State};
 use crate::point::Unmounter;
 pub use crate::point::{MountPoint, unmount};
+pub use crate::refusals::Refused;
 
 /// These only copy cached blocks to the kernel. Whatever has to wait goes to the tokio runtime.
 const THREADS: usize = 4;

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
+use crate::Refused;
+
 /// The mount table shows the type `fuse.countdown`.
 pub const SUBTYPE: &str = "countdown";
 /// A killed mount's unmounter gets this many polls to clear it before its successor does.
@@ -54,9 +56,14 @@ impl MountPoint {
 
 /// Detaches the capability at `folder`, whether or not its process lives. Files that are open stay
 /// readable until they are closed. Any other folder is refused with `InvalidInput`.
-pub fn unmount(folder: &Path) -> io::Result<()> {
+///
+/// Gives what the mount had refused, or `None` if its process does not say.
+pub fn unmount(folder: &Path) -> io::Result<Option<Refused>> {
     match real_path(folder) {
-        Ok(folder) if is_mounted(&folder)? => detach(&folder),
+        Ok(folder) if is_mounted(&folder)? => {
+            let refused = Refused::by(&folder);
+            detach(&folder).map(|()| refused)
+        }
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => Err(invalid("no capability is mounted there; `findmnt -t fuse.countdown` lists them")),
     }

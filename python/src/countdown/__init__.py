@@ -3,7 +3,13 @@
 Everything goes through the ``countdown`` command and its local gateway, which verify every byte.
 """
 
-from countdown._errors import CorruptError, DeniedError, ExhaustedError, UnavailableError
+from countdown._errors import (
+    CorruptError,
+    DeniedError,
+    ExhaustedError,
+    ReplacedError,
+    UnavailableError,
+)
 from countdown._file import CountdownFile
 from countdown._filesystem import CountdownFileSystem
 from countdown._jobs import delegate
@@ -14,6 +20,7 @@ __all__ = [
     "CountdownFileSystem",
     "DeniedError",
     "ExhaustedError",
+    "ReplacedError",
     "UnavailableError",
     "delegate",
 ]

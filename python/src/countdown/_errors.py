@@ -20,12 +20,17 @@ class CorruptError(OSError):
     """No copy of the file matches its hash."""
 
 
+class ReplacedError(CorruptError):
+    """Nothing is damaged: a newer version replaced the file, and no peer has kept this one."""
+
+
 _OS_ERRORS: dict[str, tuple[type[OSError], int]] = {
     "not_found": (FileNotFoundError, errno.ENOENT),
     "denied": (DeniedError, errno.EACCES),
     "exhausted": (ExhaustedError, errno.EDQUOT),
     "unavailable": (UnavailableError, errno.EIO),
     "corrupt": (CorruptError, errno.EIO),
+    "replaced": (ReplacedError, errno.EIO),
 }
 
 

@@ -172,6 +172,8 @@ def _spawn(command: list[str]) -> "subprocess.Popen[bytes]":
             # A buffer has a lock, which a fork would copy while another thread holds it.
             bufsize=0,
             env={**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"},
+            # It must not keep the folder busy that the interpreter is in for now.
+            cwd="/",
             # Ctrl-C at a prompt is not meant for it.
             start_new_session=True,
         )

@@ -69,6 +69,7 @@ impl Failover<'_> {
                 }
             }
             Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
+            Refusal::Replaced(_) => Refusal::Replaced(self.path.clone()),
             Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
             Refusal::NotHere => {
                 self.capability.route_cache().refresh(&self.route.table, false, now);
@@ -111,7 +112,7 @@ impl Failover<'_> {
                     && self.has_room_to_wait(now)
             }
             // Fresh routes may name another copy.
-            Refusal::NotHere | Refusal::Corrupt(_) | Refusal::Unreadable(_) => {
+            _ if best == Refusal::NotHere || best.concerns_one_file() => {
                 let (routes, table) = (self.capability.route_cache(), &self.route.table);
                 if !std::mem::replace(&mut self.refreshed_routes, true) {
                     routes.refresh(table, true, now);
@@ -133,7 +134,8 @@ impl Failover<'_> {
             Refusal::NoMajority => 1,
             Refusal::NoPeer => 3,
             Refusal::Corrupt(_) => 4,
-            Refusal::NotHere => 5,
+            Refusal::Replaced(_) => 5,
+            Refusal::NotHere => 6,
             _ => 2,
         });
         best.cloned().unwrap_or(Refusal::NoPeer)

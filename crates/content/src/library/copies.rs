@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Has other bytes | Corrupt | Yes |
 //! | Is missing, or gives an I/O error | Unreadable | Yes |
-//! | Was overwritten or deleted for a newer version | Corrupt | No: that is no damage |
+//! | Was overwritten or deleted for a newer version | Replaced | No: that is no damage |
 //!
 //! A file stays withdrawn only until the range that failed verifies again.
 
@@ -65,7 +65,7 @@ impl Library {
         }
         match self.search(share, version, wanted, out)? {
             Search::Found(file) => Ok(file),
-            Search::Superseded => Err(Refusal::Corrupt(path.clone()).into()),
+            Search::Superseded => Err(Refusal::Replaced(path.clone()).into()),
             Search::Failed(fault) => {
                 problems::withdraw(share_dir, root, path, wanted.blocks.range(), &fault);
                 Err(fault.refusal(path).into())

@@ -61,7 +61,7 @@ fn sharing_again_hashes_only_what_changed_and_old_versions_keep_the_rest() {
     let (second, new) = device.publish();
     assert_eq!(second.hashed_bytes, 9001);
     assert_eq!(new.cat("edited").unwrap(), noise(3, 9001));
-    assert_eq!(old.cat("edited"), Err(Refusal::Corrupt(path("edited"))));
+    assert_eq!(old.cat("edited"), Err(Refusal::Replaced(path("edited"))));
     for holder in [old, new] {
         assert_eq!(holder.read("same", 5000, 10).unwrap().bytes, noise(1, 90_000)[5000..5010]);
     }

@@ -1,0 +1,120 @@
+//! Keeps a refused look-up from passing for the start or the end of an image sequence.
+//!
+//! ffmpeg measures a sequence by looking up frames, and takes any failure for a missing one. Then it
+//! goes back and reads the frames that it found, which may all be cached. So a process that was
+//! refused while it measured gets that refusal again when it opens a frame, where it does report it.
+
+use std::num::NonZeroUsize;
+
+use countdown_model::{Outcome, Refusal, SharePath};
+use lru::LruCache;
+
+use crate::process::Process;
+
+/// Pairs of a process and a sequence that are remembered.
+const MAX_TRACKED: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+
+/// What each process has done with each sequence. It does no I/O.
+pub struct Probes(LruCache<(Process, String), Seen>);
+
+/// A file with a number in its name.
+pub struct Frame<'a> {
+    path: &'a SharePath,
+    /// The path without the digits of its name.
+    sequence: String,
+}
+
+enum Seen {
+    /// It has opened a frame, so it is not measuring, and meets each refusal where it arises.
+    Reading,
+    Misled {
+        /// The first frame whose look-up was refused, and has not been answered since.
+        frame: SharePath,
+        refusal: Refusal,
+        /// The frame that it looked up last.
+        latest: SharePath,
+    },
+}
+
+impl<'a> Frame<'a> {
+    pub fn of(path: &'a SharePath) -> Option<Self> {
+        let folder = path.as_str().strip_suffix(path.name())?;
+        let bare = path.name().replace(|c: char| c.is_ascii_digit(), "");
+        (bare.len() < path.name().len()).then(|| Self { path, sequence: format!("{folder}{bare}") })
+    }
+
+    fn is_before(&self, other: &SharePath) -> bool {
+        let (this, other) = (self.path.as_str(), other.as_str());
+        (this.len(), this) < (other.len(), other)
+    }
+}
+
+impl Probes {
+    pub fn new() -> Self {
+        Self(LruCache::new(MAX_TRACKED))
+    }
+
+    /// Notes a look-up, and its refusal if it failed.
+    pub fn on_look_up(&mut self, process: Process, frame: Frame, refusal: Option<&Refusal>) {
+        let refusal = refusal.filter(|refusal| refusal.outcome() != Outcome::NotFound);
+        let (key, path) = ((process, frame.sequence), frame.path);
+        match (self.0.get_mut(&key), refusal) {
+            (Some(Seen::Misled { frame, .. }), None) if frame == path => drop(self.0.pop(&key)),
+            (Some(Seen::Misled { latest, .. }), _) => *latest = path.clone(),
+            (None, Some(refusal)) => {
+                let (frame, latest, refusal) = (path.clone(), path.clone(), refusal.clone());
+                self.0.put(key, Seen::Misled { frame, refusal, latest });
+            }
+            (Some(Seen::Reading), _) | (None, None) => {}
+        }
+    }
+
+    /// Fails if the process comes back to this frame from measuring, with a wrong result.
+    pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
+        let key = (process, frame.sequence.clone());
+        if let Some(Seen::Misled { refusal, latest, .. }) = self.0.get(&key)
+            && frame.is_before(latest)
+        {
+            return Err(refusal.clone());
+        }
+        self.0.put(key, Seen::Reading);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In `steps`, `?N` is an answered look-up, `!N` a refused one, and `N` an open. A `'` marks
+    /// another process. Gives the opens that were refused.
+    fn refused(steps: &str) -> Vec<&str> {
+        let mut probes = Probes::new();
+        let is_refused = |step: &&str| {
+            let process = Process::numbered(step.ends_with('\'').into());
+            let path = format!("sh1/p.{}.exr", step.trim_matches(['?', '!', '\''])).parse();
+            let frame = Frame::of(path.as_ref().unwrap()).unwrap();
+            match step.as_bytes()[0] {
+                b'?' => probes.on_look_up(process, frame, None),
+                b'!' => probes.on_look_up(process, frame, Some(&Refusal::Exhausted)),
+                _ => return probes.on_open(process, frame).is_err(),
+            }
+            false
+        };
+        steps.split(' ').filter(is_refused).collect()
+    }
+
+    #[test]
+    fn a_sequence_that_was_measured_short_cannot_be_opened() {
+        assert_eq!(refused("?8 ?9 !10 !10 8 8 9"), ["8", "8", "9"]);
+        assert_eq!(refused("!1 ?2 ?3 ?5 ?4 2"), ["2"], "its first frame was missed");
+        assert_eq!(refused("?1 !2 ?2' 1' 1"), ["1"], "only for the process that measured");
+    }
+
+    #[test]
+    fn readers_that_were_not_misled_carry_on() {
+        for steps in ["?1 1 !2 1", "!1 ?2 2 1", "!1 2", "?1 !2 ?2 ?3 1"] {
+            assert!(refused(steps).is_empty(), "{steps}");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The outcomes as error numbers, and the record of them that a job can ask for.
+
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use countdown_model::{Outcome, Refusal};
+use fuser::Errno;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The extended attribute of a mount's top folder that holds its [`Refused`], as JSON.
+pub const ATTRIBUTE: &str = "user.countdown.refused";
+/// Linux's limit on an attribute.
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+/// A mount whose process is stopped must not keep its folder from being unmounted.
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+
+/// What a mount has refused since it started. A name that does not exist is no refusal.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Refused {
+    pub calls: u64,
+    pub latest: Option<Refusal>,
+}
+
+/// A program sees only a number, so the cause and the next step go to the log.
+#[derive(Default)]
+pub struct Refusals(Mutex<Refused>);
+
+impl Refused {
+    /// Asks the mount at `folder`. `None` if its process has died, or is stopped and says nothing.
+    pub(crate) fn by(folder: &Path) -> Option<Self> {
+        let (folder, (sender, answer)) = (folder.to_owned(), mpsc::channel());
+        std::thread::spawn(move || {
+            let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
+            let length = rustix::fs::getxattr(folder, ATTRIBUTE, &mut value[..]).ok()?;
+            sender.send(serde_json::from_slice(&value[..length]).ok()?).ok()
+        });
+        answer.recv_timeout(ANSWER_LIMIT).ok()
+    }
+}
+
+impl Refusals {
+    /// The number for `refusal`, which is logged unless it is a missing name or a repeat.
+    pub fn report(&self, refusal: Refusal) -> Errno {
+        let errno = errno(refusal.outcome());
+        if errno != Errno::ENOENT {
+            let mut refused = self.0.lock();
+            refused.calls += 1;
+            if refused.latest.as_ref() != Some(&refusal) {
+                tracing::warn!("{refusal}");
+                refused.latest = Some(refusal);
+            }
+        }
+        errno
+    }
+
+    /// The value of [`ATTRIBUTE`].
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(&*self.0.lock()).expect("it has no map")
+    }
+}
+
+fn errno(outcome: Outcome) -> Errno {
+    match outcome {
+        Outcome::BadInput => Errno::EINVAL,
+        Outcome::NotFound => Errno::ENOENT,
+        Outcome::Denied => Errno::EACCES,
+        Outcome::Exhausted => Errno::EDQUOT,
+        Outcome::LocalFault | Outcome::Unavailable | Outcome::Corrupt | Outcome::Replaced => {
+            Errno::EIO
+        }
+    }
+}
