@@ -118,8 +118,8 @@ fn metrics_count_reads_and_health_follows_the_majority() {
 #[test]
 fn a_grantor_that_is_not_at_work_has_both_names_for_parked_requests() {
     let cluster = Cluster::with(0, 0);
-    let (_grantor, address) =
-        start_monitored(&cluster, "spare", "grantor run --listen 127.0.0.1:0");
+    let line = format!("grantor run --founder {}", cluster.admin().ok("id"));
+    let (_grantor, address) = start_monitored(&cluster, "spare", &line);
     for name in ["parked", "ledger_parked"] {
         assert!(get(&address, "/metrics").contains(&format!("\ncountdown_grantor_{name} 0\n")));
     }

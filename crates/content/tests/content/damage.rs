@@ -81,7 +81,7 @@ fn what_a_newer_version_overwrote_or_deleted_is_no_damage() {
     device.write("now-a-folder/a", b"new");
     device.publish();
     for name in names {
-        assert_eq!(old.cat(name), corrupt(name));
+        assert_eq!(old.cat(name), Err(Refusal::Replaced(path(name))));
     }
     assert_eq!(device.withdrawn(), [""; 0]);
 
