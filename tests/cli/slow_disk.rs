@@ -1,9 +1,11 @@
 //! Downloads onto a disk whose syncs hang or fail, by way of a preloaded `fdatasync` or `fsync`.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use crate::common::{Cluster, MIB, Process, Ran, eventually, write};
+use serde_json::Value;
+
+use crate::common::{Cluster, MIB, Process, Ran, assert_same_folders, eventually, write};
 
 #[test]
 fn a_download_writes_no_more_than_8_mib_ahead_of_its_syncs() {
@@ -53,17 +55,64 @@ fn a_download_succeeds_only_once_every_folder_on_the_way_is_synced() {
     }
 }
 
+#[test]
+fn a_download_that_is_run_again_syncs_the_folders_that_the_first_run_made() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 1)]);
+    let fail_top = r#"struct stat it, bad; fstat(file, &it); stat(".", &bad);
+        if (it.st_ino != bad.st_ino) return 0; errno = EIO; return -1;"#;
+    for _ in 0..2 {
+        assert_eq!(Ran::of(&mut get_with(&cluster, "fsync", fail_top), "").code, 1);
+    }
+}
+
+#[test]
+fn downloads_side_by_side_into_one_folder_all_succeed_and_pay_once_between_them() {
+    let cluster = Cluster::new();
+    let names: Vec<String> = (0..300).map(|number| format!("{number}")).collect();
+    let small = names.iter().map(|name| (&**name, 100));
+    cluster.share(&Vec::from_iter(small.chain([("large", 20 * MIB)])));
+    // Slow syncs make them overlap.
+    let mut get = get_with_sync(&cluster, "usleep(100000); return 0;");
+    let gets = [(); 4].map(|()| get.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let fetched = gets.map(|get| {
+        let output = get.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let done: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!([&done["files_done"], &done["bytes_done"]], [&done["files"], &done["bytes"]]);
+        done["bytes_fetched"].as_u64().unwrap() as usize
+    });
+    assert_eq!(fetched.iter().sum::<usize>(), 300 * 100 + 20 * MIB);
+    assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
+}
+
+#[test]
+fn downloads_of_two_versions_into_one_folder_agree_on_a_file_that_both_have() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let held =
+        r#"close(creat("syncing", 0600)); while (access("go", F_OK)) usleep(1000); return 0;"#;
+    let mut first = Process::spawn(&mut get_with_sync(&cluster, held));
+    eventually("it has fetched the file", || cluster.path("syncing").exists().then_some(()));
+    cluster.share(&[("g", 10)]);
+    cluster.agent(1).ok(&format!("get {} out", cluster.grant(10)));
+    write(cluster.path("go"), "");
+    assert_eq!(eventually("it has ended", || first.exit_code()), 0);
+    assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
+}
+
 fn get_with_sync(cluster: &Cluster, body: &str) -> Command {
     get_with(cluster, "fdatasync", body)
 }
 
 /// `body` is that of `function`, in C.
 fn get_with(cluster: &Cluster, function: &str, body: &str) -> Command {
-    let includes = "#include <errno.h>\n#include <sys/stat.h>\n#include <unistd.h>";
+    let includes =
+        "#include <errno.h>\n#include <fcntl.h>\n#include <sys/stat.h>\n#include <unistd.h>";
     write(cluster.path("sync.c"), format!("{includes}\nint {function}(int file) {{ {body} }}"));
     let compiled = cluster.command("cc").args(["-shared", "-fPIC", "-osync.so", "sync.c"]).status();
     assert!(compiled.unwrap().success());
-    let mut get = cluster.agent(1).command(&format!("get {} out", cluster.grant(300)));
+    let mut get = cluster.agent(1).command(&format!("get {} out --json", cluster.grant(400)));
     get.env("LD_PRELOAD", cluster.path("sync.so"));
     get
 }

@@ -13,9 +13,12 @@ pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
 }
 
-/// Like [`replace`], but fails with `AlreadyExists` if there is such a file.
+/// Like [`replace`], but fails with `AlreadyExists` if there is such a file. The folder may be new.
 pub fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
-    staged(path, contents)?.persist_noclobber(path)?;
+    let staged = staged(path, contents)?;
+    // First, as whoever finds the file later takes its folder for durable.
+    crate::durable::sync_path(folder_of(path))?;
+    staged.persist_noclobber(path)?;
     File::open(folder_of(path))?.sync_all()
 }
 

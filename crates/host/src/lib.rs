@@ -1,6 +1,7 @@
 //! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
 //! boot's identity, locks in the runtime folder, and dedicated threads.
 
+pub mod durable;
 pub mod files;
 pub mod machine;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use countdown_host::{RuntimeFile, machine};
+use countdown_host::{RuntimeFile, durable, machine};
 use countdown_model::{DeviceId, escape};
 use parking_lot::RwLock;
 
@@ -58,7 +58,12 @@ impl Disk for FileDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(options().open(self.path.join(name))?))
+        let file = options().open(self.path.join(name))?;
+        // A snapshot is in use only after its sync has succeeded, but a segment's last may have failed.
+        if format::segment_number(name).is_some() {
+            durable::settle(&file)?;
+        }
+        Ok(Arc::new(file))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -137,7 +142,7 @@ fn options() -> OpenOptions {
 /// Creates the folder, makes its own name durable, and locks it.
 fn create_folder(path: &Path) -> io::Result<File> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(path.join(".."))?.sync_all()?;
+    durable::sync_path(path)?;
     let folder = File::open(path)?;
     folder.try_lock()?;
     Ok(folder)

@@ -4,10 +4,11 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::{self, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
+use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with,
@@ -27,8 +28,6 @@ pub(super) struct Destination {
     existing: Existing,
     /// The largest file that stays in the page cache.
     pub max_cached: u64,
-    /// The folders above `top` that were given a new entry to make it.
-    above: Arc<[PathBuf]>,
 }
 
 /// The folder that was opened last. Files come in path order, so the next is mostly in it too.
@@ -38,8 +37,12 @@ pub(super) struct LastFolder(Option<(SharePath, Arc<OwnedFd>)>);
 /// What a final name holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Found {
-    /// Nothing, or something that may be replaced.
-    Wanted,
+    Nothing,
+    /// Something that may be replaced.
+    Other {
+        inode: u64,
+    },
+    /// The right bytes, on disk.
     Identical,
 }
 
@@ -51,20 +54,10 @@ impl Destination {
         existing: Existing,
         max_cached: u64,
     ) -> Result<Self, Refusal> {
-        let absolute = path::absolute(&folder).map_err(|error| disk_refusal(&folder, &error))?;
-        let missing = absolute.ancestors().take_while(|above| !above.exists());
-        let above = missing.filter_map(|made| Some(made.parent()?.to_owned())).collect();
         let top = fs::create_dir_all(&folder)
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
-        Ok(Self {
-            top: Arc::new(top),
-            shown: Arc::new(folder),
-            version,
-            existing,
-            max_cached,
-            above,
-        })
+        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing, max_cached })
     }
 
     /// Opens the folder `path`, making it and its parents if need be.
@@ -105,44 +98,45 @@ impl Destination {
 
     /// Makes the names in the folder `path` durable. For the top folder, also the way to it.
     pub fn sync_folder(&self, path: &SharePath) -> Result<(), Refusal> {
-        let sync = |folder: File| match folder.sync_all() {
-            // Some file systems cannot sync a folder.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Ok(()),
-            synced => synced,
+        let synced = if path.is_root() {
+            durable::sync_path(&self.shown)
+        } else {
+            let folder = self.folder(path)?.try_clone();
+            folder.and_then(|folder| durable::sync_folder(&folder.into()))
         };
-        for above in self.above.iter().filter(|_| path.is_root()) {
-            match File::open(above).and_then(sync) {
-                // A drop folder may be written but not opened.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-                synced => synced.map_err(|error| disk_refusal(above, &error))?,
-            }
-        }
-        let folder = self.folder(path)?.try_clone();
-        folder.and_then(|folder| sync(folder.into())).map_err(|error| self.refusal(path, error))
+        synced.map_err(|error| self.refusal(path, error))
     }
 
-    /// Fails if the name is taken by something that must not be replaced.
+    /// Fails if the name is taken by something that must not be replaced. A file that was found
+    /// `before` is not hashed again.
     pub fn examine(
         &self,
+        folder: &OwnedFd,
         path: &SharePath,
         entry: FileEntry,
-        last: &mut LastFolder,
+        before: Found,
     ) -> Result<Found, Refusal> {
-        let folder = self.folder_of(path, last)?;
-        let stat = match statat(&folder, path.name(), AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => return Ok(Found::Wanted),
+        let stat = match statat(folder, path.name(), AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => return Ok(Found::Nothing),
             stat => stat.map_err(|error| self.refusal(path, error.into()))?,
         };
-        let kind = FileType::from_raw_mode(stat.st_mode);
-        if kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
-            let file = open_in(&folder, path.name(), OFlags::RDONLY);
-            let found = file.and_then(|file| FileEntry::of_file(&file, entry.size));
-            if found.map_err(|error| self.refusal(path, error))? == entry {
-                return Ok(Found::Identical);
+        let (kind, other) =
+            (FileType::from_raw_mode(stat.st_mode), Found::Other { inode: stat.st_ino });
+        if other != before && kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
+            let found = open_in(folder, path.name(), OFlags::RDONLY).and_then(|file| {
+                durable::settle(&file)?;
+                FileEntry::of_file(&file, entry.size)
+            });
+            match found {
+                Ok(found) if found == entry => return Ok(Found::Identical),
+                Err(error) if self.existing == Existing::Refuse || !durable::is_lost(&error) => {
+                    return Err(self.refusal(path, error));
+                }
+                _ => {}
             }
         }
         if self.existing == Existing::Replace && kind != FileType::Directory {
-            return Ok(Found::Wanted);
+            return Ok(other);
         }
         Err(taken(path))
     }
@@ -154,8 +148,15 @@ impl Destination {
         format!(".countdown-{}", &digest.to_hex()[..32])
     }
 
-    /// Gives the file `from` in `folder` its final name.
-    pub fn name(&self, folder: &OwnedFd, from: &str, path: &SharePath) -> Result<(), Refusal> {
+    /// Gives the file `from` in `folder` its final name. False if it is not needed, because a
+    /// download of another version has meanwhile put the same bytes there.
+    pub fn name(
+        &self,
+        folder: &OwnedFd,
+        from: &str,
+        path: &SharePath,
+        entry: FileEntry,
+    ) -> Result<bool, Refusal> {
         let to = path.name();
         let renamed = match self.existing {
             Existing::Replace => renameat(folder, from, folder, to),
@@ -170,10 +171,14 @@ impl Destination {
                 }
             }
         };
-        renamed.map_err(|error| match error {
-            Errno::EXIST => taken(path),
-            error => self.refusal(path, error.into()),
-        })
+        match renamed {
+            Ok(()) => Ok(true),
+            Err(Errno::EXIST) => match self.examine(folder, path, entry, Found::Nothing)? {
+                Found::Identical => Ok(false),
+                _ => Err(taken(path)),
+            },
+            Err(error) => Err(self.refusal(path, error.into())),
+        }
     }
 
     pub fn refusal(&self, path: &SharePath, error: io::Error) -> Refusal {

@@ -12,6 +12,7 @@
 
 use std::sync::Arc;
 
+use countdown_content::FileEntry;
 use countdown_model::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
@@ -100,12 +101,25 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         Ok(())
     }
 
-    /// Lets the blocks in flight land even after a failure, as they are paid for.
-    pub async fn finish(mut self) -> Result<Progress, Refusal> {
+    /// Counts a file that another download has finished.
+    pub fn count(&mut self, entry: FileEntry) {
+        self.progress.files_done += 1;
+        self.progress.bytes_done += entry.size;
+        (self.report)(&self.progress);
+    }
+
+    /// Lets the blocks in flight land even after a failure, as they are paid for. Then no file is
+    /// held any more. Fails if nothing more should be spent.
+    pub async fn drain(&mut self) -> Result<(), Refusal> {
         while let Some(joined) = self.tasks.join_next().await {
             self.settle(joined);
         }
-        self.failure.or(self.skipped).map_or(Ok(self.progress), Err)
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// The result, once drained.
+    pub fn finish(self) -> Result<Progress, Refusal> {
+        self.skipped.map_or(Ok(self.progress), Err)
     }
 
     async fn await_room(&mut self) -> Result<(), Refusal> {

@@ -8,20 +8,22 @@ use std::collections::BTreeSet;
 use std::future::pending;
 use std::io;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use countdown_content::FileEntry;
 use countdown_model::{Refusal, Scope, SharePath, escape};
 use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use self::destination::{Destination, Found, LastFolder};
 use self::lanes::Lanes;
-use self::partial::Partial;
+use self::partial::{Opened, Partial};
 use crate::cache::interrupted;
 use crate::{Capability, Inventory};
 
@@ -36,8 +38,17 @@ const BATCH_FOLDERS: usize = 64;
 /// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
 /// which is faster than finding new ones and evicts nothing.
 const MAX_CACHED_BYTES: u64 = 256 << 20;
+/// How often a download looks again at the files that another is writing.
+const BUSY_POLL: Duration = Duration::from_millis(100);
 
-type Files = Vec<(SharePath, FileEntry)>;
+/// A file to fetch, and what had its name when that was last looked at.
+struct Wanted {
+    path: SharePath,
+    entry: FileEntry,
+    found: Found,
+}
+
+type Files = Vec<Wanted>;
 
 /// What to do about a file in the destination that differs from the share's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,7 +92,8 @@ impl Capability {
     ///
     /// It costs the listings that are not cached and one unit for each MiB that is missing, so it
     /// may be run again after any failure. A file gets its name only when it is verified and on
-    /// disk. A file with no good copy fails the download only after the others are done.
+    /// disk. A file with no good copy fails the download only after the others are done. Downloads
+    /// that run side by side into one folder divide the files that they have in common.
     ///
     /// ```no_run
     /// # async fn example(cap: countdown_client::Capability) -> Result<(), countdown_model::Refusal> {
@@ -156,51 +168,75 @@ impl Capability {
         mut report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
-        let stopped = || Refusal::Unavailable("the download was stopped; run it again".into());
-        let mut stop = pin!(stop.fuse());
+        let mut stop = pin!(stop);
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
-        let missing = tokio::select! {
+        let mut missing = tokio::select! {
             biased;
             () = &mut stop => return Err(stopped()),
             missing = survey(&destination, inventory, &mut progress, &mut report) => missing?,
         };
 
         let mut lanes = Lanes::new(self, width as usize, progress, report);
-        let wanted = AtomicBool::new(true);
-        let missing = batches(missing).take_while(|_| wanted.load(Ordering::Relaxed));
-        let mut prepared = stream::iter(missing)
-            .map(|batch| {
-                let destination = destination.clone();
-                blocking(move || Ok(prepare(&destination, batch)))
-            })
-            .buffered(BATCHES_AHEAD);
-        let hand_out = async {
-            while let Some(batch) = prepared.try_next().await? {
-                for file in batch {
-                    let (file, blocks) = file?;
-                    lanes.fetch(Arc::new(file), blocks).await?;
-                }
+        loop {
+            missing = fetch(&destination, missing, &mut lanes, stop.as_mut()).await?;
+            if missing.is_empty() {
+                break;
             }
-            Ok(())
-        };
-        let handed_out = tokio::select! {
-            biased;
-            () = &mut stop => Err(stopped()),
-            result = hand_out => result,
-        };
-        // Dropping a file that is being prepared could leave it behind when the process ends.
-        wanted.store(false, Ordering::Relaxed);
-        while prepared.next().await.is_some() {}
-        let finished = lanes.finish().await;
-        let finished = handed_out.and(finished)?;
-        drop(prepared);
+            sleep(BUSY_POLL).await;
+        }
+        let finished = lanes.finish()?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
         synced.into_iter().collect::<Result<(), _>>().map(|()| finished)
     }
+}
+
+/// Fetches `files`, and returns those that another download is writing. It waits for none of them
+/// while it holds a file itself, so two downloads never wait for each other.
+async fn fetch(
+    destination: &Destination,
+    files: Files,
+    lanes: &mut Lanes<impl FnMut(&Progress)>,
+    stop: Pin<&mut impl Future<Output = ()>>,
+) -> Result<Files, Refusal> {
+    let wanted = AtomicBool::new(true);
+    let files = batches(files).take_while(|_| wanted.load(Ordering::Relaxed));
+    let mut prepared = stream::iter(files)
+        .map(|batch| {
+            let destination = destination.clone();
+            blocking(move || Ok(prepare(&destination, batch)))
+        })
+        .buffered(BATCHES_AHEAD);
+    let hand_out = async {
+        let mut busy = Vec::new();
+        while let Some(batch) = prepared.try_next().await? {
+            for file in batch {
+                match file? {
+                    Opened::Partial(file, blocks) => lanes.fetch(file, blocks).await?,
+                    Opened::Busy(file) => busy.push(file),
+                    Opened::Done(entry) => lanes.count(entry),
+                }
+            }
+        }
+        Ok(busy)
+    };
+    let handed_out = tokio::select! {
+        biased;
+        () = stop => Err(stopped()),
+        result = hand_out => result,
+    };
+    // Dropping a file that is being prepared could leave it behind when the process ends.
+    wanted.store(false, Ordering::Relaxed);
+    while prepared.next().await.is_some() {}
+    let drained = lanes.drain().await;
+    handed_out.and_then(|busy| drained.map(|()| busy))
+}
+
+fn stopped() -> Refusal {
+    Refusal::Unavailable("the download was stopped; run it again".into())
 }
 
 /// Makes the folders, and returns the files that are not there yet. Spends nothing.
@@ -216,25 +252,28 @@ async fn survey(
     };
     let runs = stream::iter(inventory.folders).chunks(BATCH_FOLDERS);
     runs.map(make).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
-    let mut examined = stream::iter(batches(inventory.files))
+    let unseen = |(path, entry)| Wanted { path, entry, found: Found::Nothing };
+    let mut examined = stream::iter(batches(inventory.files.into_iter().map(unseen).collect()))
         .map(|batch| {
             let destination = destination.clone();
             let mut last = LastFolder::default();
-            let examine = move |(path, entry)| {
-                Ok((destination.examine(&path, entry, &mut last)?, path, entry))
+            let examine = move |file: Wanted| {
+                let folder = destination.folder_of(&file.path, &mut last)?;
+                let found = destination.examine(&folder, &file.path, file.entry, file.found)?;
+                Ok(Wanted { found, ..file })
             };
             blocking(move || batch.into_iter().map(examine).collect::<Result<Vec<_>, _>>())
         })
         .buffered(BATCHES_AT_ONCE);
     let mut missing = Vec::new();
     while let Some(batch) = examined.try_next().await? {
-        for (found, path, entry) in batch {
-            if found == Found::Wanted {
-                missing.push((path, entry));
+        for file in batch {
+            if file.found != Found::Identical {
+                missing.push(file);
                 continue;
             }
             progress.files_done += 1;
-            progress.bytes_done += entry.size;
+            progress.bytes_done += file.entry.size;
         }
         report(progress);
     }
@@ -242,10 +281,10 @@ async fn survey(
 }
 
 /// Opens the working files of `batch`, up to and including the first that fails.
-fn prepare(destination: &Destination, batch: Files) -> Vec<Result<(Partial, Vec<u64>), Refusal>> {
+fn prepare(destination: &Destination, batch: Files) -> Vec<Result<Opened, Refusal>> {
     let (mut prepared, mut last) = (Vec::new(), LastFolder::default());
-    for (path, entry) in batch {
-        prepared.push(Partial::open(destination.clone(), path, entry, &mut last));
+    for file in batch {
+        prepared.push(Partial::open(destination.clone(), file, &mut last));
         if prepared.last().is_some_and(Result::is_err) {
             break;
         }
@@ -290,7 +329,7 @@ fn batches(files: Files) -> impl Iterator<Item = Files> {
         while blocks < BATCH_BLOCKS
             && let Some(file) = files.next()
         {
-            blocks += file.1.reads().max(1);
+            blocks += file.entry.reads().max(1);
             batch.push(file);
         }
         (blocks > 0).then_some(batch)

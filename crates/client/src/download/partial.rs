@@ -1,8 +1,10 @@
 //! A file on its way in: verified blocks in a hidden file beside its final name.
 //!
 //! A file of several blocks also has a list of the hash of each block that was written. The list is
-//! never synced. A later run trusts a block only if it still has its listed hash, so a kill or a
-//! power cut costs just the blocks that it really lost.
+//! never synced. A later run trusts a block only if the disk has it with its listed hash, so a kill,
+//! a failed sync or a power cut costs just the blocks that it really lost.
+//!
+//! The hidden file is locked, so that downloads into one folder never fetch the same file twice.
 
 use std::fs::{File, Metadata, TryLockError};
 use std::io;
@@ -12,13 +14,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use countdown_content::FileEntry;
+use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, unlinkat};
+use rustix::fs::{
+    Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, statat, unlinkat,
+};
 use rustix::io::Errno;
 
-use super::destination::{Destination, LastFolder, open_in};
+use super::Wanted;
+use super::destination::{Destination, Found, LastFolder, open_in};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
@@ -43,6 +49,16 @@ pub(super) struct Partial {
     blank: AtomicBool,
 }
 
+/// How a file stands when its turn comes.
+pub(super) enum Opened {
+    /// With the blocks that are missing.
+    Partial(Arc<Partial>, Vec<u64>),
+    /// Another download is writing it.
+    Busy(Wanted),
+    /// Another download has finished it.
+    Done(FileEntry),
+}
+
 /// A file that is verified and on disk.
 pub(super) struct Sealed(Arc<Partial>);
 
@@ -56,26 +72,31 @@ pub(super) struct Written {
 
 impl Partial {
     /// Opens or creates the working files, with room for every byte so that a full disk shows
-    /// before a unit is spent. Also returns the blocks that are missing.
+    /// before a unit is spent.
     pub fn open(
         destination: Destination,
-        path: SharePath,
-        entry: FileEntry,
+        wanted: Wanted,
         last: &mut LastFolder,
-    ) -> Result<(Self, Vec<u64>), Refusal> {
+    ) -> Result<Opened, Refusal> {
+        let (path, entry) = (wanted.path.clone(), wanted.entry);
         let (folder, stem) = (destination.folder_of(&path, last)?, destination.working_name(&path));
         let failed = |error| destination.refusal(&path, error);
         let create = |kind| {
             open_in(&folder, &format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
                 .map_err(failed)
         };
-        let data = create("part")?;
-        if let Err(TryLockError::WouldBlock) = data.try_lock() {
-            let busy = format!("another download is writing `{path}`; wait for it to end");
-            return Err(Refusal::Unavailable(busy));
+        let (data, working) = (create("part")?, format!("{stem}.part"));
+        let Some(found) = lock(&folder, &working, &data).map_err(failed)? else {
+            return Ok(Opened::Busy(wanted));
+        };
+        let named = destination.examine(&folder, &path, entry, wanted.found);
+        if let Ok(Found::Identical) | Err(_) = named {
+            if named.is_ok() || found.len() == 0 {
+                unlinkat(&folder, working, AtFlags::empty()).ok();
+            }
+            return named.map(|_| Opened::Done(entry));
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
-        let found = data.metadata().map_err(failed)?;
         let blank = AtomicBool::new(found.len() == 0);
         let (resumed, missing, written, synced) = (false, 0, 0.into(), Mutex::new(Ok(0)));
         let mut file = Self {
@@ -95,7 +116,7 @@ impl Partial {
         let missing = file.prepare(&found).map_err(|error| file.refusal(error))?;
         file.resumed = (missing.len() as u64) < entry.size.div_ceil(BLOCK_BYTES);
         file.missing = missing.len();
-        Ok((file, missing))
+        Ok(Opened::Partial(Arc::new(file), missing))
     }
 
     pub fn block_length(&self, index: u64) -> u64 {
@@ -159,14 +180,17 @@ impl Partial {
         if found.len() != self.entry.size {
             return Ok((0..blocks).collect());
         }
+        durable::settle(&self.data)?;
         let if_missing = |block: &mut Vec<u8>, (index, listed): (usize, &[u8; 32])| {
             let index = index as u64;
             if Hash(*listed) == Hash::default() {
                 return Ok(Some(index));
             }
             block.resize(self.block_length(index) as usize, 0);
-            self.data.read_exact_at(block, index * BLOCK_BYTES)?;
-            Ok((blake3::hash(block) != *listed).then_some(index))
+            match self.data.read_exact_at(block, index * BLOCK_BYTES) {
+                Err(error) if durable::is_lost(&error) => Ok(Some(index)),
+                read => read.map(|()| (blake3::hash(block) != *listed).then_some(index)),
+            }
         };
         let checked = listed.as_chunks().0.par_iter().enumerate().map_init(Vec::new, if_missing);
         checked.filter_map(io::Result::transpose).collect()
@@ -194,7 +218,10 @@ impl Sealed {
     /// Gives the file its name.
     pub fn name(self) -> Result<(), Refusal> {
         let file = self.0;
-        file.destination.name(&file.folder, &format!("{}.part", file.stem), &file.path)?;
+        let working = format!("{}.part", file.stem);
+        if !file.destination.name(&file.folder, &working, &file.path, file.entry)? {
+            file.remove("part");
+        }
         file.blank.store(false, Ordering::Relaxed);
         if file.list.is_some() {
             file.remove("blocks");
@@ -210,6 +237,19 @@ impl Drop for Partial {
             self.remove("blocks");
             self.remove("part");
         }
+    }
+}
+
+/// Locks `file`, which was opened as `name`. `None` if another download holds it, or has renamed
+/// or removed it since.
+fn lock(folder: &OwnedFd, name: &str, file: &File) -> io::Result<Option<Metadata>> {
+    if let Err(TryLockError::WouldBlock) = file.try_lock() {
+        return Ok(None);
+    }
+    let held = file.metadata()?;
+    match statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => Ok(None),
+        named => Ok((named?.st_ino == held.ino()).then_some(held)),
     }
 }
 
