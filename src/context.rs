@@ -26,6 +26,21 @@ impl Context {
         Self { home, ..*self }
     }
 
+    /// Refuses to go on as root in another user's home. What root stores there only root can read,
+    /// so the service that runs as that user would lose its shares, or its group.
+    pub fn require_own_home(&self) -> Result<(), Refusal> {
+        match self.home.owner() {
+            Some(owner) if owner != 0 && rustix::process::geteuid().is_root() => {
+                Err(Refusal::BadInput(format!(
+                    "`{}` belongs to user {owner}, who could not read what root stores there; run \
+                     this command with `sudo -u '#{owner}'`",
+                    shown(self.home.path())
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The network, under this device's key.
     pub fn network(&self) -> Result<Arc<dyn Network>> {
         let tls = Tls::new(&self.home.identity()?);

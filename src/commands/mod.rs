@@ -96,6 +96,12 @@ pub enum Command {
 impl Command {
     /// Does what the user asked.
     pub async fn run(self, context: &Context) -> Result<()> {
+        if !matches!(
+            self,
+            Self::Demo(_) | Self::Up(_) | Self::Unmount(_) | Self::Completions { .. }
+        ) {
+            context.require_own_home()?;
+        }
         match self {
             Self::Demo(command) => command.run(context).await,
             Self::Up(command) => command.run(context).await,

@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -51,6 +51,11 @@ impl Home {
     /// The folder itself.
     pub fn path(&self) -> &Path {
         &self.0
+    }
+
+    /// The user whose home this is: who owns the key, or else the folder.
+    pub fn owner(&self) -> Option<u32> {
+        self.0.join(KEY_FILE).metadata().or_else(|_| self.0.metadata()).ok().map(|it| it.uid())
     }
 
     /// Where a serving peer keeps manifests and hash trees.
