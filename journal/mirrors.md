@@ -52,8 +52,19 @@ to the log four times a second. A nudge only makes the mirror read the ledger.
 A check drops bad files from the library and clears their notes. So a mirror whose report says "complete" takes that back
 before it checks. Otherwise a kill in between would leave a file missing, and no sign of it anywhere.
 
-A restart does not check the files again if the report is complete and the library knows the version. An adopted copy may be on
-a disk that is mounted after `serve` starts, and a check just then would fetch all of it anew.
+### Looking after the copies
+
+At first a restart checked nothing if the report was complete, lest an adopted disk that is mounted late be fetched anew. But then a mirror
+whose files were deleted while it was stopped stayed `complete` with no file. A needless fetch is the smaller harm. A start now looks at every
+file's size and times. That look writes nothing and reports nothing unless a file fails it, so a restart of many peers adds no log entry.
+
+Rot changes neither size nor times, so a mirror also rehashes. It uses the code that serves, so the stored trees are checked too, and a failure
+is withdrawn and repaired just as when a read finds it. It reads directly from the disk: the page cache can hide rot, and a pass through it would evict
+what holders are reading. A pass starts at a random place. A stored position would be exact, but is one more file to keep right across versions.
+The pace of 4 MiB a second is a judgement, and was not measured against serving.
+
+Each share has a task of its own, 16 at a time, since the ledger allows a mirror 64 open capabilities. Each also hashes on threads of its own,
+because a common pool takes a new job only when the last has nothing left to steal.
 
 ### Missed versions
 
@@ -84,9 +95,11 @@ A dropped network mount looks like an empty folder. `share` refuses a folder wit
 counts and not paths, so that renaming a top folder is no loss. The check runs after the scan and before the library is written. Run later,
 it would have left the empty version as the one whose hashes are reused, and the next `share` would have hashed everything again.
 
+Counting files missed a disk of a few large plates inside a folder of many small notes. So bytes count too, unless their files are still there and only
+smaller. No fraction catches a small disk, so `share` also records the mount points that it crossed, and refuses when one is gone with its files.
+
 A first share of an empty folder is published, with a note. It replaces nothing, and a folder that will be filled later is a fair thing to share.
 
 ## Still open
 
-Damage is found only by a read; nothing scrubs. A file of an older version that the newest no longer has is not repaired. One peer works on one
-share at a time, so a long copy delays its others.
+A file of an older version that the newest no longer has is neither rehashed nor repaired.

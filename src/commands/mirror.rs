@@ -40,7 +40,8 @@ pub enum MirrorCommand {
         #[command(flatten)]
         to: Recipients,
     },
-    /// List the mirrors of your shares, and your own appointments, with how far behind each is
+    /// List the mirrors of your shares, and your own appointments, with how far behind each is.
+    /// An administrator sees all
     List { share: Option<Name> },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
     Adopt { share: Name, folder: PathBuf },

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use countdown_content::Progress;
+use countdown_content::{Loss, Progress};
 use countdown_mirror::{ShareRecords, Wanted};
 use countdown_model::{Name, Refusal};
 use indicatif::{HumanBytes, ProgressBar};
@@ -26,7 +26,7 @@ pub struct Share {
     /// Return only when every mirror has checked that it holds this version
     #[arg(long)]
     wait: bool,
-    /// Publish even if the folder has lost over half of its files
+    /// Publish even if the folder has lost a disk, or over half of its files or bytes
     #[arg(long)]
     allow_shrink: bool,
 }
@@ -44,11 +44,10 @@ impl Share {
         };
 
         let progress = hashing(context.out.progress("hashing"));
-        let before = earlier.as_ref().map_or(0, |share| share.newest.files);
-        let accept = |files| {
-            if self.allow_shrink { Ok(()) } else { check_shrink(&self.folder, before, files) }
-        };
-        let shared = block_in_place(|| library.share_if(&name, &self.folder, &progress, accept));
+        let newest = earlier.as_ref().filter(|_| !self.allow_shrink).map(|share| share.newest);
+        let refuse = |loss| Err(shrunk(&self.folder, loss));
+        let shared =
+            block_in_place(|| library.share_if(&name, &self.folder, &progress, newest, refuse));
         drop(progress);
         let shared = shared.map_err(Refusal::from)?;
         for left_out in &shared.left_out {
@@ -103,18 +102,24 @@ impl Share {
     }
 }
 
-/// Refuses a folder that has lost over half of its files, as one does when its disk is not mounted.
-fn check_shrink(folder: &Path, before: u64, now: u64) -> Result<(), Refusal> {
-    if 2 * now >= before {
-        return Ok(());
-    }
-    Err(Refusal::BadInput(format!(
-        "`{}` holds {}, but the newest version has {}, so nothing was published; check that its \
-         disk is mounted, or add --allow-shrink",
-        shown(folder),
-        counted(now, "file"),
-        number(before)
-    )))
+fn shrunk(folder: &Path, loss: Loss) -> Refusal {
+    let holds = |now, before| {
+        format!("`{}` holds {now}, but the newest version has {before}", shown(folder))
+    };
+    let loss = match loss {
+        Loss::Files { before, now } => holds(counted(now, "file"), number(before)),
+        Loss::Bytes { before, now } => {
+            holds(HumanBytes(now).to_string(), HumanBytes(before).to_string())
+        }
+        Loss::Disk(path) => format!(
+            "a disk was mounted on `{}`, and its files are gone",
+            shown(&folder.join(path.as_str()))
+        ),
+    };
+    Refusal::BadInput(format!(
+        "{loss}, so nothing was published; check that every disk in the folder is mounted, or add \
+         --allow-shrink"
+    ))
 }
 
 /// Shows a library's progress on `bar`.

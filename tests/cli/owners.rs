@@ -38,7 +38,7 @@ fn removing_the_only_owner_ends_its_grants_and_mirrors_and_frees_the_share() {
     assert_eq!(admin.ok("owners work"), "admin");
 
     write(cluster.path("new/g"), noise("g", 10));
-    admin.ok("share new --name work");
+    admin.ok("share new --name work --allow-shrink");
     let cap = admin.ok("grant work --to agent-1 --passes 1");
     assert_eq!(agent.bytes(&format!("cat {cap} g")), noise("g", 10));
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, noise};
+use crate::common::{Cluster, noise, write};
 
 #[test]
 fn a_folder_whose_disk_is_gone_is_not_published_and_the_last_version_is_served_as_it_was() {
@@ -37,6 +37,41 @@ fn losing_over_half_of_the_files_needs_allow_shrink() {
     remove("a");
     admin.refused(2, "share reel --name reel");
     assert_eq!(admin.json("share reel --name reel --allow-shrink")["files"], 0);
+}
+
+#[test]
+fn losing_over_half_of_the_bytes_needs_allow_shrink_unless_their_files_are_still_there() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 10), ("b", 10), ("plates/large", 9000)]);
+    let admin = cluster.admin();
+    fs::rename(cluster.path("reel/plates"), cluster.path("unmounted")).unwrap();
+    fs::create_dir(cluster.path("reel/plates")).unwrap();
+    write(cluster.path("reel/new"), "as many files as before");
+    let refusal = admin.refused(2, "share reel --name reel");
+    assert!(refusal.contains("KiB") && refusal.contains("--allow-shrink"), "{refusal}");
+
+    fs::rename(cluster.path("unmounted"), cluster.path("reel/renamed")).unwrap();
+    admin.ok("share reel --name reel");
+    write(cluster.path("reel/renamed/large"), "edited");
+    admin.ok("share reel --name reel");
+}
+
+#[test]
+fn root_stores_nothing_in_another_users_home() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 10)]);
+    let (admin, nobody) = (cluster.admin(), 65534);
+    if std::os::unix::fs::chown(admin.home.join("device.key"), Some(nobody), None).is_err() {
+        return eprintln!("not run: this test needs root");
+    }
+    write(cluster.path("reel/b"), "new");
+    let stored = || fs::read_dir(admin.home.join("library/bound")).unwrap().count();
+    let before = stored();
+    for line in ["share reel --name reel --wait", "mirror adopt reel reel", "status"] {
+        let refusal = admin.refused(2, line);
+        assert!(refusal.contains("sudo -u '#65534'"), "{refusal}");
+    }
+    assert_eq!(stored(), before);
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Client {
         ask!(self.group(), Query::Share(name), Share)
     }
 
-    /// The shares that this device owns or is appointed to.
+    /// The shares that this device owns or is appointed to. For an administrator, all.
     pub async fn shares(&self) -> Result<Vec<ShareView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Shares { cursor }, Shares)
     }

@@ -41,7 +41,9 @@ mod verified_tree;
 mod verify;
 
 pub use entry::{Entry, FileEntry, Kind};
-pub use library::{Adopted, Catalog, LeftOut, Library, LibraryError, Problem, Progress, Shared};
+pub use library::{
+    Adopted, Catalog, LeftOut, Library, LibraryError, Loss, Pass, Problem, Progress, Shared,
+};
 pub use manifest::Manifest;
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;

@@ -41,6 +41,12 @@ struct HeldCap {
     root: Hash,
 }
 
+/// Where to look for files.
+enum Folder {
+    Adopted(PathBuf),
+    Fetched(PathBuf),
+}
+
 impl<'a> Attempt<'a> {
     pub fn new(replicator: &'a Replicator, appointment: &'a Appointment) -> Self {
         let unfinished = appointment.current_report().filter(|_| !appointment.is_complete());
@@ -75,7 +81,7 @@ impl<'a> Attempt<'a> {
         let manifest = self.manifest(newest.root, Some(newest)).await;
         // `serve` may be at work, so this uses and revokes no capability but its own.
         self.revoke(|_| true).await?;
-        self.look_in(folder, &manifest?, progress).await
+        self.look_in(Folder::Adopted(folder), &manifest?, progress).await
     }
 
     /// Versions go oldest first, because each reuses the unchanged files of the one before.
@@ -116,11 +122,11 @@ impl<'a> Attempt<'a> {
         let manifest = self.manifest(root, version).await?;
         let folder = store.version(share, root)?;
         if let Some(copy) = store.adopted(share)?
-            && let Err(refusal) = self.look_in(copy, &manifest, drop).await
+            && let Err(refusal) = self.look_in(Folder::Adopted(copy), &manifest, drop).await
         {
             tracing::warn!(%share, "cannot use the adopted copy: {refusal}");
         }
-        let files = self.look_in(folder.clone(), &manifest, drop).await?.missing;
+        let files = self.look_in(Folder::Fetched(folder.clone()), &manifest, drop).await?.missing;
         if files.is_empty() {
             return Ok(());
         }
@@ -136,7 +142,7 @@ impl<'a> Attempt<'a> {
         let capability = self.capability(root, version).await?;
         let fetched = capability.download_to_serve(&folder, inventory, progress).await;
         // Serve what did arrive, also if the rest did not.
-        let found = self.look_in(folder, &manifest, drop).await;
+        let found = self.look_in(Folder::Fetched(folder), &manifest, drop).await;
         fetched?;
         found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
     }
@@ -151,7 +157,7 @@ impl<'a> Attempt<'a> {
 
     async fn look_in(
         &self,
-        folder: PathBuf,
+        folder: Folder,
         manifest: &Manifest,
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Adopted, Refusal> {
@@ -163,7 +169,12 @@ impl<'a> Attempt<'a> {
             bytes_done.fetch_max(before + so_far.bytes, Ordering::Relaxed);
             progress(so_far);
         };
-        let adopt = move || library.adopt(&share, share_id, &manifest, &scope, &folder, &progress);
+        let adopt = move || match folder {
+            Folder::Adopted(at) => library.adopt(&share, share_id, &manifest, &scope, at, progress),
+            Folder::Fetched(at) => {
+                library.adopt_downloads(&share, share_id, &manifest, &scope, at, progress)
+            }
+        };
         let adopted = blocking(adopt).await?;
         let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
         self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });

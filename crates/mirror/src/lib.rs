@@ -8,8 +8,13 @@
 mod attempt;
 mod records;
 mod replicator;
+mod scrub;
 mod store;
+mod tended;
 mod wait;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use countdown_model::Refusal;
 
@@ -20,6 +25,19 @@ pub use wait::{Wanted, nudge, wait_for_copies};
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;
     outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// Like [`blocking`], for long work. Its argument says to break off once nobody awaits the result.
+async fn while_awaited<T: Send + 'static>(
+    work: impl FnOnce(&(dyn Fn() -> ControlFlow<()> + Sync)) -> T + Send + 'static,
+) -> T {
+    let waiter = Arc::new(());
+    let seen = Arc::downgrade(&waiter);
+    let awaited = move || match seen.strong_count() {
+        0 => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    blocking(move || work(&awaited)).await
 }
 
 fn local(error: std::io::Error) -> Refusal {

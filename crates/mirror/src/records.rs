@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
 use countdown_content::Library;
-use countdown_host::files;
+use countdown_host::{durable, files};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{GroupId, Name, Refusal, ShareId};
 use countdown_wire::Home;
@@ -63,11 +63,16 @@ impl<'a> ShareRecords<'a> {
         let group = client.group().roster().group;
         let record = Record { owner: owner.clone(), group, id: Some(id) };
         match self.load(name)? {
-            Some(earlier) if earlier == record => return Ok(()),
-            Some(earlier) if earlier.owner != *owner => Store(self.0).set_aside(name)?,
-            _ => {}
+            Some(earlier) if earlier == record => {}
+            Some(earlier) if earlier.owner != *owner => {
+                Store(self.0).set_aside(name)?;
+                self.save(name, &record)?;
+            }
+            _ => self.save(name, &record)?,
         }
-        self.save(name, &record)
+        // Also for a record that was there: the call that saved it may have failed after that.
+        let folder = self.folder();
+        blocking(move || durable::sync_path(&folder)).await.map_err(local)
     }
 
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
@@ -141,7 +146,8 @@ fn unbind(library: &Path, id: ShareId) -> io::Result<()> {
     for binding in bindings.iter().filter(|binding| binding.starts_with(&prefix)) {
         fs::remove_file(bound.join(binding))?;
     }
-    if bindings.is_empty() { Ok(()) } else { File::open(bound)?.sync_all() }
+    // Also if none was left: an earlier call may have removed them, and then failed here.
+    if bound.exists() { durable::sync_path(&bound) } else { Ok(()) }
 }
 
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {

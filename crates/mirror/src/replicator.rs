@@ -1,34 +1,37 @@
 //! Decides when a mirror works on which of its copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_content::{Library, Progress};
+use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Name, Refusal};
 use countdown_wire::Home;
 use serde::Serialize;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::Attempt;
 use crate::store::Store;
-use crate::{ShareRecords, blocking, nudge};
+use crate::tended::{FIRST_RETRY, ROUND, Tended};
+use crate::{ShareRecords, blocking, nudge, scrub};
 
-/// An idle peer asks the grantors one question after this long, in case a nudge was lost. It is
-/// also the longest wait between two attempts at a copy that fails.
-const ROUND: Duration = Duration::from_secs(60);
-const FIRST_RETRY: Duration = Duration::from_secs(1);
 /// The least time between two rounds, however many nudges come.
 const MIN_PAUSE: Duration = Duration::from_millis(250);
 /// How often a mirror looks in its own library for files that it has withdrawn.
 const DAMAGE_POLL: Duration = Duration::from_secs(2);
 /// Each read of a file that cannot be had again withdraws it anew, so repairs are spaced out.
 const REPAIR_SPACING: Duration = Duration::from_secs(60);
+/// Shares that are worked on side by side. Each holds a capability, and some hundred descriptors.
+const SHARES_AT_ONCE: usize = OPEN_COPIES / 4;
 
 /// Makes a device's library hold what the ledger says that it mirrors.
+#[derive(Clone)]
 pub struct Replicator {
     pub(crate) client: Client,
     pub(crate) library: Arc<Library>,
@@ -48,41 +51,12 @@ impl Replicator {
         Self { client, library, home }
     }
 
-    /// Brings every copy up to date, for ever: now, each time that `nudged` returns, when the
-    /// library withdraws a file, and now and then.
+    /// Keeps every copy whole and up to date, for ever. It looks at the ledger now, each time that
+    /// `nudged` returns, when the library withdraws a file, and now and then.
     pub async fn run(&self, nudged: impl AsyncFn()) {
-        let mut backoff = Backoff::new(FIRST_RETRY, ROUND);
-        let (mut mirrored, mut next_repair) = (BTreeSet::new(), Instant::now());
-        let mut damaged = BTreeSet::new();
-        loop {
-            let done = match self.client.appointments().await {
-                Ok(appointments) => {
-                    mirrored = appointments.iter().map(|one| one.share.clone()).collect();
-                    self.round(appointments, std::mem::take(&mut damaged)).await
-                }
-                Err(refusal) => {
-                    tracing::warn!("cannot look for shares to mirror: {refusal}");
-                    false
-                }
-            };
-            let random = self.client.group().network().random();
-            let pause = if done {
-                backoff.reset();
-                // Spread out, so that peers that started together do not ask together.
-                ROUND + Duration::from_millis(random % 30_000)
-            } else {
-                backoff.next_jittered(random)
-            };
-            sleep(MIN_PAUSE).await;
-            tokio::select! {
-                biased;
-                () = nudged() => {}
-                shares = self.damage(&mirrored, next_repair) => {
-                    (damaged, next_repair) = (shares, Instant::now() + REPAIR_SPACING);
-                }
-                () = sleep(pause) => {}
-            }
-        }
+        let (appointments, to_scrub) = watch::channel(Vec::new());
+        let scrub = scrub::run(&self.library, to_scrub, || self.random());
+        tokio::join!(self.follow(&appointments, nudged), scrub);
     }
 
     /// From now on, serves files of `share` from `folder` wherever their hashes match, and never
@@ -110,26 +84,103 @@ impl Replicator {
         ShareRecords::new(&self.home).record(&self.client, name, share.id, &share.creator).await
     }
 
-    /// Makes one attempt at each copy that needs one, and returns whether all are complete.
-    async fn round(&self, appointments: Vec<Appointment>, damaged: BTreeSet<Name>) -> bool {
-        let mut done = true;
-        for appointment in appointments {
-            let (share, version) = (&appointment.share, appointment.newest.root);
-            // A home that was restored from a backup has less than it once reported.
-            let (library, id) = (self.library.clone(), appointment.share_id);
-            let is_known = blocking(move || library.catalog(id, version).is_ok());
-            if appointment.is_complete() && !damaged.contains(share) && is_known.await {
-                continue;
-            }
-            match Attempt::new(self, &appointment).run().await {
-                Ok(()) => tracing::info!(%share, %version, "mirrored"),
-                Err(refusal) => {
-                    tracing::warn!(%share, %version, "cannot mirror yet: {refusal}");
-                    done = false;
+    /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.
+    async fn follow(&self, latest: &watch::Sender<Vec<Appointment>>, nudged: impl AsyncFn()) {
+        let (mut copies, mut tasks) = (BTreeMap::<Name, Tended>::new(), JoinSet::new());
+        let turns = Arc::new(Semaphore::new(SHARES_AT_ONCE));
+        let (mut backoff, mut next_repair) = (Backoff::new(FIRST_RETRY, ROUND), Instant::now());
+        loop {
+            let pause = match self.client.appointments().await {
+                Ok(appointments) => {
+                    backoff.reset();
+                    self.start_tasks(&appointments, &mut copies, &mut tasks, &turns).await;
+                    latest.send_replace(appointments);
+                    // Spread out, so that peers that started together do not ask together.
+                    ROUND + Duration::from_millis(self.random() % 30_000)
                 }
+                Err(refusal) => {
+                    tracing::warn!("cannot look for shares to mirror: {refusal}");
+                    copies.values_mut().for_each(Tended::stop_waiting);
+                    backoff.next_jittered(self.random())
+                }
+            };
+            let began = Instant::now();
+            loop {
+                let idle = copies.iter().filter(|(_, copy)| !copy.is_busy());
+                let idle: BTreeSet<Name> = idle.map(|(share, _)| share.clone()).collect();
+                let next = copies.values().filter_map(Tended::retry).fold(began + pause, Ord::min);
+                tokio::select! {
+                    biased;
+                    Some(ended) = tasks.join_next() => {
+                        let (share, is_whole) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                        if !copies.entry(share).or_default().end(is_whole, Instant::now(), self.random()) {
+                            continue;
+                        }
+                    }
+                    () = nudged() => copies.values_mut().for_each(Tended::stop_waiting),
+                    shares = self.damage(&idle, next_repair) => {
+                        next_repair = Instant::now() + REPAIR_SPACING;
+                        shares.into_iter().for_each(|it| copies.entry(it).or_default().note_damage());
+                    }
+                    () = sleep_until(next) => {}
+                }
+                break;
+            }
+            sleep_until(began + MIN_PAUSE).await;
+        }
+    }
+
+    async fn start_tasks(
+        &self,
+        appointments: &[Appointment],
+        copies: &mut BTreeMap<Name, Tended>,
+        tasks: &mut JoinSet<(Name, bool)>,
+        turns: &Arc<Semaphore>,
+    ) {
+        for appointment in appointments {
+            let copy = copies.entry(appointment.share.clone()).or_default();
+            if appointment.is_complete() && !self.is_known(appointment).await {
+                copy.note_damage();
+            }
+            if let Some(may_be_whole) = copy.start(appointment, Instant::now()) {
+                tasks.spawn(self.clone().tend(appointment.clone(), may_be_whole, turns.clone()));
             }
         }
-        done
+        let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
+        copies.retain(|share, copy| copy.is_busy() || mirrored.contains(share));
+    }
+
+    /// Makes one attempt at a copy, unless it `may_be_whole` and a look at the disk shows that it is.
+    /// Returns whether it is whole now.
+    async fn tend(
+        self,
+        appointment: Appointment,
+        may_be_whole: bool,
+        turns: Arc<Semaphore>,
+    ) -> (Name, bool) {
+        let _turn = turns.acquire().await;
+        let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
+        let (library, version) = (self.library.clone(), newest.root);
+        if may_be_whole && blocking(move || library.holds(share_id, version, &scope)).await {
+            return (share, true);
+        }
+        let attempt = Attempt::new(&self, &appointment).run().await;
+        match &attempt {
+            Ok(()) => tracing::info!(%share, %version, "mirrored"),
+            Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),
+        }
+        (share, attempt.is_ok())
+    }
+
+    /// Whether the library has the newest version. Without it, it could not even withdraw a file.
+    async fn is_known(&self, appointment: &Appointment) -> bool {
+        let (library, share, root) =
+            (self.library.clone(), appointment.share_id, appointment.newest.root);
+        blocking(move || library.catalog(share, root).is_ok()).await
+    }
+
+    fn random(&self) -> u64 {
+        self.client.group().network().random()
     }
 
     /// Completes, no sooner than `from`, with those of `shares` that have withdrawn files.

@@ -1,10 +1,11 @@
 //! Where a mirror's files are: those that it fetched, and those that it was told of.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
@@ -47,7 +48,10 @@ impl Store<'_> {
             // No share's name has a space.
             let aside = top.join(format!("{share} set aside {}", now.as_millis()));
             tracing::warn!(%share, "has another owner now; its copy is in {}", aside.display());
-            fs::rename(folder, aside).and_then(|()| File::open(top)?.sync_all()).map_err(local)?;
+            fs::rename(folder, aside).map_err(local)?;
+        }
+        if top.exists() {
+            durable::sync_path(&top).map_err(local)?;
         }
         self.set_adopted(share, None)
     }

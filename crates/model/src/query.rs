@@ -32,7 +32,7 @@ pub enum Query {
     StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
     Share(Name),
-    /// `Shares`: those that the caller owns or is appointed to.
+    /// `Shares`: all for an administrator; otherwise those that the caller owns or is appointed to.
     Shares { cursor: u64 },
     /// `Appointments`: all of a share's for its owners and administrators; otherwise the caller's.
     Mirrors { share: Name, cursor: u64 },

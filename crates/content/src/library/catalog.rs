@@ -18,10 +18,16 @@ pub struct Catalog(StoredVersion);
 impl Library {
     /// The catalog of a bound version. Refused as [`Refusal::NotHere`] if there is none.
     pub fn catalog(&self, share: ShareId, root: Hash) -> Result<Catalog, LibraryError> {
+        self.bound_version(share, root).map(Catalog)
+    }
+
+    pub(super) fn bound_version(
+        &self,
+        share: ShareId,
+        root: Hash,
+    ) -> Result<StoredVersion, LibraryError> {
         let share_dir = self.layout.bound(share, root)?.ok_or(Refusal::NotHere)?;
-        StoredVersion::open(share_dir.clone(), root)
-            .map(Catalog)
-            .map_err(|f| unusable(&share_dir, root, f))
+        StoredVersion::open(share_dir.clone(), root).map_err(|f| unusable(&share_dir, root, f))
     }
 
     /// The version that was last bound to `share`, if any was.

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use countdown_model::Refusal;
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::source::Fault;
@@ -39,6 +39,8 @@ pub(super) struct Status {
     pub size: u64,
     /// Changes whenever the file is written or replaced, even if its modification time is put back.
     pub stamp: u64,
+    /// Whether a file system is mounted here. Linux says so from 5.8 on.
+    pub is_mount: bool,
 }
 
 impl Status {
@@ -57,7 +59,8 @@ impl Status {
         let mut stamp = [0; 8];
         hasher.finalize_xof().fill(&mut stamp);
         let kind = FileType::from_raw_mode(status.stx_mode.into());
-        Ok(Self { kind, size: status.stx_size, stamp: u64::from_le_bytes(stamp) })
+        let is_mount = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT);
+        Ok(Self { kind, size: status.stx_size, stamp: u64::from_le_bytes(stamp), is_mount })
     }
 }
 
@@ -81,6 +84,28 @@ impl OpenFile {
         let status = rustix::fs::statx(&self.file, "", flags, wanted)?;
         let is_file = FileType::from_raw_mode(status.stx_mode.into()) == FileType::RegularFile;
         Ok(is_file && status.stx_size == size && status.stx_nlink > 0)
+    }
+
+    /// Fills all of `buffer` past the page cache, where the file system can. That also evicts nothing
+    /// that is being served. The file must have no other reader.
+    pub fn read_from_disk(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        /// What direct reads ask of an offset, a length and an address on nearly all disks.
+        const ALIGNMENT: usize = 4096;
+        let length = buffer.len().next_multiple_of(ALIGNMENT);
+        let mut room = vec![0; length + ALIGNMENT];
+        let start = room.as_ptr().align_offset(ALIGNMENT);
+        let aligned = &mut room[start..start + length];
+        let direct = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT)
+            .and_then(|()| rustix::io::pread(&self.file, &mut *aligned, offset));
+        match direct {
+            Ok(read) if read >= buffer.len() => buffer.copy_from_slice(&aligned[..buffer.len()]),
+            Ok(_) | Err(Errno::INVAL) => {
+                rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+                self.file.read_exact_at(buffer, offset)?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 
     /// Fills all of `buffer`.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use countdown_host::durable;
 use countdown_model::Hash;
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
@@ -16,7 +17,7 @@ use super::disk::{Status, Tree};
 use super::layout::{self, ShareDir};
 use super::scan::Item;
 use super::stored_version::{FileCopy, PACK};
-use super::{LibraryError, Progress};
+use super::{LibraryError, Origin, Progress};
 use crate::FileEntry;
 use crate::codec::Format;
 use crate::file_tree::{FileTree, GROUP_BYTES};
@@ -84,6 +85,7 @@ impl<'a> Hasher<'a> {
     pub fn run(
         mut self,
         files: &mut [(Item, Option<FileCopy>)],
+        origin: Origin,
         tolerated: fn(&LibraryError) -> bool,
     ) -> Result<u64, LibraryError> {
         let unknown = files.iter_mut().filter(|(_, copy)| copy.is_none());
@@ -95,7 +97,7 @@ impl<'a> Hasher<'a> {
         self.advance(0, 0);
         for batch in large.chunks_mut(LARGE_FILES_AT_ONCE).chain([&mut small[..]]) {
             batch.par_iter_mut().try_for_each(|(item, copy)| {
-                match self.hash(item) {
+                match self.hash(item, origin) {
                     Ok(hashed) => *copy = Some(hashed),
                     Err(error) if tolerated(&error) => {}
                     Err(error) => return Err(error),
@@ -111,12 +113,15 @@ impl<'a> Hasher<'a> {
         Ok(self.totals.total_bytes)
     }
 
-    fn hash(&self, item: &Item) -> Result<FileCopy, LibraryError> {
+    fn hash(&self, item: &Item, origin: Origin) -> Result<FileCopy, LibraryError> {
         let size = item.status.size;
         let file = self.tree.entry(item.on_disk()).map_err(|error| self.failed(item, error))?;
         let tree = FileTree::of(size);
         let tree_at = self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed);
         let failed = |error| self.failed(item, error);
+        if origin == Origin::Unknown {
+            durable::settle(&file).map_err(failed)?;
+        }
         let keep = |group, tiles: &[u8], hashed| {
             self.advance(0, hashed);
             self.store(tree_at + tree.offset_of(group), tiles)

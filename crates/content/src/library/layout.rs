@@ -7,6 +7,7 @@
 //! shares/NAME/ROOT.version     a manifest, and where each of its files is
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
+//! shares/NAME/mounts           the disks that were mounted inside its folder
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the root that was bound last
@@ -127,6 +128,10 @@ impl ShareDir {
         self.dir.join("withdrawn")
     }
 
+    pub fn mounts(&self) -> PathBuf {
+        self.dir.join("mounts")
+    }
+
     pub fn latest(&self) -> Result<Option<Hash>, LibraryError> {
         read_root(&self.dir.join("latest"))
     }
@@ -190,7 +195,7 @@ fn read_root(path: &Path) -> Result<Option<Hash>, LibraryError> {
     read(path, &POINTER, |root| root.try_into().ok().map(Hash))
 }
 
-fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), LibraryError> {
+pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), LibraryError> {
     let written = draft(path, format).and_then(|mut draft| {
         draft.write_all(body)?;
         commit(draft, path)

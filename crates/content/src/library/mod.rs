@@ -2,6 +2,7 @@
 //! takes to find and prove them.
 
 mod catalog;
+mod check;
 mod copies;
 mod disk;
 mod hashing;
@@ -12,6 +13,7 @@ mod problems;
 mod scan;
 mod serve;
 mod served_file;
+mod shrink;
 mod stored_version;
 
 use std::io;
@@ -22,8 +24,10 @@ use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath, escape};
 
 pub use self::catalog::Catalog;
+pub use self::check::Pass;
 use self::layout::Layout;
 pub use self::problems::Problem;
+pub use self::shrink::Loss;
 use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
@@ -72,6 +76,17 @@ pub struct Adopted {
     pub bytes: u64,
     /// Files in scope that are absent or differ.
     pub missing: Vec<(SharePath, FileEntry)>,
+}
+
+/// Who wrote the files that are hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    /// The originals, which nobody takes for a saved copy.
+    Owner,
+    /// They may not be on disk yet, or their disk may have refused them.
+    Unknown,
+    /// A download, which names only files that are on disk.
+    Download,
 }
 
 /// Why a folder could not be shared or the library could not be used. Safe to print.
@@ -137,6 +152,15 @@ impl From<LibraryError> for Refusal {
             }
             _ => Self::BadInput(error.to_string()),
         }
+    }
+}
+
+/// Runs parallel `work` outside the process's common threads, which finish one job before they
+/// take the next. A peer works on several shares at once. 0 stands for a thread a core.
+fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    match rayon::ThreadPoolBuilder::new().num_threads(threads).build() {
+        Ok(pool) => pool.install(work),
+        Err(_) => work(),
     }
 }
 

@@ -52,9 +52,25 @@ pub(super) fn withdraw(
     share_dir: &ShareDir,
     root: Hash,
     path: &SharePath,
-    (offset, length): (u64, u32),
+    range: (u64, u32),
     fault: &Fault,
 ) {
+    if let Err(error) = record(share_dir, root, path, range, fault) {
+        let share = &share_dir.name;
+        tracing::warn!(
+            "`{path}` of {share} is refused: {fault} (this could not be recorded: {error})"
+        );
+    }
+}
+
+/// Like [`withdraw`], for a caller that relies on the note.
+pub(super) fn record(
+    share_dir: &ShareDir,
+    root: Hash,
+    path: &SharePath,
+    (offset, length): (u64, u32),
+    fault: &Fault,
+) -> io::Result<()> {
     let (note, reason) = (note(share_dir, root, path), fault.to_string());
     let fields: [&[u8]; 6] = [
         &offset.to_le_bytes(),
@@ -75,8 +91,9 @@ pub(super) fn withdraw(
     match written {
         Ok(()) => tracing::warn!("{problem}"),
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-        Err(error) => tracing::warn!("{problem} (this could not be recorded: {error})"),
+        Err(error) => return Err(error),
     }
+    Ok(())
 }
 
 /// Removes the note of a problem that is over.

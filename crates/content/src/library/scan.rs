@@ -31,6 +31,8 @@ impl Item {
 pub(super) struct Scan {
     pub files: Vec<Item>,
     pub folders: Vec<SharePath>,
+    /// The folders on which a file system is mounted.
+    pub mounts: Vec<SharePath>,
     pub left_out: Vec<LeftOut>,
 }
 
@@ -53,7 +55,10 @@ impl Scanner<'_> {
             for item in listed.into_iter().flatten() {
                 match item.status.kind {
                     FileType::RegularFile => scan.files.push(item),
-                    FileType::Directory => level.push((item.path.clone(), item.on_disk().into())),
+                    FileType::Directory => {
+                        scan.mounts.extend(item.status.is_mount.then(|| item.path.clone()));
+                        level.push((item.path.clone(), item.on_disk().into()));
+                    }
                     other => scan.left_out.push(LeftOut { path: item.path, what: describe(other) }),
                 }
             }

@@ -12,7 +12,7 @@ use super::stored_version::{FileCopy, StoredVersion};
 use crate::file_tree::FileTree;
 use crate::range::Blocks;
 use crate::source::Fault;
-use crate::verified_tree::VerifiedTree;
+use crate::verified_tree::{ReadAt, VerifiedTree};
 use crate::{FileEntry, Unserved, Wait};
 
 /// Past this, all files are closed, and checked afresh. It covers 5 to 24 GiB of them.
@@ -47,10 +47,16 @@ impl ServedFile {
 
     /// Leaves `out` as it was on any error.
     pub fn read(&self, blocks: &Blocks, wait: Wait, out: &mut Vec<u8>) -> Result<(), Fault> {
-        if !self.data.is_live(self.checked.file().size)? {
-            return Err(Fault::damaged("it was removed, or its size has changed"));
-        }
+        self.require_live()?;
         self.read_open(blocks, wait, out)
+    }
+
+    /// Checks the blocks as the disk has them, whatever the page cache holds.
+    pub fn check(&self, blocks: &Blocks, scratch: &mut Vec<u8>) -> Result<(), Fault> {
+        self.require_live()?;
+        scratch.clear();
+        let data = |offset, blocks: &mut [u8]| Ok(self.data.read_from_disk(offset, blocks)?);
+        blocks.write(&self.checked, data, self.tree(Wait::Yes), scratch)
     }
 
     pub fn entry(&self) -> FileEntry {
@@ -71,12 +77,22 @@ impl ServedFile {
         if wait == Wait::No && VerifiedTree::memory_used() > MAX_TREE_MEMORY {
             return Err(Unserved::WouldBlock.into());
         }
-        let tree = |offset, tile: &mut [u8]| match &self.pack {
-            Some(pack) => pack.read(self.tree_at + offset, tile, wait),
-            None => Err(Fault::damaged("it has no stored tree")),
-        };
         let start = out.len();
         let data = |offset, blocks: &mut [u8]| self.data.read(offset, blocks, wait);
-        blocks.write(&self.checked, data, tree, out).inspect_err(|_| out.truncate(start))
+        blocks.write(&self.checked, data, self.tree(wait), out).inspect_err(|_| out.truncate(start))
+    }
+
+    fn tree(&self, wait: Wait) -> impl ReadAt {
+        move |offset, tile: &mut [u8]| match &self.pack {
+            Some(pack) => pack.read(self.tree_at + offset, tile, wait),
+            None => Err(Fault::damaged("it has no stored tree")),
+        }
+    }
+
+    fn require_live(&self) -> Result<(), Fault> {
+        if !self.data.is_live(self.checked.file().size)? {
+            return Err(Fault::damaged("it was removed, or its size has changed"));
+        }
+        Ok(())
     }
 }

@@ -24,6 +24,7 @@ use super::disk::{OpenFile, Status, Tree};
 use super::layout::{self, ShareDir};
 use super::paged::{Paged, Pages};
 use crate::codec::{Format, Reader};
+use crate::file_tree::FileTree;
 use crate::index::{Body, HEADER_BYTES, Header, Image, Index};
 use crate::source::Fault;
 use crate::{FileEntry, Manifest, Wait};
@@ -42,7 +43,7 @@ pub(super) struct StoredVersion {
 }
 
 /// This device's copy of one file.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct FileCopy {
     pub entry: FileEntry,
     /// The top of the folder that it is in. Canonical when it was hashed.
@@ -113,6 +114,28 @@ impl StoredVersion {
         self.file.load_all()
     }
 
+    /// The path of every file. `start` picks the entry with which each folder begins.
+    pub fn files(&self, start: u64) -> impl Iterator<Item = Result<SharePath, Fault>> + Send {
+        let mut waiting = vec![(0, Arc::new(SharePath::root()))];
+        let mut next = move || {
+            let index = self.index(Wait::Yes);
+            while let Some((number, parent)) = waiting.pop() {
+                let node = index.node(number)?;
+                let name = index.name(&node)?;
+                let path = match str::from_utf8(&name).map_err(Fault::damaged)? {
+                    _ if number == 0 => SharePath::root(),
+                    name => parent.join(name).map_err(Fault::damaged)?,
+                };
+                let Body::Folder(folder) = node.body else { return Ok(Some(path)) };
+                let (path, entries) = (Arc::new(path), u64::from(folder.entries));
+                let entry = |at| folder.first + ((start % entries + at) % entries) as u32;
+                waiting.extend((0..entries).rev().map(|at| (entry(at), path.clone())));
+            }
+            Ok(None)
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
     /// The file at `path`, whether or not this device has a copy.
     pub fn entry_of(&self, path: &SharePath) -> Result<Option<FileEntry>, Fault> {
         Ok(match self.index(Wait::Yes).find(path)?.map(|found| found.node.body) {
@@ -162,6 +185,16 @@ impl FileCopy {
     /// Opens the copy of the file that the share calls `path`.
     pub fn open(&self, path: &SharePath) -> io::Result<File> {
         Tree::open(&self.folder)?.entry(self.spelling.as_deref().unwrap_or(path.as_str()))
+    }
+
+    /// Whether its file is on disk as it was when it was hashed.
+    pub fn is_untouched(&self, path: &SharePath) -> bool {
+        self.open(path).and_then(|file| Status::of(&file)).is_ok_and(|it| it.stamp == self.stamp)
+    }
+
+    /// Whether its tree, if it needs one, is among the sorted `packs`.
+    pub fn has_tree(&self, packs: &[u32]) -> bool {
+        FileTree::of(self.entry.size).stored_bytes() == 0 || packs.binary_search(&self.pack).is_ok()
     }
 
     /// Whether no file has its name any more.

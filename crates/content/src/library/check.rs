@@ -1,0 +1,167 @@
+//! Checks that the copies of a version are still there, and still right, before a holder asks.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use countdown_host::durable;
+use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use rayon::prelude::*;
+
+use super::served_file::ServedFile;
+use super::stored_version::{FileCopy, StoredVersion};
+use super::{Library, LibraryError, on_own_threads, problems};
+use crate::range::Blocks;
+use crate::source::Fault;
+
+const READ_BYTES: u32 = 1 << 20;
+/// The part of a file that one thread takes. It bounds the memory for checked hashes.
+const PART_BYTES: u64 = 64 << 20;
+/// Enough to keep a disk or a file server busy.
+const THREADS: usize = 8;
+
+/// How [`Library::rehash`] goes through a version.
+#[derive(Clone, Copy, Debug)]
+pub enum Pass {
+    /// Several files at a time.
+    Fast,
+    /// One read at a time, starting where this number says. With a random one, a device that never
+    /// runs for a whole pass still comes to every file.
+    Slow { start: u64 },
+}
+
+impl Library {
+    /// Whether every file in `scope` of the version has a copy, with the size and times that it had
+    /// when it was hashed. Reads no file, and changes nothing.
+    pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
+        let Ok(version) = self.bound_version(share, root) else { return false };
+        let Ok(packs) = version.share_dir.packs() else { return false };
+        let is_held = |path: Result<SharePath, Fault>| {
+            let Ok(path) = path else { return false };
+            let is_intact = |copy: FileCopy| copy.has_tree(&packs) && copy.is_untouched(&path);
+            !scope.covers(&path) || version.copy_of(&path).ok().flatten().is_some_and(is_intact)
+        };
+        on_own_threads(THREADS, || version.files(0).par_bridge().all(is_held))
+    }
+
+    /// Reads the version's copies from their disks, past the page cache, and withdraws those that
+    /// fail. Returns how many failures it found.
+    ///
+    /// `after_read` is given the bytes of each read. It may sleep, or end the pass.
+    pub fn rehash(
+        &self,
+        share: ShareId,
+        root: Hash,
+        pass: Pass,
+        after_read: impl Fn(u64) -> ControlFlow<()> + Sync,
+    ) -> Result<u64, Refusal> {
+        let (threads, start) = match pass {
+            Pass::Fast => (THREADS, 0),
+            Pass::Slow { start } => (1, start),
+        };
+        let (version, failures) = (self.bound_version(share, root)?, AtomicU64::new(0));
+        let parts = version.files(start).flat_map(|path| parts_of(&version, path, start));
+        let check = |part: Result<Part, Fault>| {
+            let part = part.map_err(|fault| {
+                problems::withdraw(&version.share_dir, root, &SharePath::root(), (0, 0), &fault);
+                failures.fetch_add(1, Relaxed);
+                Ended::Early
+            })?;
+            if let Some((blocks, fault)) = part.check(&version, &after_read)? {
+                failures.fetch_add(1, Relaxed);
+                self.withdraw_copy(share, &version, &part, blocks.range(), &fault)
+                    .map_err(|error| Ended::Failed(error.into()))?;
+            }
+            Ok(())
+        };
+        match on_own_threads(threads, || parts.par_bridge().try_for_each(check)) {
+            Ok(()) | Err(Ended::Early) => Ok(failures.into_inner()),
+            Err(Ended::Failed(refusal)) => Err(refusal),
+        }
+    }
+
+    /// A pass can take days. So the note goes to the version that is the newest now, and only if
+    /// that still relies on this copy.
+    fn withdraw_copy(
+        &self,
+        share: ShareId,
+        version: &StoredVersion,
+        Part { path, copy, .. }: &Part,
+        range: (u64, u32),
+        fault: &Fault,
+    ) -> Result<(), LibraryError> {
+        // The cache may still have the right bytes, which would make the note look out of date.
+        copy.open(path).and_then(|file| durable::settle(&file)).ok();
+        // Whoever holds the lock is about to clear the notes that it started with, and any others.
+        let _alone = version.share_dir.lock()?;
+        let newest = self.layout.newest(share)?.unwrap_or(version.root);
+        if self.bound_version(share, newest)?.copy_of(path).ok().flatten().as_ref() == Some(copy) {
+            problems::record(&version.share_dir, newest, path, range, fault)
+                .map_err(LibraryError::store(&version.share_dir.withdrawn()))?;
+        }
+        Ok(())
+    }
+}
+
+/// Why a pass did not reach its end.
+enum Ended {
+    Early,
+    Failed(Refusal),
+}
+
+/// Some bytes of one copy.
+struct Part {
+    path: SharePath,
+    copy: FileCopy,
+    bytes: Range<u64>,
+}
+
+impl Part {
+    /// The first read that fails, and why it does.
+    fn check(
+        &self,
+        version: &StoredVersion,
+        after_read: impl Fn(u64) -> ControlFlow<()>,
+    ) -> Result<Option<(Blocks, Fault)>, Ended> {
+        let (mut file, mut scratch) = (None, Vec::new());
+        for offset in self.bytes.clone().step_by(READ_BYTES as usize) {
+            let Some(blocks) = Blocks::touched_by(self.copy.entry, offset, READ_BYTES) else {
+                break;
+            };
+            let opened =
+                file.take().map_or_else(|| ServedFile::open(version, &self.copy, &self.path), Ok);
+            let read = opened.and_then(|opened| file.insert(opened).check(&blocks, &mut scratch));
+            if after_read(blocks.wanted.len() as u64).is_break() {
+                return Err(Ended::Early);
+            }
+            match read {
+                Ok(()) => {}
+                // Such as a lack of descriptors, which says nothing against the copy.
+                Err(Fault::Unserved(why)) => {
+                    return Err(Ended::Failed(Refusal::Unavailable(why.to_string())));
+                }
+                Err(fault) => return Ok(Some((blocks, fault))),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The parts of the file at `path`, if this device has a copy.
+fn parts_of(
+    version: &StoredVersion,
+    path: Result<SharePath, Fault>,
+    start: u64,
+) -> Vec<Result<Part, Fault>> {
+    let (path, copy) = match path.and_then(|path| Ok(version.copy_of(&path)?.map(|it| (path, it))))
+    {
+        Ok(Some(found)) => found,
+        Ok(None) => return Vec::new(),
+        Err(fault) => return vec![Err(fault)],
+    };
+    let parts = copy.entry.size.div_ceil(PART_BYTES);
+    let part = |number: u64| {
+        let offset = (start % parts + number) % parts * PART_BYTES;
+        Ok(Part { path: path.clone(), copy: copy.clone(), bytes: offset..offset + PART_BYTES })
+    };
+    (0..parts).map(part).collect()
+}

@@ -1,0 +1,89 @@
+//! Tells a folder whose disk is not mounted from one whose files were deleted on purpose.
+
+use countdown_model::SharePath;
+use countdown_model::command::Version;
+
+use super::LibraryError;
+use super::layout::{self, ShareDir};
+use super::scan::Scan;
+use super::stored_version::StoredVersion;
+use crate::codec::{Format, Reader};
+use crate::source::Fault;
+
+const MOUNTS: Format = Format { magic: *b"CNTDNMNT", version: 1 };
+
+/// What a folder has lost since the newest version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Files {
+        before: u64,
+        now: u64,
+    },
+    Bytes {
+        before: u64,
+        now: u64,
+    },
+    /// A folder that was a disk of its own, and is one no more.
+    Disk(SharePath),
+}
+
+/// The first sign that `scan` lacks a disk. Files that were renamed or moved are no loss.
+pub(super) fn loss(
+    share_dir: &ShareDir,
+    newest: Version,
+    scan: &Scan,
+) -> Result<Option<Loss>, LibraryError> {
+    for (mount, before) in mounts(share_dir)? {
+        if !scan.mounts.contains(&mount) && is_under_half(files_in(scan, &mount), before) {
+            return Ok(Some(Loss::Disk(mount)));
+        }
+    }
+    let (files, bytes) =
+        (scan.files.len() as u64, scan.files.iter().map(|it| it.status.size).sum());
+    if is_under_half(files, newest.files) {
+        return Ok(Some(Loss::Files { before: newest.files, now: files }));
+    }
+    // Files that were only made smaller are no loss either, if this device can tell.
+    let were_kept =
+        || bytes_kept(share_dir, newest, scan).is_ok_and(|it| !is_under_half(it, newest.bytes));
+    let has_shrunk = is_under_half(bytes, newest.bytes) && !were_kept();
+    Ok(has_shrunk.then_some(Loss::Bytes { before: newest.bytes, now: bytes }))
+}
+
+/// Records the disks inside the folder, and how many files each holds.
+pub(super) fn note_mounts(share_dir: &ShareDir, scan: &Scan) -> Result<(), LibraryError> {
+    let (path, mut body) = (share_dir.mounts(), Vec::new());
+    for mount in &scan.mounts {
+        body.extend(files_in(scan, mount).to_le_bytes());
+        body.extend((mount.as_str().len() as u32).to_le_bytes());
+        body.extend(mount.as_str().as_bytes());
+    }
+    if body.is_empty() && !path.exists() { Ok(()) } else { layout::write(&path, &MOUNTS, &body) }
+}
+
+fn mounts(share_dir: &ShareDir) -> Result<Vec<(SharePath, u64)>, LibraryError> {
+    let parse = |body: &[u8]| {
+        let (mut body, mut mounts) = (Reader(body), Vec::new());
+        while !body.0.is_empty() {
+            let (files, length) = (body.u64().ok()?, body.u32().ok()?);
+            let path = str::from_utf8(body.take(length as usize).ok()?).ok()?;
+            mounts.push((SharePath::canonical(path).ok()?, files));
+        }
+        Some(mounts)
+    };
+    Ok(layout::read(&share_dir.mounts(), &MOUNTS, parse)?.unwrap_or_default())
+}
+
+/// The bytes that `newest` has at paths that are still files.
+fn bytes_kept(share_dir: &ShareDir, newest: Version, scan: &Scan) -> Result<u64, Fault> {
+    let version = StoredVersion::open(share_dir.clone(), newest.root)?;
+    scan.files.iter().map(|it| Ok(version.entry_of(&it.path)?.map_or(0, |entry| entry.size))).sum()
+}
+
+fn files_in(scan: &Scan, folder: &SharePath) -> u64 {
+    scan.files.iter().filter(|item| item.path.is_within(folder)).count() as u64
+}
+
+fn is_under_half(now: u64, before: u64) -> bool {
+    now.saturating_mul(2) < before
+}

@@ -1,0 +1,90 @@
+//! What a mirror does to keep its copies whole, and what it says of them.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::common::{Cluster, MIB, eventually, noise, write};
+
+#[test]
+fn a_mirror_whose_copies_were_deleted_while_it_was_stopped_says_so_and_fetches_them_again() {
+    let cluster = mirrored(&[("a/f", 10), ("empty", 0)]);
+    cluster.stop("peer-1");
+    cluster.stop("admin");
+    fs::remove_dir_all(cluster.path("homes/peer-1/mirrors")).unwrap();
+    cluster.restart("peer-1");
+    let row = eventually("it has looked at its disk", || {
+        Some(cluster.admin().json("mirror list")[0].take()).filter(|row| row["state"] == "failing")
+    });
+    assert!(row["missing_files"].as_u64().unwrap() >= 1, "{row}");
+
+    cluster.restart("admin");
+    cluster.await_copies();
+    let cap = cluster.grant(10);
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} a/f")), noise("a/f", 10));
+}
+
+#[test]
+fn a_mirror_finds_damage_that_changes_no_size_or_time_though_nobody_reads() {
+    let cluster = mirrored(&[("f", 3 * MIB)]);
+    cluster.stop("peer-1");
+    let pack = damage_trees(&cluster);
+    cluster.restart("peer-1");
+    eventually("it has hashed the file anew", || {
+        pack.with_file_name("1.trees").exists().then_some(())
+    });
+    cluster.await_copies();
+    let cap = cluster.grant(10);
+    cluster.stop("admin");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} f")) == noise("f", 3 * MIB));
+}
+
+#[test]
+fn a_copy_that_does_not_end_holds_up_no_other_share() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 10)]);
+    write(cluster.path("notes/note"), "text");
+    let admin = cluster.admin();
+    admin.ok("share notes --name notes");
+    // The mirror waits for this lock as it would for hours of hashing.
+    let lock = cluster.path("homes/peer-1/library/shares/reel/lock");
+    write(&lock, "");
+    let lock = fs::File::open(lock).unwrap();
+    lock.lock().unwrap();
+    admin.ok("mirror add reel --to peer-1 --no-wait");
+    admin.ok("mirror add notes --to peer-1");
+    assert_ne!(admin.json("mirror list reel")[0]["state"], "complete");
+
+    cluster.share(&[("g", 10)]);
+    drop(lock);
+    cluster.await_copies();
+}
+
+#[test]
+fn an_administrator_lists_the_mirrors_of_every_share_and_others_only_their_own() {
+    let cluster = Cluster::with(2, 1);
+    write(cluster.path("reel/f"), "text");
+    cluster.device("peer-1").ok("share reel --name reel");
+    cluster.device("peer-1").ok("mirror add reel --to peer-2");
+    let listed = cluster.admin().json("mirror list");
+    assert_eq!([&listed[0]["share"], &listed[0]["peer"]], ["reel", "peer-2"]);
+    assert_eq!(cluster.agent(1).json("mirror list"), json!([]));
+}
+
+fn mirrored(files: &[(&str, usize)]) -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(files);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster
+}
+
+/// Rot in the hashes that the mirror keeps for its files. Returns their file.
+fn damage_trees(cluster: &Cluster) -> PathBuf {
+    let pack = cluster.path("homes/peer-1/library/shares/reel/0.trees");
+    let mut bytes = fs::read(&pack).unwrap();
+    bytes[100..].iter_mut().for_each(|byte| *byte ^= 1);
+    fs::write(&pack, bytes).unwrap();
+    pack
+}
