@@ -63,6 +63,9 @@ is withdrawn and repaired just as when a read finds it. It reads directly from t
 what holders are reading. A pass starts at a random place. A stored position would be exact, but is one more file to keep right across versions.
 The pace of 4 MiB a second is a judgement, and was not measured against serving.
 
+`mirror verify` is a new revision with a mark in the ledger, which only a complete report for that revision or a later one removes. A message to the
+peer would be lost in a kill, and the waiting command would then take the next report, made from sizes and times alone, for its answer.
+
 Each share has a task of its own, 16 at a time, since the ledger allows a mirror 64 open capabilities. Each also hashes on threads of its own,
 because a common pool takes a new job only when the last has nothing left to steal.
 

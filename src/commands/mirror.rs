@@ -43,6 +43,13 @@ pub enum MirrorCommand {
     /// List the mirrors of your shares, and your own appointments, with how far behind each is.
     /// An administrator sees all
     List { share: Option<Name> },
+    /// Have mirrors hash their copies now, and repair them. Succeeds only if each is then whole
+    Verify {
+        share: Name,
+        /// Only these mirrors [default: all]
+        #[arg(long, value_name = "PEER", num_args = 1.., value_delimiter = ',')]
+        on: Vec<Name>,
+    },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
     Adopt { share: Name, folder: PathBuf },
 }
@@ -62,6 +69,7 @@ impl MirrorCommand {
                 context.out.lines(&json!({"share": share, "dismissed": peers}), lines)
             }
             Self::List { share } => list(context, share).await,
+            Self::Verify { share, on } => verify(context, share, on).await,
             Self::Adopt { share, folder } => adopt(context, share, folder).await,
         }
     }
@@ -116,6 +124,42 @@ async fn add(
     let verb = if wait { "mirrors" } else { "will mirror" };
     let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
     context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
+}
+
+async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {
+    let client = context.client()?;
+    if peers.is_empty() {
+        peers.extend(client.mirrors(share.clone()).await?.into_iter().map(|mirror| mirror.peer));
+    }
+    if peers.is_empty() {
+        let (view, myself) = (client.share(share.clone()).await?, client.myself().await?);
+        // Others are not shown the mirrors.
+        if !myself.admin && !view.owners.contains(&myself.name) {
+            bail!(super::scope::not_an_owner(&share));
+        }
+        bail!(Refusal::NoSuchName(format!(
+            "`{share}` has no mirror, so nothing was verified; appoint one with `countdown mirror add`"
+        )));
+    }
+    peers.sort();
+    peers.dedup();
+    for peer in &peers {
+        client.verify_copy(share.clone(), peer.clone()).await?;
+    }
+    let waiting = context.out.waiting("verifying");
+    let progress = |mirrors: &[Appointment]| {
+        let done = mirrors.iter().filter_map(|mirror| match mirror.current_report()?.state {
+            CopyState::Copying { bytes_done } => Some(bytes_done),
+            _ => None,
+        });
+        let (peers, done) =
+            (counted(mirrors.len() as u64, "mirror"), done.fold(0, u64::saturating_add));
+        waiting.set_message(format!("{peers}, {} done", HumanBytes(done)));
+    };
+    wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
+    drop(waiting);
+    let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
+    context.out.lines(&json!({"share": share, "whole": peers}), lines)
 }
 
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {

@@ -42,6 +42,46 @@ fn a_mirror_finds_damage_that_changes_no_size_or_time_though_nobody_reads() {
 }
 
 #[test]
+fn verify_succeeds_only_once_the_damage_that_it_finds_is_repaired() {
+    let cluster = mirrored(&[("a/f", 3 * MIB), ("small", 10), ("empty", 0)]);
+    let admin = cluster.admin();
+    assert_eq!(admin.json("mirror verify reel")["whole"], json!(["peer-1"]));
+
+    // Nothing but hashing shows this, and the file cannot be had again from the owner.
+    cluster.share(&[("newer", 10)]);
+    cluster.await_copies();
+    damage_trees(&cluster);
+    cluster.stop("admin");
+    let refusal = admin.refused(6, "mirror verify reel --on peer-1");
+    assert!(refusal.contains("peer-1 keeps trying"), "{refusal}");
+    assert_eq!(admin.json("mirror list")[0]["missing_files"], 1);
+
+    cluster.restart("admin");
+    assert_eq!(admin.ok("mirror verify reel"), "peer-1 holds reel whole");
+    let cap = cluster.grant(10);
+    cluster.stop("admin");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} a/f")) == noise("a/f", 3 * MIB));
+}
+
+#[test]
+fn verify_never_succeeds_without_a_mirror_that_answers() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("f", 10)]);
+    let admin = cluster.admin();
+    admin.refused(3, "mirror verify reel");
+    admin.refused(3, "mirror verify real");
+    admin.ok("mirror add reel --to peer-1 peer-2");
+    admin.refused(3, "mirror verify reel --on agent-1");
+    cluster.agent(1).refused(4, "mirror verify reel");
+    cluster.device("peer-2").refused(4, "mirror verify reel --on peer-1");
+
+    cluster.stop("peer-1");
+    assert!(admin.refused(6, "mirror verify reel").contains("peer-1 is not serving"));
+    admin.ok("mirror verify reel --on peer-2");
+    assert_eq!(cluster.device("peer-2").json("mirror verify reel")["whole"], json!(["peer-2"]));
+}
+
+#[test]
 fn a_copy_that_does_not_end_holds_up_no_other_share() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("f", 10)]);

@@ -102,6 +102,11 @@ impl Client {
         self.plain(Command::ReportCopy { share, report }).await
     }
 
+    /// Asks a mirror to hash its whole copy, and repair it, before it next reports it complete.
+    pub async fn verify_copy(&self, share: Name, peer: Name) -> Result<(), Refusal> {
+        self.plain(Command::VerifyCopy { share, peer }).await
+    }
+
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
     /// its parent's count as it reads; any other takes its count at once.
     pub async fn delegate(

@@ -113,6 +113,7 @@ impl Ledger {
                 self.grant_copy(call, share, *root, *reads)
             }
             Command::ReportCopy { share, report } => self.report_copy(call, share, report),
+            Command::VerifyCopy { share, peer } => self.verify_copy(call, share, peer),
             Command::Delegate { parent, issue, pooled } => {
                 self.delegate(call, *parent, issue, *pooled)
             }

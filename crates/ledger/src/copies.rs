@@ -115,6 +115,32 @@ impl Ledger {
         self.grant_version(call, share, root, &issue, true)
     }
 
+    /// A report about an earlier target is ignored, so only one made after this can end the request.
+    pub(crate) fn verify_copy(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        peer: &Name,
+    ) -> Result<Done, Refusal> {
+        let (share, device) = (self.shares.named(name)?, self.devices.named(peer)?);
+        if !(self.shares[share].is_owner(call.by)
+            || self.devices[call.by].admin
+            || call.by == device)
+        {
+            return Err(Refusal::Denied(format!(
+                "only an owner of `{name}`, an administrator or `{peer}` itself may verify that copy"
+            )));
+        }
+        let Appointment { scope, .. } = self.appointment(share, device).ok_or_else(|| {
+            Refusal::NoSuchName(format!(
+                "`{peer}` is no mirror of `{name}`; `countdown mirror list {name}` shows who is"
+            ))
+        })?;
+        self.copies.appointed(share, device, Some(&scope), Some(&scope));
+        self.added.to_verify.insert((share, device));
+        Ok(Done::Ok)
+    }
+
     /// Keeps a mirror's report in place of its last, unless that was about a later target.
     pub(crate) fn report_copy(
         &mut self,
@@ -139,6 +165,9 @@ impl Ledger {
                 *reason = escape(reason).chars().take(MAX_REASON_CHARS).collect();
             }
             CopyState::Copying { .. } => {}
+        }
+        if report.state == CopyState::Complete {
+            self.added.to_verify.remove(&(share_id, call.by));
         }
         progress.report = Some(report);
         Ok(Done::Ok)
@@ -195,6 +224,7 @@ impl Ledger {
             missed: replaced[replaced.len().saturating_sub(missed as usize)..].to_vec(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
+            must_verify: self.added.to_verify.contains(&(id, peer)),
             report: progress.report,
         })
     }

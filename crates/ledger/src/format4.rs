@@ -1,8 +1,10 @@
 //! The state that format 4 adds, and the switch to its rules. See [`crate::snapshot`].
 
+use countdown_model::ShareId;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::devices::DeviceRef;
 
 /// A snapshot of format 3 is read with the default.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -12,6 +14,8 @@ pub struct Added {
     pub sweeps: crate::sweep::Sweeps,
     pub unconfirmed: crate::restoring::Unconfirmed,
     pub unlogged: crate::unlogged::Unlogged,
+    /// The copies that must be hashed before they are next reported complete.
+    pub(crate) to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
 }
 
 impl Ledger {

@@ -289,6 +289,9 @@ impl Ledger {
 
     fn set_appointment(&mut self, share: ShareId, peer: DeviceRef, scope: Option<Scope>) {
         self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
+        if scope.is_none() {
+            self.added.to_verify.remove(&(share, peer));
+        }
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);
         self.owned_mut(share).appointed_bytes += u64::from(scope.as_ref().map_or(0, weight));

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_client::{Capability, Inventory};
-use countdown_content::{Adopted, Manifest, Progress};
+use countdown_content::{Adopted, Manifest, Pass, Progress};
 use countdown_model::command::Version;
 use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::store::Store;
-use crate::{Replicator, blocking};
+use crate::{Replicator, blocking, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -104,7 +104,28 @@ impl<'a> Attempt<'a> {
             }
         }
         self.copy(newest.root, Some(*newest)).await?;
+        // A copy passes only when a whole pass finds nothing, so a repair is checked as well.
+        if self.appointment.must_verify && self.rehash().await? > 0 {
+            self.copy(newest.root, Some(*newest)).await?;
+            if self.rehash().await? > 0 {
+                let fault = "its copy is damaged again just after a repair; check its disk";
+                return Err(Refusal::LocalFault(fault.into()));
+            }
+        }
         self.revoke(|_| true).await
+    }
+
+    /// Hashes the newest version from the disk, and returns how many failures that found.
+    async fn rehash(&self) -> Result<u64, Refusal> {
+        let (library, bytes_done) = (self.replicator.library.clone(), self.bytes_done.clone());
+        let (share, root) = (self.appointment.share_id, self.appointment.newest.root);
+        while_awaited(move |awaited| {
+            library.rehash(share, root, Pass::Fast, |bytes| {
+                bytes_done.fetch_add(bytes, Ordering::Relaxed);
+                awaited()
+            })
+        })
+        .await
     }
 
     /// Copies the version `root`. Without `version`, the ledger would grant no new capability.

@@ -45,6 +45,14 @@ pub struct Holdings {
     pub missing: u64,
 }
 
+/// What the tasks of all shares have in common.
+#[derive(Clone)]
+struct Common {
+    turns: Arc<Semaphore>,
+    /// The appointments as they were last read.
+    latest: watch::Receiver<Vec<Appointment>>,
+}
+
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
@@ -87,13 +95,14 @@ impl Replicator {
     /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.
     async fn follow(&self, latest: &watch::Sender<Vec<Appointment>>, nudged: impl AsyncFn()) {
         let (mut copies, mut tasks) = (BTreeMap::<Name, Tended>::new(), JoinSet::new());
-        let turns = Arc::new(Semaphore::new(SHARES_AT_ONCE));
+        let common =
+            Common { turns: Arc::new(Semaphore::new(SHARES_AT_ONCE)), latest: latest.subscribe() };
         let (mut backoff, mut next_repair) = (Backoff::new(FIRST_RETRY, ROUND), Instant::now());
         loop {
             let pause = match self.client.appointments().await {
                 Ok(appointments) => {
                     backoff.reset();
-                    self.start_tasks(&appointments, &mut copies, &mut tasks, &turns).await;
+                    self.start_tasks(&appointments, &mut copies, &mut tasks, &common).await;
                     latest.send_replace(appointments);
                     // Spread out, so that peers that started together do not ask together.
                     ROUND + Duration::from_millis(self.random() % 30_000)
@@ -135,7 +144,7 @@ impl Replicator {
         appointments: &[Appointment],
         copies: &mut BTreeMap<Name, Tended>,
         tasks: &mut JoinSet<(Name, bool)>,
-        turns: &Arc<Semaphore>,
+        common: &Common,
     ) {
         for appointment in appointments {
             let copy = copies.entry(appointment.share.clone()).or_default();
@@ -143,7 +152,7 @@ impl Replicator {
                 copy.note_damage();
             }
             if let Some(may_be_whole) = copy.start(appointment, Instant::now()) {
-                tasks.spawn(self.clone().tend(appointment.clone(), may_be_whole, turns.clone()));
+                tasks.spawn(self.clone().tend(appointment.clone(), may_be_whole, common.clone()));
             }
         }
         let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
@@ -156,15 +165,24 @@ impl Replicator {
         self,
         appointment: Appointment,
         may_be_whole: bool,
-        turns: Arc<Semaphore>,
+        mut common: Common,
     ) -> (Name, bool) {
-        let _turn = turns.acquire().await;
+        let _turn = common.turns.acquire().await;
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
         if may_be_whole && blocking(move || library.holds(share_id, version, &scope)).await {
             return (share, true);
         }
-        let attempt = Attempt::new(&self, &appointment).run().await;
+        // Somebody waits for that request, and the ledger ignores reports about earlier targets.
+        let is_asked_anew = |it: &Appointment| {
+            it.share == share && it.must_verify && it.target.revision > appointment.target.revision
+        };
+        let attempt = Attempt::new(&self, &appointment);
+        let attempt = tokio::select! {
+            biased;
+            attempt = attempt.run() => attempt,
+            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, false),
+        };
         match &attempt {
             Ok(()) => tracing::info!(%share, %version, "mirrored"),
             Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),

@@ -60,6 +60,9 @@ pub enum Command {
     ReportCopy { share: Name, report: CopyReport },
     /// `Renewed`. Like `Renew`, but refused while anything delegated from the capability is live.
     RenewAlone { cap: CapId },
+    /// `Ok`. Gives a mirror a new target, which it completes only by hashing its whole copy. For the
+    /// share's owners, administrators and the mirror itself.
+    VerifyCopy { share: Name, peer: Name },
 }
 
 /// One version of a share.

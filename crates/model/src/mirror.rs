@@ -21,6 +21,8 @@ pub struct Appointment {
     /// The versions, the newest included, since the last one that it reported complete.
     pub versions_behind: u64,
     pub target: Target,
+    /// Whether it must hash its whole copy before it next reports that complete.
+    pub must_verify: bool,
     /// The mirror's latest report. It may be about an earlier target.
     pub report: Option<CopyReport>,
 }
@@ -28,7 +30,7 @@ pub struct Appointment {
 /// Names what a mirror is asked to hold, so that a report cannot be taken for a later request's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
-    /// Rises whenever the share is published or the mirror is appointed, even with no change.
+    /// Rises whenever the share is published, or the mirror is appointed or asked to verify.
     pub revision: u64,
     /// Rises whenever the share's newest version changes.
     pub version_number: u64,

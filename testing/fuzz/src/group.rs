@@ -194,6 +194,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         (OWNER, publish()),
         (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
         (OWNER, Command::Appoint { share: name(9), peer: name(HOLDER), scope: scope() }),
+        (OWNER, Command::VerifyCopy { share: name(9), peer: name(PEER) }),
         (OWNER, Command::Dismiss { share: name(9), peer: name(PEER) }),
         (OWNER, Command::Grant { share: name(9), issue: issue(5), for_mirror: false }),
         (HOLDER, Command::Delegate { parent: cap, issue: issue(5), pooled: false }),

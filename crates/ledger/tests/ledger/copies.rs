@@ -30,6 +30,22 @@ fn a_report_counts_only_for_the_target_that_the_mirror_had_read() {
 }
 
 #[test]
+fn a_request_to_verify_lasts_until_a_later_report_says_complete() {
+    let mut world = World::new();
+    let before = p0(&world).target;
+    world.ok("p0", report(before, CopyState::Complete));
+    world.ok("owner", Command::VerifyCopy { share: name("reel"), peer: name("p0") });
+    world.ok("p0", report(before, CopyState::Complete));
+    assert!(p0(&world).must_verify && !p0(&world).is_complete());
+
+    world.ok("p0", report(p0(&world).target, CopyState::Failed("no disk".into())));
+    world.ok("owner", publish(2));
+    assert!(p0(&world).must_verify);
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    assert!(!p0(&world).must_verify && p0(&world).is_complete());
+}
+
+#[test]
 fn a_late_report_does_not_replace_one_about_a_later_target() {
     let mut world = World::new();
     let old = p0(&world).target;
