@@ -167,7 +167,7 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let shares = match only {
         Some(name) => vec![name],
         None => {
-            let mirrored = client.shares().await?.into_iter();
+            let mirrored = client.visible_shares().await?.into_iter();
             mirrored.filter(|it| !it.appointments.is_empty()).map(|it| it.name).collect()
         }
     };

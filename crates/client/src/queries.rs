@@ -72,9 +72,14 @@ impl Client {
         ask!(self.group(), Query::Share(name), Share)
     }
 
-    /// The shares that this device owns or is appointed to. For an administrator, all.
+    /// The shares that this device owns or is appointed to.
     pub async fn shares(&self) -> Result<Vec<ShareView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Shares { cursor }, Shares)
+    }
+
+    /// Like [`Self::shares`], but an administrator gets every share of the group.
+    pub async fn visible_shares(&self) -> Result<Vec<ShareView>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::VisibleShares { cursor }, Shares)
     }
 
     /// A share's mirrors and how far behind each is. Only owners and administrators see them all.

@@ -52,11 +52,11 @@ impl Ledger {
                 Answer::Names(self.route_table(key, *cap)?.stopped_peers(path))
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
-            Query::Shares { cursor } if self.devices[by].admin => {
+            Query::VisibleShares { cursor } if self.devices[by].admin => {
                 let shares = from(cursor)..self.shares.count();
                 Answer::Shares(page(shares.map(|share| (share.into(), self.share_view(by, share)))))
             }
-            Query::Shares { cursor } => {
+            Query::Shares { cursor } | Query::VisibleShares { cursor } => {
                 // One more than a page of each, so that the page knows where the next starts.
                 let served = self.shares.served_by(by, from(cursor)).take(PAGE_ROWS + 1);
                 let owned = self.shares.owned_by(by, from(cursor)).take(PAGE_ROWS + 1);

@@ -32,8 +32,10 @@ pub enum Query {
     StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
     Share(Name),
-    /// `Shares`: all for an administrator; otherwise those that the caller owns or is appointed to.
+    /// `Shares`: those that the caller owns or is appointed to.
     Shares { cursor: u64 },
+    /// `Shares`: all for an administrator, and otherwise as the last.
+    VisibleShares { cursor: u64 },
     /// `Appointments`: all of a share's for its owners and administrators; otherwise the caller's.
     Mirrors { share: Name, cursor: u64 },
     /// `Appointments`: the caller's own, in every share.

@@ -217,6 +217,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Routes { cap, path: SharePath::root() },
         Query::Share(name(9)),
         Query::Shares { cursor: 0 },
+        Query::VisibleShares { cursor: 0 },
         Query::Myself,
         Query::Devices { only_peers: false, cursor: 0 },
         Query::Audit { cap: Some(cap), device: Some(name(HOLDER)), cursor: 0 },
