@@ -1,7 +1,6 @@
 //! `grant`, `delegate` and `top-up`.
 
 use anyhow::Result;
-use countdown_client::spare_reads;
 use countdown_content::Measure;
 use countdown_model::command::Issue;
 use countdown_model::{CapId, Name, Refusal, limits};
@@ -138,10 +137,17 @@ impl Wanted {
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
         let passes = measure.reads.saturating_mul(self.passes.unwrap_or(1));
-        let reads = self.reads.unwrap_or(passes.saturating_add(spare_reads(measure.blocks)));
+        let reads = self.reads.unwrap_or(passes.saturating_add(spare_reads(passes)));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }
+}
+
+/// The most units that one failure can forfeit in a job of `reads`. That is the leaf's window. A
+/// small job never fills it: a peer holds units for the reads in flight, and fewer spare ones than
+/// it has served.
+fn spare_reads(reads: u64) -> u64 {
+    reads.saturating_sub(1).clamp(1, limits::WINDOW)
 }
 
 fn leaves(text: &str) -> Result<u32, String> {

@@ -112,30 +112,37 @@ BUGS = {
     ],
     "advance uncommitted credit": [
         (
-            "ledger/src/allocator/dispenser.rs",
-            "credit.saturating_sub(self.pending(leaf)",
-            "if BUG { return credit; } credit.saturating_sub(self.pending(leaf)",
+            "ledger/src/allocator/dispenser/mod.rs",
+            "credit.saturating_sub(pending)",
+            "credit.saturating_sub(if BUG { 0 } else { pending })",
         )
     ],
     "advance before the enrolment commits": [
         (
-            "ledger/src/allocator/dispenser.rs",
-            "Some(*serial <= self.committed)",
-            "Some(BUG || *serial <= self.committed)",
+            "ledger/src/allocator/dispenser/mod.rs",
+            "if entry > *committed",
+            "if (entry > *committed && !BUG)",
         )
     ],
     "book no claims": [
         (
-            "ledger/src/allocator/batches.rs",
-            "if !self.ledger.owes_claims(run) {",
-            "if BUG || !self.ledger.owes_claims(run) {",
+            "ledger/src/allocator/dispenser/mod.rs",
+            "self.book_claims(run, batch);",
+            "if !BUG { self.book_claims(run, batch); }",
         )
     ],
     "book claims without a seal": [
         (
-            "ledger/src/allocator/dispenser.rs",
-            "u128::from_le_bytes(self.seal_of(",
-            "BUG || u128::from_le_bytes(self.seal_of(",
+            "ledger/src/allocator/dispenser/seals.rs",
+            "u128::from_le_bytes(seal_of(",
+            "BUG || u128::from_le_bytes(seal_of(",
+        )
+    ],
+    "seal with a key that is not logged": [
+        (
+            "ledger/src/allocator/dispenser/seals.rs",
+            "keys.next.is_none()",
+            "{ if BUG { keys.in_use = keys.draw(); return } keys.next.is_none() }",
         )
     ],
     "free orphaned credit at once": [
@@ -146,7 +153,7 @@ BUGS = {
         )
     ],
     "free a dead witness's credit": [
-        ("ledger/src/credit.rs", "let lost = dead && ", "let lost = !BUG && dead && ")
+        ("ledger/src/credit.rs", "if dead && ", "if !BUG && dead && ")
     ],
     "forfeit a live witness's credit": [
         ("ledger/src/credit.rs", "dead && self.owes_claims", "(dead || BUG) && self.owes_claims")

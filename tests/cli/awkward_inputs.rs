@@ -162,7 +162,7 @@ fn a_download_killed_at_60_percent_pays_only_for_what_is_missing() {
         assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
         if signal == Signal::KILL {
             let plan = cluster.admin().json("grant reel --to agent-1 --passes 1 --dry-run");
-            assert_eq!(plan["reads"], 1 + mib + spare);
+            assert_eq!(plan["reads"], 1 + mib + mib.min(64));
         }
     }
 }

@@ -50,7 +50,7 @@ pub use capability::Capability;
 pub use client::Client;
 pub use commands::Revoked;
 pub use countdown_content::{Entry, FileEntry, Kind};
-pub use download::{Existing, Progress, spare_reads};
+pub use download::{Existing, Progress};
 pub use invitation::Invitation;
 pub use listing::Listed;
 pub use options::{Exchange, Observer, Options};

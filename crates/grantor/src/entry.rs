@@ -26,7 +26,6 @@ pub enum Proposal {
     /// entry is its own.
     Epoch {
         token: u64,
-        key: [u8; 32],
         at_unix_ms: u64,
     },
 }

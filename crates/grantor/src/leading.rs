@@ -66,12 +66,9 @@ impl Replica {
     /// Begins an epoch, and logs its entries until one fails. The ledger would leave out the rest.
     async fn hold_office(&self) -> Option<()> {
         let (office, network) = (&self.core.office, &self.members.network);
-        let (token, key) = (network.random(), std::array::from_fn(|_| network.random() as u8));
-        office.stand(token);
-        self.raft
-            .client_write(Proposal::Epoch { token, key, at_unix_ms: (self.clock)() })
-            .await
-            .ok()?;
+        let (token, secret) = (network.random(), std::array::from_fn(|_| network.random() as u8));
+        office.stand(token, secret);
+        self.raft.client_write(Proposal::Epoch { token, at_unix_ms: (self.clock)() }).await.ok()?;
         let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
         idle.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

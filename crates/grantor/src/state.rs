@@ -90,9 +90,9 @@ impl State {
             Proposal::Format3Epoch { key, .. } => {
                 self.ledger.upgrade().replay_epoch(position, *key)
             }
-            Proposal::Epoch { key, at_unix_ms, .. } => {
+            Proposal::Epoch { at_unix_ms, .. } => {
                 let ledger = self.ledger.upgrade_here();
-                ledger.begin_epoch(position, *key);
+                ledger.begin_epoch(position);
                 ledger.date_unlogged_rows(position, *at_unix_ms);
             }
             Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Issue};
 use countdown_model::query::Query;
-use countdown_model::refill::{LineTotals, Report};
+use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, Scope};
 use world::*;
 
 const BUSY_PEERS: usize = 200;
 
 fn main() {
+    advances("whole", |_| Scope::everything());
+    advances("partial", |peer| shots((0..200).map(|shot| peer % 25 * 200 + shot)));
     let mut world = World { checked: false, ..World::new() };
     (0..BUSY_PEERS).for_each(|peer| world.add_peer(&format!("busy{peer}"), Scope::everything()));
     timed("admit, appoint and start 30,000 peers", || {
@@ -70,6 +72,56 @@ fn main() {
     println!("snapshot: {} MiB", stored.len() >> 20);
     timed("read_from, with its check", || Ledger::read_from(&stored[..]).unwrap());
     timed("check", || clone.check().unwrap());
+}
+
+fn shots(numbers: impl Iterator<Item = usize>) -> Scope {
+    Scope::parse(numbers.map(|number| format!("shots/{number}"))).unwrap()
+}
+
+/// 2,000 leaves each hop over 40 of 1,000 peers. Then the leader falls, and every peer claims.
+fn advances(mirrors: &str, appointment: impl Fn(usize) -> Scope) {
+    const ROUNDS: usize = 400;
+    let mut world = World { checked: false, ..World::new() };
+    let peers: Vec<_> = (0..1_000).map(|peer| format!("m{peer}")).collect();
+    peers.iter().zip(0..).for_each(|(name, peer)| world.add_peer(name, appointment(peer)));
+    let leaf = |leaf: usize| {
+        let scope = Some(shots((0..3).map(|shot| leaf % 25 * 200 + leaf / 25 + shot)));
+        world.issued("owner", grant(Issue { scope, ..issue(&["bob"], 1 << 40) }))[0]
+    };
+    let leaves: Vec<_> = (0..2_000).map(leaf).collect();
+    let (mut deciding, mut advanced, mut out) = (Duration::ZERO, 0, Vec::new());
+    for round in 0..ROUNDS {
+        for (index, peer) in peers.iter().enumerate() {
+            let visit = |back: usize, served, need| {
+                let (leaves, line) = (&leaves, (round + 1 - back) as u64);
+                let first = (index + 25 * (40 - line as usize % 40)) % 1_000;
+                let totals = LineTotals { granted: served, served, returned: 0 };
+                [first, first + 1_000].map(|at| Report {
+                    line,
+                    totals,
+                    ..report(leaves[at], 0, 0, need)
+                })
+            };
+            let reports = [visit(1, 8, 8), visit(0, 0, 8)].concat();
+            let batch = Batch { near: true, ..world.next_batch(world.runs[peer], reports) };
+            let (by, start) = (key(peer), Instant::now());
+            world.leader.refill(by, &batch, &mut out);
+            deciding += start.elapsed();
+            advanced += out.drain(..).flat_map(|it| it.1.advance).flat_map(|it| it.lines).count();
+        }
+        world.commit();
+        world.out.clear();
+    }
+    let (visits, each) = (ROUNDS * leaves.len(), deciding / (2 * ROUNDS * leaves.len()) as u32);
+    println!(
+        "{mirrors} mirrors: {each:?} a report to decide ({advanced} of {visits} visits advanced)"
+    );
+    timed("  a new epoch", || world.elect());
+    timed("  all claims, at the leader and a replica", || {
+        for peer in (0..1_000).map(|turn| &peers[turn * 389 % 1_000]) {
+            world.batch(peer, world.runs[peer], Vec::new());
+        }
+    });
 }
 
 fn pool(world: &mut World, leaves: usize) -> (CapId, Vec<CapId>) {

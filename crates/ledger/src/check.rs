@@ -25,6 +25,7 @@ impl Ledger {
     /// that the sums and indexes agree.
     pub fn check(&self) -> Result<(), String> {
         self.check_ranges()?;
+        ensure!(self.enrolments_add_up(), "the enrolments are not indexed");
         let (mut lines, mut credited, mut outstanding, mut revoked) = (0, 0, 0, 0);
         let mut by_run = BTreeMap::<Slot, (u64, usize)>::new();
         for (slot, cap) in self.caps.records() {
@@ -43,7 +44,7 @@ impl Ledger {
         let kept = (totals.lines, totals.outstanding, totals.revoked_records);
         ensure!(kept == (lines, outstanding, revoked), "the totals are off");
         ensure!(credited == self.credits.leaves.len(), "a leaf is listed for credit that it lacks");
-        ensure!(self.enrolments_add_up(), "the enrolments are not indexed");
+        ensure!(self.claims_add_up(), "the awaited claims are not indexed");
         for (slot, run) in self.runs.iter() {
             let kept = (run.holding, run.leaves.iter().flatten().count());
             ensure!(kept == by_run.remove(&slot).unwrap_or_default(), "a run's sums are off");
@@ -144,10 +145,10 @@ impl Ledger {
         if let Some(credit) = cap.credit() {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
             ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
-            let mut enrolled = credit::within(&self.credits.enrolled, cap.share, credit.epoch);
+            let mut claimants = self.claimants(slot, credit.epoch, Slot::MAX);
             let is_spare = credit.units > 0 && self.caps.is_revoked(slot);
             let is_own = credit.epoch == self.epoch() && !cap.is_revoked() && !is_spare;
-            let may_be_claimed = credit.epoch < self.epoch() && enrolled.next().is_some();
+            let may_be_claimed = credit.epoch < self.epoch() && claimants.next().is_some();
             ensure!(is_own || may_be_claimed, "its credit is stranded");
             window += credit.units;
         }

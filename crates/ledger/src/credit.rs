@@ -1,11 +1,13 @@
 //! What becomes of a leader's credit when the leader falls.
 //!
-//! A leader advances credit only to runs that are enrolled with it for the leaf's share, and logs
-//! that afterwards. So credit of an earlier epoch may be on any run that was enrolled then. It stays
-//! in its window until each of them has shown its advances to a later leader, or is proven dead.
+//! A leader advances a leaf's credit only to runs that are enrolled with it for some of the leaf's
+//! paths, and logs that afterwards. So credit of an earlier epoch may be on any such run. It stays in
+//! its window until each of them has shown its advances to a later leader, or is proven dead.
 
-use countdown_model::ShareId;
+use std::collections::{BTreeMap, BTreeSet};
+
 use countdown_model::refill::Epoch;
+use countdown_model::{Scope, ShareId, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -14,17 +16,33 @@ use crate::table::Slot;
 
 /// Runs or leaves, by their share and epoch.
 pub type Index = imbl::OrdSet<(ShareId, Epoch, Slot)>;
+pub type SealKey = [u8; 32];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Credits {
     pub epoch: Epoch,
-    /// Seals advances. The group's first leader draws it.
-    pub key: Option<[u8; 32]>,
+    /// Format 3 sealed every advance with this.
+    format3_key: Option<SealKey>,
     pub enrolled: Index,
     /// Leaves that have credit, even of no units.
     pub leaves: Index,
-    /// A run that was enrolled for these has died, so their credit may have been spent.
+    /// A run that was enrolled for all paths of these has died, so their credit may have been spent.
     lost: imbl::OrdSet<(ShareId, Epoch)>,
+}
+
+/// What format 4 adds to [`Credits`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Claims {
+    /// For the present epoch, and for earlier ones that have runs enrolled.
+    keys: BTreeMap<Epoch, [SealKey; 2]>,
+    /// The appointments that runs had when they enrolled, unless those were for the whole share.
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    paths: imbl::OrdMap<(ShareId, Epoch, Slot), Scope>,
+    /// A run, a share, and a leaf whose credit no run in a higher slot can claim. Only that run's
+    /// claim can free the leaf, so the others' claims need not look at it.
+    awaited: imbl::OrdSet<(Slot, ShareId, Slot)>,
+    /// Leaves whose credit a dead run may have spent.
+    lost: imbl::OrdSet<Slot>,
 }
 
 /// The shares that a run is enrolled for, all in one epoch.
@@ -35,28 +53,32 @@ pub struct Enrolment {
 }
 
 /// The runs or leaves of one share and epoch.
-pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
+fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
     index.range((share, epoch, 0)..=(share, epoch, Slot::MAX)).map(|(.., slot)| *slot)
 }
 
 impl Ledger {
-    /// Begins a leader's time in office, with the entry at `position`. `key` must be secret.
-    pub fn begin_epoch(&mut self, position: Epoch, key: [u8; 32]) {
+    /// Begins a leader's time in office, with the entry at `position`.
+    pub fn begin_epoch(&mut self, position: Epoch) {
         if self.replays_format3() {
             self.leave_format3();
+            self.credits.format3_key = None;
         }
-        self.replay_epoch(position, key);
+        let fallen = self.epoch();
+        self.orphan_credit(position);
+        let epochs = BTreeSet::from_iter(self.credits.enrolled.iter().map(|it| it.1));
+        self.added.claims.keys.retain(|epoch, _| epochs.contains(epoch));
+        let partial = self.added.claims.paths.keys().filter(|it| it.1 == fallen);
+        for share in BTreeSet::from_iter(partial.map(|it| it.0)) {
+            let leaves = within(&self.credits.leaves, share, fallen).collect();
+            self.await_claims(leaves, fallen, Slot::MAX, &mut Effects::default());
+        }
     }
 
     /// Begins an epoch under the rules that are in force, as a leader of format 3 did.
-    pub fn replay_epoch(&mut self, position: Epoch, key: [u8; 32]) {
-        (self.credits.epoch, self.last_entry) = (position, 0);
-        self.credits.key.get_or_insert(key);
-        let mut orphaned: Vec<_> = self.credits.leaves.iter().map(|it| (it.0, it.1)).collect();
-        orphaned.dedup();
-        for (share, epoch) in orphaned {
-            self.end_unclaimed(share, epoch, &mut Effects::default());
-        }
+    pub fn replay_epoch(&mut self, position: Epoch, key: SealKey) {
+        self.credits.format3_key.get_or_insert(key);
+        self.orphan_credit(position);
     }
 
     /// The latest leader's epoch.
@@ -86,17 +108,56 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn set_seal_keys(&mut self, keys: [SealKey; 2]) {
+        self.added.claims.keys.insert(self.epoch(), keys);
+    }
+
+    pub(crate) fn seal_keys(&self, epoch: Epoch) -> impl Iterator<Item = &SealKey> {
+        self.added.claims.keys.get(&epoch).into_iter().flatten()
+    }
+
     pub(crate) fn enrol(&mut self, run: Slot, share: ShareId) {
-        let epoch = self.epoch();
-        if self.runs.get(run).is_some()
-            && !self.owes_claims(run)
+        let (epoch, Some(record)) = (self.epoch(), self.runs.get(run)) else { return };
+        if !self.owes_claims(run)
             && self.may_serve(run, share)
             && self.credits.enrolled.insert((share, epoch, run)).is_none()
         {
+            if let Some(paths) = self.shares.appointment(share, record.device)
+                && !paths.covers(&SharePath::root())
+                && !self.replays_format3()
+            {
+                self.added.claims.paths.insert((share, epoch, run), paths.clone());
+            }
             let enrolment = &mut self.runs[run].enrolment;
             enrolment.epoch = epoch;
             enrolment.shares.push(share);
         }
+    }
+
+    /// The paths that a run is enrolled for, unless those are the whole share.
+    pub(crate) fn enrolled_paths(&self, run: Slot, share: ShareId) -> Option<&Scope> {
+        self.added.claims.paths.get(&(share, self.runs[run].enrolment.epoch, run))
+    }
+
+    /// Whether the leader that enrolled `run` may advance it the credit of `leaf`.
+    pub(crate) fn may_have_credit(&self, run: Slot, leaf: Slot) -> bool {
+        let cap = &self.caps[leaf];
+        // A revoked leaf's paths may have been forgotten.
+        let compared = self.enrolled_paths(run, cap.share).zip(self.scopes.get(cap.scope));
+        self.runs[run].enrolment.shares.contains(&cap.share)
+            && compared.is_none_or(|(enrolled, own)| enrolled.meets(own))
+    }
+
+    /// The runs in slots up to `last` that may have the leaf's credit of `epoch`, highest first.
+    pub(crate) fn claimants(
+        &self,
+        leaf: Slot,
+        epoch: Epoch,
+        last: Slot,
+    ) -> impl Iterator<Item = Slot> {
+        let share = self.caps[leaf].share;
+        let enrolled = self.credits.enrolled.range((share, epoch, 0)..=(share, epoch, last));
+        enrolled.rev().map(|(.., run)| *run).filter(move |run| self.may_have_credit(*run, leaf))
     }
 
     /// Whether the run may have advances of an earlier leader that the ledger does not know.
@@ -107,12 +168,74 @@ impl Ledger {
 
     /// Ends a run's enrolment. If it `owes_claims`, it has either just made them or is `dead`.
     pub(crate) fn unenrol(&mut self, run: Slot, dead: bool, effects: &mut Effects) {
-        let lost = dead && self.owes_claims(run);
+        if dead && self.owes_claims(run) {
+            self.lose_credit_of(run);
+        }
         let Enrolment { epoch, shares } = std::mem::take(&mut self.runs[run].enrolment);
         for share in shares {
             self.credits.enrolled.remove(&(share, epoch, run));
-            self.credits.lost.extend(lost.then_some((share, epoch)));
+            let Claims { paths, awaited, .. } = &mut self.added.claims;
+            paths.remove(&(share, epoch, run));
+            let leaves = awaited.range((run, share, 0)..=(run, share, Slot::MAX));
+            let leaves: Vec<_> = leaves.map(|(.., leaf)| *leaf).collect();
+            leaves.iter().for_each(|leaf| _ = awaited.remove(&(run, share, *leaf)));
+            self.await_claims(leaves, epoch, run, effects);
             self.end_unclaimed(share, epoch, effects);
+        }
+    }
+
+    /// Whether the indexes name only what exists, and each leaf waits for a run that can free it.
+    pub(crate) fn claims_add_up(&self) -> bool {
+        let Claims { paths, awaited, lost, .. } = &self.added.claims;
+        let old_credit = |leaf| {
+            let cap = self.caps.get(leaf)?;
+            Some((cap.share, cap.credit().filter(|it| it.epoch < self.epoch())?.epoch))
+        };
+        let is_enrolled = |key| self.credits.enrolled.contains(&key);
+        paths.keys().copied().all(is_enrolled)
+            && lost.iter().all(|leaf| old_credit(*leaf).is_some())
+            && awaited.iter().all(|&(run, listed, leaf)| {
+                old_credit(leaf).is_some_and(|(share, epoch)| {
+                    share == listed && is_enrolled((share, epoch, run))
+                })
+            })
+    }
+
+    fn orphan_credit(&mut self, position: Epoch) {
+        (self.credits.epoch, self.last_entry) = (position, 0);
+        for (share, epoch) in BTreeSet::from_iter(self.credits.leaves.iter().map(|it| (it.0, it.1)))
+        {
+            self.end_unclaimed(share, epoch, &mut Effects::default());
+        }
+    }
+
+    /// Marks the credit that a dead run may have spent.
+    fn lose_credit_of(&mut self, run: Slot) {
+        let Enrolment { epoch, shares } = self.runs[run].enrolment.clone();
+        for share in shares {
+            if self.enrolled_paths(run, share).is_none() {
+                self.credits.lost.insert((share, epoch));
+            } else {
+                let leaves = within(&self.credits.leaves, share, epoch);
+                let lost: Vec<_> = leaves.filter(|leaf| self.may_have_credit(run, *leaf)).collect();
+                self.added.claims.lost.extend(lost);
+            }
+        }
+    }
+
+    /// Has each leaf of one share wait for its first claimant up to `last`, or ends its credit.
+    fn await_claims(&mut self, leaves: Vec<Slot>, epoch: Epoch, last: Slot, effects: &mut Effects) {
+        let mut by_scope = BTreeMap::new();
+        for leaf in leaves {
+            let (share, scope) = (self.caps[leaf].share, self.caps[leaf].scope);
+            match *by_scope.entry(scope).or_insert_with(|| self.claimants(leaf, epoch, last).next())
+            {
+                Some(run) => _ = self.added.claims.awaited.insert((run, share, leaf)),
+                None => {
+                    let lost = self.credits.lost.contains(&(share, epoch));
+                    self.end_credit(leaf, epoch, lost, effects);
+                }
+            }
         }
     }
 
@@ -126,7 +249,8 @@ impl Ledger {
         }
     }
 
-    fn end_credit(&mut self, leaf: Slot, epoch: Epoch, maybe_spent: bool, effects: &mut Effects) {
+    fn end_credit(&mut self, leaf: Slot, epoch: Epoch, lost: bool, effects: &mut Effects) {
+        let maybe_spent = self.added.claims.lost.remove(&leaf).is_some() || lost;
         self.credits.leaves.remove(&(self.caps[leaf].share, epoch, leaf));
         let settlement = self.caps.end_credit(leaf, maybe_spent);
         self.on_released(leaf, settlement);

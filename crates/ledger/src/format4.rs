@@ -16,6 +16,7 @@ pub struct Added {
     pub unlogged: crate::unlogged::Unlogged,
     /// The copies that must be hashed before they are next reported complete.
     pub(crate) to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
+    pub claims: crate::credit::Claims,
 }
 
 impl Ledger {

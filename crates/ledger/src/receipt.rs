@@ -8,7 +8,6 @@ use countdown_model::limits::PAGE_ROWS;
 
 use crate::Ledger;
 use crate::caps::Cap;
-use crate::credit;
 use crate::devices::DeviceRef;
 use crate::table::Slot;
 
@@ -53,20 +52,20 @@ impl Ledger {
     pub(crate) fn receipt(&self, leaves: &[Slot]) -> Receipt {
         let (mut held, mut orphaned) = (BTreeMap::<DeviceRef, u64>::new(), BTreeMap::new());
         let mut outstanding = 0;
-        for cap in leaves.iter().map(|leaf| &self.caps[*leaf]) {
+        for &leaf in leaves {
+            let cap = &self.caps[leaf];
             outstanding += cap.window();
             for line in cap.lines() {
                 *held.entry(self.runs[line.run].device).or_default() += line.totals.held();
             }
             if let Some(credit) = cap.credit().filter(|credit| credit.epoch < self.epoch()) {
-                *orphaned.entry((cap.share, credit.epoch)).or_default() += credit.units;
+                let alike = (credit.epoch, cap.share, cap.scope);
+                orphaned.entry(alike).or_insert((leaf, 0)).1 += credit.units;
             }
         }
-        // Any run that has yet to make its claims may have any of an earlier leader's credit.
-        for ((share, epoch), units) in
-            orphaned.into_iter().filter(|(_, units): &(_, u64)| *units > 0)
-        {
-            for run in credit::within(&self.credits.enrolled, share, epoch) {
+        // Any run that may yet claim a leaf's credit of an earlier leader may have all of it.
+        for ((epoch, ..), (leaf, units)) in orphaned.into_iter().filter(|(_, it)| it.1 > 0) {
+            for run in self.claimants(leaf, epoch, Slot::MAX) {
                 *held.entry(self.runs[run].device).or_default() += units;
             }
         }

@@ -265,23 +265,11 @@ fn clip(appointed: &Scope, allowed: &Scope, effort: &Comparisons) -> Option<Scop
         let start = allowed.frames().partition_point(|range| range.folder < own.folder);
         let nearby =
             allowed.frames()[start..].iter().take_while(|range| range.folder == own.folder);
-        frames.extend(nearby.filter_map(|range| overlap(own, range)));
+        frames.extend(nearby.filter_map(|range| own.overlap(range)));
     }
     if paths.is_empty() && frames.is_empty() {
         return None;
     }
     // If the common part takes too many items to spell, the client learns the rest by asking.
     Some(Scope::new(paths, frames).unwrap_or_else(|_| allowed.clone()))
-}
-
-/// The frames in both of two ranges of one folder.
-fn overlap(one: &Frames, other: &Frames) -> Option<Frames> {
-    let (mut first, last) = (one.first.max(other.first), one.last.min(other.last));
-    if one.width != other.width {
-        // Different paddings spell the same name only for numbers that need neither.
-        let digits = one.width.max(other.width);
-        first = first.max(if digits > 1 { 10u32.checked_pow(u32::from(digits) - 1)? } else { 0 });
-    }
-    let same_names = one.prefix == other.prefix && one.suffix == other.suffix;
-    (same_names && first <= last).then(|| Frames { first, last, ..other.clone() })
 }

@@ -151,10 +151,10 @@ impl Ledger {
         forfeited
     }
 
-    /// Has `device` give back what it holds of a share that it no longer serves.
-    pub(crate) fn withdraw(&self, device: DeviceRef, share: ShareId, effects: &mut Effects) {
+    /// Has the leader follow up a change to the appointment of `device`.
+    pub(crate) fn on_reappointed(&self, device: DeviceRef, share: ShareId, effects: &mut Effects) {
         let serving = self.devices[device].runs.iter().filter(|run| !self.runs[**run].superseded);
-        effects.dismissed.extend(serving.map(|run| (self.runs.serial(*run), share)));
+        effects.reappointed.extend(serving.map(|run| (self.runs.serial(*run), share)));
     }
 
     /// A superseded run with no line left is as good as ended: both are only ever told to stop.

@@ -70,6 +70,11 @@ impl Scopes {
         slot
     }
 
+    /// `None` if it was dropped.
+    pub fn get(&self, scope: ScopeRef) -> Option<&Scope> {
+        self.table[scope].scope.as_ref()
+    }
+
     /// Refuses a scope that would take `by` past its limit by coming into use.
     pub fn require_room(&self, by: DeviceRef, scope: &Scope) -> Result<(), Refusal> {
         let charged = self.in_use.get(&by).copied().unwrap_or(0) + u64::from(weight(scope));
@@ -165,7 +170,7 @@ impl Index<ScopeRef> for Scopes {
     type Output = Scope;
 
     fn index(&self, scope: ScopeRef) -> &Scope {
-        self.table[scope].scope.as_ref().unwrap_or(&DROPPED)
+        self.get(scope).unwrap_or(&DROPPED)
     }
 }
 

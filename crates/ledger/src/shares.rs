@@ -185,6 +185,7 @@ impl Ledger {
         if last != call.by {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
+            self.on_reappointed(call.by, share, call.effects);
             if !self.shares[share].is_owner(last) {
                 self.dismiss_peer(call, share, last);
             }
@@ -207,6 +208,7 @@ impl Ledger {
         }
         self.require_room_for_appointment(share, peer, scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
+        self.on_reappointed(peer, share, call.effects);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = Row::new(call, AuditAction::Appointed);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
@@ -265,7 +267,7 @@ impl Ledger {
         self.set_appointment(share, peer, None);
         let row = Row::new(call, AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });
-        self.withdraw(peer, share, call.effects);
+        self.on_reappointed(peer, share, call.effects);
     }
 
     /// For a peer that has no run.

@@ -11,6 +11,7 @@ use countdown_model::{DeviceId, Position, Refusal, RunId, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::credit::SealKey;
 use crate::lines::{LineKey, WARMED_TOGETHER};
 use crate::table::Slot;
 
@@ -90,6 +91,8 @@ pub enum Step {
     Refused(Box<Refused>),
     /// The next slice of a large revocation.
     Sweep,
+    /// The keys that this epoch's advances may have until they are logged.
+    SealKeys(Box<[SealKey; 2]>),
 }
 
 /// What steps have done that the leader must follow up.
@@ -103,8 +106,8 @@ pub struct Effects {
     pub fenced: bool,
     /// Runs that must stop.
     pub superseded: Vec<RunId>,
-    /// Runs that may no longer serve a share.
-    pub dismissed: Vec<(RunId, ShareId)>,
+    /// Runs whose appointment to a share has changed or ended.
+    pub reappointed: Vec<(RunId, ShareId)>,
 }
 
 impl Step {
@@ -175,7 +178,9 @@ impl Ledger {
             Step::Claim { line, before, units } => self.add_to_line(line, before, |ledger, at| {
                 let epoch = ledger.runs[line.run].enrolment.epoch;
                 let continues = ledger.line(at).totals.granted == before.granted;
-                let units = if continues && ledger.owes_claims(line.run) { units } else { 0 };
+                let is_due = ledger.owes_claims(line.run)
+                    && (ledger.replays_format3() || ledger.may_have_credit(line.run, line.leaf));
+                let units = if continues && is_due { units } else { 0 };
                 ledger.caps.grant_from_credit(at, epoch, units.into())
             }),
             Step::AddCredit { leaf, units } => self.add_credit(leaf, units.into()),
@@ -185,6 +190,7 @@ impl Ledger {
                 self.unenrol(run, false, effects);
             }
             Step::Sweep => self.sweep(effects),
+            Step::SealKeys(ref keys) => self.set_seal_keys(**keys),
             Step::Batch { .. } | Step::Enrol { .. } | Step::Unenrol { .. } => {}
         }
     }

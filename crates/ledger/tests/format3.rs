@@ -23,7 +23,7 @@ fn histories() -> Vec<Vec<Recorded>> {
 /// The ledger as this release's first leader would find it.
 fn upgraded(mut ledger: Ledger) -> Vec<u8> {
     assert!(ledger.replays_format3());
-    ledger.begin_epoch(Position::MAX, [1; 32]);
+    ledger.begin_epoch(Position::MAX);
     assert!(!ledger.replays_format3());
     let mut bytes = Vec::new();
     ledger.write_to(&mut bytes).unwrap();

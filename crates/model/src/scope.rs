@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Refusal, SharePath, escape, limits};
 
+/// About the most work that [`Scope::meets`] does for frame ranges.
+const FRAME_COMPARISONS: usize = 1 << 16;
+
 /// Files, folders and frame ranges of one share. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Items")]
@@ -129,6 +132,28 @@ impl Scope {
         path.or_else(|| other.frames().iter().find(|range| !holds(range)).map(Frames::to_string))
     }
 
+    /// Whether both scopes cover some path. Scopes with too many frame ranges to compare count as
+    /// meeting.
+    pub fn meets(&self, other: &Self) -> bool {
+        let size = |scope: &Self| scope.paths().len() + scope.frames().len();
+        let (few, many) = if size(self) <= size(other) { (self, other) } else { (other, self) };
+        if size(few) * many.frames().len() + few.frames().len() * size(many) > FRAME_COMPARISONS {
+            return true;
+        }
+        let in_range = |range: &Frames| {
+            let holds = |path: &SharePath| path.is_within(&range.folder) && few.covers(path);
+            let overlaps = |own: &Frames| {
+                few.covers(&own.folder)
+                    || (own.folder == range.folder && own.overlap(range).is_some())
+            };
+            many.reveals(&range.folder)
+                && (many.covers(&range.folder)
+                    || many.paths().iter().any(holds)
+                    || many.frames().iter().any(overlaps))
+        };
+        few.paths().iter().any(|path| many.reveals(path)) || few.frames().iter().any(in_range)
+    }
+
     /// Whether `path` itself is an item, or a frame of one.
     fn names(&self, path: &str) -> bool {
         let (folder, name) = path.rsplit_once('/').unwrap_or((&path[..0], path));
@@ -176,6 +201,19 @@ impl Frames {
         let length = number.checked_ilog10().map_or(1, |log| log + 1).max(self.width.into());
         let exact = digits.len() == length as usize && !digits.starts_with('+');
         (exact && (self.first..=self.last).contains(&number)).then_some(number)
+    }
+
+    /// The frames that are also in `other`, a range of the same folder.
+    pub fn overlap(&self, other: &Self) -> Option<Self> {
+        let (mut first, last) = (self.first.max(other.first), self.last.min(other.last));
+        if self.width != other.width {
+            // Different paddings spell the same name only for numbers that need neither.
+            let digits = self.width.max(other.width);
+            first =
+                first.max(if digits > 1 { 10u32.checked_pow(u32::from(digits) - 1)? } else { 0 });
+        }
+        let same_names = self.prefix == other.prefix && self.suffix == other.suffix;
+        (same_names && first <= last).then(|| Self { first, last, ..other.clone() })
     }
 
     /// Reads `prefix%04dsuffix@first-last` or `...@frame` from the last name of `path`.
@@ -256,6 +294,33 @@ mod tests {
         assert_eq!(outside("t/q%d@1-4000000000"), None);
         assert_eq!(outside("s/p.%04d.exr@4-10").unwrap(), "s/p.%04d.exr@4-10");
         assert_eq!(outside("s").unwrap(), "s");
+    }
+
+    #[test]
+    fn scopes_meet_if_they_share_a_path() {
+        let cases = [
+            ("a", "a/b", true),
+            ("a", "ab", false),
+            ("a/b", "a/c", false),
+            ("a", "a/b/p%d@1-5", true),
+            ("a/p3", "a/p%d@1-5", true),
+            ("a/p3/x", "a/p%d@1-5", true),
+            ("a/p6", "a/p%d@1-5", false),
+            ("a/p%02d@5-10", "a/p%d@10-20", true),
+            ("a/p%02d@5-9", "a/p%d@5-9", false),
+            ("a/p%d@1-5", "a/p%d@6-9", false),
+            ("a/p%d@1-5", "b/p%d@1-5", false),
+            ("a/p%d@1-5", "a/p3/q%d@7-9", true),
+            ("a/p%d@1-5", "a/p6/q%d@7-9", false),
+        ];
+        for (one, other, meet) in cases {
+            for (one, other) in [(one, other), (other, one)] {
+                let (few, many) = (Scope::parse([one]), Scope::parse([other, "z"]));
+                let (few, many) = (few.unwrap(), many.unwrap());
+                assert_eq!([few.meets(&many), many.meets(&few)], [meet; 2], "{one} and {other}");
+                assert!(few.meets(&Scope::everything()));
+            }
+        }
     }
 
     /// Every grantor runs this comparison for a delegation, and again when it replays its log.

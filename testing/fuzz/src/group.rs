@@ -40,7 +40,7 @@ struct Group {
 
 static WORLD: LazyLock<World> = LazyLock::new(|| {
     let mut ledger = Ledger::found(GROUP, key(OWNER), name(OWNER));
-    ledger.begin_epoch(EPOCH, [9; 32]);
+    ledger.begin_epoch(EPOCH);
     let (cap, ample) = Default::default();
     let mut world = World { ledger, cap, ample, run: 0 };
     let setup = [PEER, HOLDER].into_iter().flat_map(admission).chain([
@@ -141,7 +141,7 @@ pub fn snapshot_seeds() -> Vec<Vec<u8>> {
 impl Group {
     fn new() -> Self {
         let ledger = WORLD.ledger.clone();
-        Self { leader: Allocator::new(ledger.clone()), ledger, position: EPOCH }
+        Self { leader: Allocator::new(ledger.clone(), [9; 32]), ledger, position: EPOCH }
     }
 
     fn handle(&mut self, by: u8, message: ToGrantor) -> Vec<FromGrantor> {

@@ -36,6 +36,10 @@ pub struct Bounds {
     /// Times that a leader returns idle credit, or ends an idle run's enrolment.
     pub idlings: u8,
     pub renunciations: u8,
+    /// Times that a leader replaces its key.
+    pub rotations: u8,
+    /// The second peer is appointed for none of the leaf's paths.
+    pub elsewhere: bool,
     /// The second peer tells any [`Lie`].
     pub liar: bool,
 }
@@ -47,6 +51,12 @@ pub enum Bug {
     UncommittedCredit,
     /// A run gets an advance before its enrolment has committed.
     UncommittedEnrolment,
+    /// A run gets an advance of a leaf whose paths it is not enrolled for.
+    OtherPaths,
+    /// An advance is sealed with a key that has not committed.
+    UncommittedKey,
+    /// A leader logs a key before the last has committed.
+    HastyKey,
     /// A successor believes claims that have no seal.
     NoSeal,
     /// A successor books a claim that its predecessor had logged.
@@ -128,6 +138,7 @@ pub enum Action {
     Carry(usize),
     Overtake(usize),
     ReturnCredit,
+    RotateKey,
     Commit,
     Elect,
     Revoke,
@@ -172,7 +183,10 @@ impl Dispenser {
         if batch.lie == Some(Lie::Forge) && self.bug == Some(Bug::NoSeal) {
             let (sequence, before) = (peer.sequence, leader.ahead.totals(run, peer.totals));
             let owed = leader.ahead.owes_claims(run);
-            claims.extend(owed.map(|epoch| Advance { epoch, sequence, part: 0, before, units: 1 }));
+            let key = |epoch: u8| leader.ahead.keys[usize::from(epoch)];
+            let forge =
+                |epoch| Advance { epoch, sequence, part: 0, before, units: 1, key: key(epoch) };
+            claims.extend(owed.map(forge));
         }
         self.book_claims(&mut leader.ahead, &claims, batch);
         leader.ahead.runs[run].sequence = peer.sequence;
@@ -189,7 +203,8 @@ impl Dispenser {
 
         let before = leader.ahead.totals(run, peer.totals);
         let units = from_credit.min(leader.advanceable(run, self.bug));
-        let advance = Advance { epoch, sequence: peer.sequence, part: 0, before, units };
+        let key = leader.key(self.bug);
+        let advance = Advance { epoch, sequence: peer.sequence, part: 0, before, units, key };
         if from_credit > units && leader.is_enrolled(run, self.bug) {
             let before = Totals { granted: before.granted + units, ..before };
             let rest = Advance { part: 1, before, units: from_credit - units, ..advance };
@@ -231,7 +246,8 @@ impl Dispenser {
         }
         for claim in shown {
             let is_new = claim.sequence > ledger.runs[batch.peer].sequence;
-            if claim.epoch == epoch && (is_new || self.bug == Some(Bug::ClaimTwice)) {
+            let has_key = (claim.key..=claim.key + 1).contains(&ledger.keys[usize::from(epoch)]);
+            if claim.epoch == epoch && has_key && (is_new || self.bug == Some(Bug::ClaimTwice)) {
                 if self.bug != Some(Bug::ClaimOnOldLine) {
                     ledger.close_renounced(batch.peer, claim.before);
                 }
@@ -357,7 +373,8 @@ impl Model for Dispenser {
 
     /// Either nothing has happened, or the window is all credit and one or both peers are enrolled.
     fn init_states(&self) -> Vec<State> {
-        let committed = Ledger { free: COUNT, ..Ledger::default() };
+        let mut committed = Ledger { free: COUNT, ..Ledger::default() };
+        committed.runs[1].elsewhere = self.bounds.elsewhere;
         let (leaders, left) = (vec![Some(Leader::of(committed))], self.bounds);
         let (peers, revoked, disbelieved) = Default::default();
         let mut states = vec![State { committed, leaders, peers, left, revoked, disbelieved }];
@@ -384,7 +401,8 @@ impl Model for Dispenser {
                 actions.extend([Action::Carry(run), Action::Overtake(run)]);
             }
         }
-        actions.extend([Action::ReturnCredit, Action::Commit, Action::Elect, Action::Revoke]);
+        actions.extend([Action::ReturnCredit, Action::RotateKey, Action::Commit]);
+        actions.extend([Action::Elect, Action::Revoke]);
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -393,6 +411,7 @@ impl Model for Dispenser {
         let bound = match action {
             Action::Batch(_) => &mut left.batches,
             Action::Unenrol(_) | Action::ReturnCredit => &mut left.idlings,
+            Action::RotateKey => &mut left.rotations,
             Action::Die(_) => &mut left.deaths,
             Action::Elect => &mut left.elections,
             Action::Revoke => &mut left.revocations,
@@ -427,6 +446,7 @@ impl Model for Dispenser {
             Action::Carry(run) => self.carry(&mut state, run)?,
             Action::Overtake(run) => self.overtake(&mut state, run)?,
             Action::ReturnCredit => state.decide(Ledger::return_credit)?,
+            Action::RotateKey => state.leader().rotate_key(self.bug)?,
             Action::Commit => self.commit(&mut state)?,
             Action::Elect => {
                 state.committed.begin_epoch();

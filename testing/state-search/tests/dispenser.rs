@@ -12,9 +12,12 @@ const FAILOVER: Bounds = Bounds {
     deaths: 0,
     idlings: 0,
     renunciations: 0,
+    rotations: 0,
+    elsewhere: false,
     liar: false,
 };
 const SILENCE: Bounds = Bounds { batches: 2, renunciations: 1, ..FAILOVER };
+const ROTATING: Bounds = Bounds { batches: 2, rotations: 2, ..FAILOVER };
 
 fn holds(bounds: Bounds) {
     println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));
@@ -33,6 +36,16 @@ fn a_dead_witness_costs_units_and_adds_none() {
 #[test]
 fn idle_credit_and_enrolments_end_safely() {
     holds(Bounds { idlings: 1, ..FAILOVER });
+}
+
+#[test]
+fn keys_may_change_at_any_moment() {
+    holds(ROTATING);
+}
+
+#[test]
+fn credit_need_not_wait_for_a_peer_of_other_paths() {
+    holds(Bounds { elsewhere: true, deaths: 1, ..FAILOVER });
 }
 
 #[test]
@@ -76,7 +89,6 @@ fn all_faults_together_hold_too() {
 }
 
 #[test]
-#[ignore = "a long search"]
 fn a_claim_after_a_lost_renunciation_needs_its_rule() {
     let (bounds, bug) = (Bounds { batches: 3, ..SILENCE }, Some(Bug::ClaimOnOldLine));
     assert!(counterexample(Dispenser { bounds, bug }, WINDOW_COVERS).is_some());
@@ -87,6 +99,9 @@ fn each_rule_is_needed() {
     let cases = [
         (Bug::UncommittedCredit, FAILOVER, WINDOW_COVERS),
         (Bug::UncommittedEnrolment, FAILOVER, WINDOW_COVERS),
+        (Bug::OtherPaths, Bounds { elsewhere: true, ..FAILOVER }, WINDOW_COVERS),
+        (Bug::UncommittedKey, ROTATING, WINDOW_COVERS),
+        (Bug::HastyKey, ROTATING, WINDOW_COVERS),
         (Bug::NoSeal, Bounds { liar: true, ..FAILOVER }, WINDOW_COVERS),
         (Bug::ClaimTwice, FAILOVER, EXACT),
         (Bug::OldLeader, FAILOVER, WINDOW_COVERS),

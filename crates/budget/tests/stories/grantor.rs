@@ -31,8 +31,9 @@ pub struct Grantor {
 impl Grantor {
     pub fn new() -> Self {
         let mut ledger = Ledger::found(GroupId([1; 16]), OWNER, name("owner"));
-        ledger.begin_epoch(1, [3; 32]);
-        let (leader, log, notices) = (Allocator::new(ledger.clone()), VecDeque::new(), Vec::new());
+        ledger.begin_epoch(1);
+        let (leader, log, notices) =
+            (Allocator::new(ledger.clone(), [9; 32]), VecDeque::new(), Vec::new());
         let mut grantor = Self { ledger, next_tick: IDLE, leader, log, position: 1, notices };
         let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
         grantor.by_owner(Command::Publish { share: name("reel"), version });
@@ -126,8 +127,8 @@ impl Grantor {
     pub fn elect(&mut self) {
         self.position += 1;
         self.log.clear();
-        self.ledger.begin_epoch(self.position, [4; 32]);
-        self.leader = Allocator::new(self.ledger.clone());
+        self.ledger.begin_epoch(self.position);
+        self.leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]);
     }
 
     /// The replica carries on from its own snapshot, which must pass its check. Once everything is

@@ -73,15 +73,6 @@ pub struct Progress {
     pub bytes_fetched: u64,
 }
 
-/// What a count needs in addition to survive one mishap in a download of `blocks` blocks. A block is
-/// paid for when it is sent, so a kill loses all that are in flight. A peer that fails takes about as
-/// many units with it, counting its stock.
-///
-/// It is half of the download at most, so that it does not pay for a second copy.
-pub fn spare_reads(blocks: u64) -> u64 {
-    lanes(blocks).min(blocks.div_ceil(2))
-}
-
 /// How many blocks are in flight.
 fn lanes(blocks: u64) -> u64 {
     (blocks / 8).clamp(4, 16)

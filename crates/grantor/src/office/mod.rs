@@ -57,8 +57,8 @@ pub struct Office {
 enum Holder {
     #[default]
     Another,
-    /// This replica has proposed an epoch with this token.
-    Candidate(u64),
+    /// This replica has proposed an epoch with this token, and drawn this secret for it.
+    Candidate(u64, [u8; 32]),
     This(Box<Term>),
 }
 
@@ -104,8 +104,8 @@ impl Office {
     }
 
     /// Takes office once the epoch that is about to be proposed with `token` is applied.
-    pub fn stand(&self, token: u64) {
-        self.hand_to(Holder::Candidate(token));
+    pub fn stand(&self, token: u64, secret: [u8; 32]) {
+        self.hand_to(Holder::Candidate(token, secret));
     }
 
     /// Forgets all that is uncommitted. Those who waited for it ask again.
@@ -115,8 +115,12 @@ impl Office {
 
     /// `ledger` has just begun the epoch that was proposed with `token`.
     pub fn on_epoch(&self, token: u64, ledger: &Ledger) {
-        if matches!(*self.holder.lock(), Holder::Candidate(own) if own == token) {
-            let (allocator, position) = (Allocator::new(ledger.clone()), ledger.epoch());
+        let secret = match *self.holder.lock() {
+            Holder::Candidate(own, secret) if own == token => Some(secret),
+            _ => None,
+        };
+        if let Some(secret) = secret {
+            let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
             let (pace, sent, commands, command_bytes, via, out) = Default::default();
             let term = Term { allocator, position, pace, sent, commands, command_bytes, via, out };
             self.hand_to(Holder::This(Box::new(term)));
@@ -187,7 +191,7 @@ impl Office {
     ) -> Option<Executed> {
         self.until(|| match &*self.holder.lock() {
             Holder::Another => true,
-            Holder::Candidate(_) => false,
+            Holder::Candidate(..) => false,
             Holder::This(term) => term.command_bytes < UNCOMMITTED_BYTES,
         })
         .await;

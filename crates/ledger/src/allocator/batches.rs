@@ -5,14 +5,18 @@ use std::sync::Arc;
 
 use countdown_model::limits::LINES_HELD;
 use countdown_model::refill::{
-    Advance, Batch, LineAdvance, LineTotals, Notice, Report, RunStatus, Update, Verdict,
+    Batch, LineAdvance, LineTotals, Notice, Report, RunStatus, Update, Verdict,
 };
 use countdown_model::{DeviceId, RunId, ShareId};
 
 use super::Allocator;
+use super::dispenser::Advances;
+use super::grants::Allocation;
 use super::outbox::Out;
-use super::parking::Wish;
+use super::parking::Demand;
+use crate::Standing;
 use crate::lines::{LineKey, MAX_TOTAL, WARMED_TOGETHER};
+use crate::runs::Run;
 use crate::steps::Step;
 use crate::table::{Found, Slot};
 
@@ -28,17 +32,10 @@ struct Reporter {
     may_open: bool,
     /// The share last asked about, and whether the run may serve it.
     appointed: Option<(ShareId, bool)>,
-    at_once: Part,
-    /// By the entry that they wait for.
-    deferred: BTreeMap<u64, Part>,
+    /// Updates for the answer, and for the advances that follow it, by their parts.
+    at_once: Vec<Update>,
+    deferred: BTreeMap<u64, Vec<Update>>,
     follows: bool,
-}
-
-/// What one notice says before the batch is logged.
-#[derive(Default)]
-struct Part {
-    advanced: Vec<LineAdvance>,
-    updates: Vec<Update>,
 }
 
 impl Allocator {
@@ -50,14 +47,30 @@ impl Allocator {
             out.push((by, Notice { run: id, epoch, ..Notice::default() }));
             return false;
         }
-        let Some(run) = self.ledger.run_of(by, id) else {
-            self.outbox.tell_ended(by, id);
-            return true;
+        let was_blank = self.outbox.is_blank();
+        let has_stopped = match self.ledger.run_of(by, id) {
+            Some(run) => {
+                let Run { superseded, sequence: logged, .. } = self.ledger.runs[run];
+                if !self.outbox.meet(id, by, logged, batch.sequence) {
+                    return false;
+                }
+                self.answer(run, batch, out);
+                superseded
+            }
+            None => {
+                self.outbox.tell_ended(by, id);
+                self.ledger.standing(by) == Standing::Removed
+            }
         };
-        let record = &self.ledger.runs[run];
-        if batch.sequence <= record.sequence {
-            return false;
+        // No later leader can give such a run units, so only what it settles is worth a commit.
+        if has_stopped && was_blank {
+            self.outbox.skip_if_stepless(out);
         }
+        true
+    }
+
+    fn answer(&mut self, run: Slot, batch: &Batch, out: &mut Out) {
+        let (id, record) = (batch.run, &self.ledger.runs[run]);
         let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
         let runs = self.ledger.devices[record.device].runs.iter();
         let open: usize = runs.map(|run| self.ledger.runs[*run].open_lines()).sum();
@@ -67,70 +80,55 @@ impl Allocator {
             near: batch.near && !leaves,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
-            at_once: Part::default(),
+            at_once: Vec::new(),
             deferred: BTreeMap::new(),
             follows: batch.confirm || superseded,
         };
-        self.outbox.meet(id, by, record.sequence);
-        self.book_claims(run, batch);
-        self.log(&Step::Batch { run, sequence: batch.sequence });
-        if leaves && self.dispenser.forget_run(id) {
-            self.log(&Step::Unenrol { run });
+        let mut advances = self.begin_batch(run, batch);
+        if leaves {
+            self.unenrol(id);
         }
-        let first_entry = self.outbox.serial();
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
             let caps = &self.ledger.caps;
             self.ledger.warm(reports.iter().filter_map(|report| caps.slot(report.cap).ok()));
-            reports.iter().for_each(|report| self.report(&mut reporter, report));
-        }
-        // A successor takes a logged sequence to mean that all of that batch's advance is logged.
-        if self.outbox.serial() != first_entry {
-            self.withhold_advance(&mut reporter);
+            reports.iter().for_each(|report| self.report(&mut reporter, &mut advances, report));
         }
 
-        let Reporter { at_once, deferred, follows, .. } = reporter;
-        let word = self.outbox.after_commit(id);
-        (word.logged, word.confirm) = (batch.sequence, word.confirm || follows);
-        word.status = if superseded { RunStatus::Superseded } else { word.status };
-        let notice = |part, Part { advanced, updates }| {
-            let seal = |lines| self.dispenser.seal((epoch, id), (batch.sequence, part), lines);
-            let advance = Some(advanced).filter(|lines| !lines.is_empty()).map(seal);
-            Notice { run: id, advance, updates, ..Notice::default() }
-        };
-        let answer = Notice { answers: Some(batch.sequence), follows, ..notice(0, at_once) };
-        self.outbox.send(answer, 0, out);
-        for (serial, part) in deferred {
-            self.outbox.advance_after(serial, notice(serial, part));
-        }
-        self.follow_up(out);
-        true
-    }
-
-    /// Logs the advances that an earlier leader gave the run, and did not live to commit.
-    fn book_claims(&mut self, run: Slot, batch: &Batch) {
-        if !self.ledger.owes_claims(run) {
-            return;
-        }
-        let record = &self.ledger.runs[run];
-        let is_due = |advance: &&Advance| {
-            advance.sequence > record.sequence
-                && self.dispenser.is_genuine((record.enrolment.epoch, batch.run), advance)
-        };
-        let due = batch.claims.iter().filter(is_due).map(|it| ((it.sequence, it.part), it));
-        for advance in due.collect::<BTreeMap<_, _>>().into_values() {
-            for &LineAdvance { cap, line: id, before, units } in &advance.lines {
-                if let Found::At(leaf) = self.ledger.caps.find(cap) {
-                    let line = LineKey { leaf, run, id };
-                    // The renunciation that this advance came after may not have committed.
-                    self.close_if_renounced(line, before);
-                    self.log(&Step::Claim { line, before, units });
+        let mut answer = Notice { run: id, answers: Some(batch.sequence), ..Notice::default() };
+        match self.seal(advances) {
+            Ok(sealed) => {
+                for advance in sealed {
+                    let (part, advance) = (advance.part, Some(advance));
+                    if part == 0 {
+                        answer.advance = advance;
+                    } else {
+                        let updates = reporter.deferred.remove(&part).unwrap_or_default();
+                        let notice = Notice { run: id, advance, updates, ..Notice::default() };
+                        self.outbox.advance_after(part, notice);
+                    }
+                }
+            }
+            // The run hears of these after the commit, as of any other grant.
+            Err(withheld) => {
+                for LineAdvance { cap, line, before, units } in withheld {
+                    let (granted, verdict) = (before.granted + u64::from(units), Verdict::Open);
+                    self.hold(&mut reporter, Update { cap, line, granted, verdict, terms: None });
                 }
             }
         }
+        let Reporter { at_once: updates, follows, .. } = reporter;
+        let confirmation = self.outbox.after_commit(id);
+        confirmation.logged = batch.sequence;
+        confirmation.confirm |= follows;
+        if superseded {
+            confirmation.status = RunStatus::Superseded;
+        }
+        self.outbox.send(Notice { updates, follows, ..answer }, 0, out);
+        self.follow_up(out);
     }
 
-    fn report(&mut self, reporter: &mut Reporter, report: &Report) {
+    fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
         let Report { cap, totals: reported, need, want, .. } = *report;
         let bare = |verdict| Update { cap, line: report.line, granted: 0, verdict, terms: None };
         let leaf = match self.ledger.caps.find(cap) {
@@ -148,9 +146,9 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.ledger.terms(leaf)));
         }
-        let mut wish = Wish { line, run: reporter.id, reported, need, want, leftover: false };
-        if !self.book(reporter, &wish) {
-            return reporter.at_once.updates.push(bare(Verdict::Parked));
+        let mut demand = Demand { line, run: reporter.id, reported, need, want, leftover: false };
+        if !self.book(reporter, &demand) {
+            return reporter.at_once.push(bare(Verdict::Parked));
         }
         let mut before = self.ledger.line_totals(line, reported);
         if revoked || !appointed {
@@ -161,39 +159,36 @@ impl Allocator {
             return self.effects.freed.push(leaf);
         }
         if self.parking.count() > 0 {
-            wish.leftover = self.wake(leaf);
+            demand.leftover = self.wake(leaf);
             before = self.ledger.line_totals(line, reported);
         }
 
-        let (busy, may_advance) = self.standing(reporter, leaf, want > before.granted);
-        let outcome = self.attend(wish, busy, may_advance);
-        let advance = |after: u64, units: u64| {
-            let before = LineTotals { granted: before.granted + after, ..before };
-            LineAdvance { cap, line: line.id, before, units: units as u8 }
+        let (busy, permit) = if reporter.near && want > before.granted {
+            self.on_ask(advances, cap, line)
+        } else {
+            (self.ledger.own_credit(leaf).is_some(), None)
         };
-        reporter.at_once.advanced.extend((outcome.early > 0).then(|| advance(0, outcome.early)));
+        let Allocation { units, advanced, verdict } = self.allocate(demand, busy, permit);
         // An advance shows that the capability and the appointment are committed.
-        let early_terms = terms.take_if(|_| outcome.early > 0);
-        if let Some((units, serial)) = outcome.deferred {
-            let part = reporter.deferred.entry(serial).or_default();
-            part.advanced.push(advance(outcome.early, units));
-            let with = |terms| Update { terms: Some(terms), ..bare(Verdict::Open) };
-            part.updates.extend(terms.clone().map(with));
+        let early_terms = terms.take_if(|_| advanced.at_once > 0);
+        if let (Some(part), Some(_)) = (advanced.deferred, &terms) {
+            let update = Update { terms: terms.clone(), ..bare(Verdict::Open) };
+            reporter.deferred.entry(part).or_default().push(update);
         }
-        let (verdict, unheard) = (outcome.verdict, before.granted > reported.granted);
-        let needs_commit = outcome.units > outcome.early || verdict == Verdict::Exhausted;
+        let unheard = before.granted > reported.granted;
+        let needs_commit = units > advanced.at_once || verdict == Verdict::Exhausted;
         if needs_commit || unheard || terms.is_some() {
             self.hold(reporter, Update { terms, ..self.update(line, verdict) });
         }
         let verdict = if verdict == Verdict::Exhausted { Verdict::Open } else { verdict };
         if verdict != Verdict::Open || early_terms.is_some() {
-            reporter.at_once.updates.push(Update { terms: early_terms, ..bare(verdict) });
+            reporter.at_once.push(Update { terms: early_terms, ..bare(verdict) });
         }
     }
 
     /// Logs what the line has settled. Fails if its totals are impossible, or there is no room for it.
-    fn book(&mut self, reporter: &Reporter, wish: &Wish) -> bool {
-        let Wish { line, reported, .. } = *wish;
+    fn book(&mut self, reporter: &Reporter, demand: &Demand) -> bool {
+        let Demand { line, reported, .. } = *demand;
         if reported.settled() > MAX_TOTAL {
             return false;
         }
@@ -204,7 +199,7 @@ impl Allocator {
             let lines = open.filter(|run| *run == line.run).count()
                 + parked.filter(|parked| self.ledger.find_line(*parked).is_none()).count();
             let has_room = reporter.may_open && lines < LINES_PER_RUN;
-            return self.parking.renew(wish) || has_room;
+            return self.parking.renew(demand) || has_room;
         };
         let known = self.ledger.line(at).totals;
         let (served, returned) = (reported.served, reported.returned);
@@ -215,45 +210,18 @@ impl Allocator {
         if reported.settled() > known.settled() {
             self.log(&Step::Settle { line, served, returned });
         }
-        self.parking.renew(wish);
+        self.parking.renew(demand);
         true
     }
 
     /// Closes a line whose peer has returned more than it was granted, and so can use none of that.
-    fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
+    pub(super) fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
         if let Some(known) = self.ledger.find_line(line).map(|at| self.ledger.line(at).totals)
             && reported.settled() > known.granted
             && (known.served..=known.granted - known.returned).contains(&reported.served)
         {
             let (served, returned) = (reported.served, known.granted - reported.served);
             self.log(&Step::Settle { line, served, returned });
-        }
-    }
-
-    /// Whether the leaf is busy enough for credit, and whether the run may have advances from it.
-    /// Enrols the run if that is all that stands in the way.
-    fn standing(&mut self, reporter: &Reporter, leaf: Slot, asks: bool) -> (bool, bool) {
-        let has_credit = self.ledger.own_credit(leaf).is_some();
-        if !asks || !reporter.near {
-            return (has_credit, false);
-        }
-        let (busy, share) = (self.dispenser.on_ask(leaf), self.ledger.caps[leaf].share);
-        let enrolled = self.dispenser.enrolment(reporter.id, share);
-        if has_credit && enrolled.is_none() {
-            self.log(&Step::Enrol { run: reporter.run, share });
-            self.dispenser.on_enrolled(reporter.id, share, self.outbox.serial());
-        }
-        (busy || has_credit, enrolled == Some(true))
-    }
-
-    /// Tells the run of its advance only after the commit, like any other grant.
-    fn withhold_advance(&mut self, reporter: &mut Reporter) {
-        reporter.deferred.clear();
-        for LineAdvance { cap, line, before, units } in
-            std::mem::take(&mut reporter.at_once.advanced)
-        {
-            let (granted, verdict) = (before.granted + u64::from(units), Verdict::Open);
-            self.hold(reporter, Update { cap, line, granted, verdict, terms: None });
         }
     }
 

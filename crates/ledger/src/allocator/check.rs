@@ -3,7 +3,7 @@
 use countdown_model::limits::WINDOW;
 
 use super::Allocator;
-use super::parking::Parked;
+use super::parking::{Awaited, Parked};
 use super::policy::MIN_LEFTOVER;
 use crate::check::ensure;
 use crate::table::Found;
@@ -15,7 +15,7 @@ impl Allocator {
         ensure!(self.parking.is_sound(), "the parked lines are miscounted");
         for parked in self.parking.all() {
             self.check_parked(parked)
-                .map_err(|fault| format!("{:?}: {fault}", parked.wish.line))?;
+                .map_err(|fault| format!("{:?}: {fault}", parked.demand.line))?;
         }
         for &(_, epoch, leaf) in &self.ledger.credits.leaves {
             ensure!(epoch < self.epoch() || self.dispenser.watches(leaf), "credit is forgotten");
@@ -23,17 +23,20 @@ impl Allocator {
         Ok(())
     }
 
-    fn check_parked(&self, Parked { wish, on, .. }: &Parked) -> Result<(), &'static str> {
-        let (ledger, line) = (&self.ledger, wish.line);
+    fn check_parked(&self, Parked { demand, awaited, .. }: &Parked) -> Result<(), &'static str> {
+        let (ledger, line) = (&self.ledger, demand.line);
         let cap = ledger.caps.get(line.leaf).ok_or("it outlived its leaf")?;
-        ensure!(ledger.runs.find(wish.run) == Found::At(line.run), "it outlived its run");
+        ensure!(ledger.runs.find(demand.run) == Found::At(line.run), "it outlived its run");
         ensure!(
             ledger.may_serve(line.run, cap.share) && !ledger.caps.is_revoked(line.leaf),
             "it waits in vain"
         );
-        ensure!(wish.need > ledger.line_totals(line, wish.reported).granted, "it needs nothing");
+        ensure!(
+            demand.need > ledger.line_totals(line, demand.reported).granted,
+            "it needs nothing"
+        );
         let credit = |leaf| ledger.own_credit(leaf).unwrap_or(0);
-        if let Some(count) = *on {
+        if let Awaited::Count(count) = *awaited {
             let units = ledger.caps[count].units();
             ensure!(units.free == 0, "it waits beside free units");
             ensure!(units.outstanding > 0, "it waits although its count is exhausted");

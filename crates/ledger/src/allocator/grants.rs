@@ -4,48 +4,43 @@ use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Update, Verdict};
 
 use super::Allocator;
-use super::parking::Wish;
+use super::dispenser::{Advanced, Permit};
+use super::parking::{Awaited, Demand};
 use super::policy::{self, Ask};
 use crate::lines::LineKey;
-use crate::steps::Step;
 use crate::table::Slot;
 
 /// What a line got.
-pub struct Outcome {
+pub struct Allocation {
     pub units: u64,
-    /// The part of `units` that it may be told of at once.
-    pub early: u64,
-    /// The next part, and the entry whose commit frees it, if that comes before the grant's own.
-    pub deferred: Option<(u64, u64)>,
+    pub advanced: Advanced,
     pub verdict: Verdict,
 }
 
 impl Allocator {
     /// Gives a line what the policy allows, and parks it if that is not enough. Older parked lines
     /// must have had their turn. A `busy` leaf also has its credit topped up.
-    pub(super) fn attend(&mut self, wish: Wish, busy: bool, may_advance: bool) -> Outcome {
-        let Wish { line, reported, .. } = wish;
-        let credit = self.ledger.own_credit(line.leaf);
-        let committed = |credit| self.dispenser.committed_credit(line.leaf, credit);
-        let advanceable = credit.filter(|_| may_advance).map(committed);
-        let (ask, credit) = (Ask { advanceable, ..self.ask(&wish) }, credit.unwrap_or(0));
+    pub(super) fn allocate(
+        &mut self,
+        demand: Demand,
+        busy: bool,
+        permit: Option<Permit>,
+    ) -> Allocation {
+        let Demand { line, reported, .. } = demand;
+        let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
+        let ask =
+            Ask { advanceable: permit.as_ref().map(Permit::committed_credit), ..self.ask(&demand) };
         let allowance = policy::allow(ask);
 
-        let advanced = allowance.units.min(advanceable.map_or(0, |_| credit));
-        let early = advanced.min(advanceable.unwrap_or(0));
-        let freed_by = (advanced > early)
-            .then(|| self.dispenser.entry_covering(line.leaf, credit, advanced))
-            .filter(|serial| *serial < self.outbox.serial());
-        let deferred = freed_by.map(|serial| (advanced - early, serial));
         // What waits for its own commit leaves the credit alone if it can.
-        let logged = allowance.units.saturating_sub(advanced);
+        let logged = allowance.units.saturating_sub(if permit.is_some() { credit } else { 0 });
         let from_count = logged.min(WINDOW - ask.window - credit).min(ask.free - credit);
-        let from_credit = (advanced + logged - from_count).min(credit);
+        let from_credit = (allowance.units - from_count).min(credit);
         let units = from_credit + from_count;
-        if units > 0 {
-            let (from_credit, from_count) = (from_credit as u8, from_count as u8);
-            self.log(&Step::Grant { line, reported, from_credit, from_count });
-        }
+        let advanced = match units {
+            0 => Advanced::default(),
+            _ => self.grant((line, reported), (from_credit as u8, from_count as u8), permit),
+        };
         if busy {
             self.top_up_credit(line.leaf, allowance.credit);
         }
@@ -56,11 +51,10 @@ impl Allocator {
             self.parking.remove(line);
             Verdict::Exhausted
         } else {
-            self.park(wish);
-            self.parking.on_units(line, units);
+            self.park(demand, units);
             Verdict::Parked
         };
-        Outcome { units, early, deferred, verdict }
+        Allocation { units, advanced, verdict }
     }
 
     /// Lets parked lines have whatever the steps so far have freed.
@@ -75,53 +69,52 @@ impl Allocator {
     /// Serves, in order, the lines that wait for `slot` or an ancestor, after units came back there.
     /// Says whether one that waited for its window got any.
     pub(super) fn wake(&mut self, slot: Slot) -> bool {
-        let awaited = |count: &Slot| self.parking.first_for(*count).is_some();
+        let awaited = |count: &Slot| self.parking.is_awaited(Awaited::Count(*count));
         let counts: Vec<_> = self.ledger.caps.lineage(slot).filter(awaited).collect();
         for count in counts.into_iter().rev() {
             // Each turn either takes the first line out of this queue or leaves the count dry.
             while let units = self.ledger.caps[count].units()
                 && (units.free > 0 || units.outstanding == 0)
-                && let Some(wish) = self.parking.first_for(count).and_then(|l| self.parking.wish(l))
+                && let Some(demand) = { self.parking.waiting_for(Awaited::Count(count)).next() }
             {
-                self.attend_parked(Wish { leftover: false, ..wish });
+                self.serve_parked(Demand { leftover: false, ..demand });
             }
         }
-        let for_window = self.parking.of(slot).iter().filter(|parked| parked.on.is_none());
         let mut leftover = false;
-        for wish in for_window.map(|parked| parked.wish).collect::<Vec<_>>() {
-            let Ask { window, held, need, .. } = self.ask(&wish);
+        for demand in self.parking.waiting_for(Awaited::Window(slot)).collect::<Vec<_>>() {
+            let Ask { window, held, need, .. } = self.ask(&demand);
             if need == 0 || policy::room(window, held, need, leftover) > 0 {
-                leftover |= self.attend_parked(Wish { leftover, ..wish });
+                leftover |= self.serve_parked(Demand { leftover, ..demand });
             }
         }
         leftover
     }
 
     /// Says whether the line got any unit.
-    fn attend_parked(&mut self, wish: Wish) -> bool {
-        let Outcome { units, verdict, .. } = self.attend(wish, false, false);
+    fn serve_parked(&mut self, demand: Demand) -> bool {
+        let Allocation { units, verdict, .. } = self.allocate(demand, false, None);
         if units > 0 || verdict == Verdict::Exhausted {
-            let update = self.update(wish.line, verdict);
-            self.outbox.after_commit(wish.run).updates.push(update);
+            let update = self.update(demand.line, verdict);
+            self.outbox.after_commit(demand.run).updates.push(update);
         }
         units > 0
     }
 
-    fn ask(&self, wish: &Wish) -> Ask {
-        let (caps, LineKey { leaf, run, .. }) = (&self.ledger.caps, wish.line);
+    fn ask(&self, demand: &Demand) -> Ask {
+        let (caps, LineKey { leaf, run, .. }) = (&self.ledger.caps, demand.line);
         let credit = self.ledger.own_credit(leaf).unwrap_or(0);
-        let totals = self.ledger.line_totals(wish.line, wish.reported);
+        let totals = self.ledger.line_totals(demand.line, demand.reported);
         let lines = caps[leaf].lines();
         let mut ask = Ask {
-            need: wish.need.saturating_sub(totals.granted),
-            want: wish.want.saturating_sub(totals.granted),
+            need: demand.need.saturating_sub(totals.granted),
+            want: demand.want.saturating_sub(totals.granted),
             held: lines.iter().filter(|it| it.run == run).map(|it| it.totals.held()).sum(),
             window: caps[leaf].window() - credit,
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
             free: u64::MAX,
             surplus: u64::MAX,
             contended: self.is_contended(leaf),
-            leftover: wish.leftover,
+            leftover: demand.leftover,
             advanceable: None,
         };
         for units in caps.drawn_on(leaf).map(|count| caps[count].units()) {
@@ -135,8 +128,8 @@ impl Allocator {
     fn is_contended(&self, leaf: Slot) -> bool {
         let mut counts = self.ledger.caps.drawn_on(leaf);
         self.parking.count() > 0
-            && (!self.parking.of(leaf).is_empty()
-                || counts.any(|count| self.parking.first_for(count).is_some()))
+            && (self.parking.is_awaited(Awaited::Window(leaf))
+                || counts.any(|count| self.parking.is_awaited(Awaited::Count(count))))
     }
 
     fn top_up_credit(&mut self, leaf: Slot, target: u64) {
@@ -144,8 +137,7 @@ impl Allocator {
         let is_orphaned = before.is_none() && self.ledger.caps[leaf].credit().is_some();
         let units = target.saturating_sub(before.unwrap_or(0)).min(WINDOW);
         if units > 0 && !is_orphaned {
-            self.log(&Step::AddCredit { leaf, units: units as u8 });
-            self.dispenser.on_top_up(leaf, self.outbox.serial(), units);
+            self.add_credit(leaf, units as u8);
         }
     }
 
@@ -162,15 +154,16 @@ impl Allocator {
 
     /// Only the first to wait looks for units to recall. While the wait lasts, a line that reports
     /// or gets units is recalled by the same update.
-    fn park(&mut self, wish: Wish) {
-        let (caps, leaf) = (&self.ledger.caps, wish.line.leaf);
+    fn park(&mut self, demand: Demand, units: u64) {
+        let (caps, leaf) = (&self.ledger.caps, demand.line.leaf);
         let dry = caps.drawn_on(leaf).find(|count| caps[*count].units().free == 0);
-        let leaves = match dry {
-            Some(count) if self.parking.first_for(count).is_none() => self.ledger.pool(count),
-            None if self.parking.of(leaf).iter().all(|parked| parked.on.is_some()) => vec![leaf],
-            _ => Vec::new(),
+        let awaited = dry.map_or(Awaited::Window(leaf), Awaited::Count);
+        let leaves = match awaited {
+            _ if self.parking.is_awaited(awaited) => Vec::new(),
+            Awaited::Count(count) => self.ledger.pool(count),
+            Awaited::Window(leaf) => vec![leaf],
         };
-        self.parking.park(wish, dry);
+        self.parking.park(demand, awaited, units);
         for leaf in leaves {
             if dry.is_some() {
                 self.return_credit(leaf);
@@ -184,7 +177,7 @@ impl Allocator {
         // A revoked leaf's lines have already been told to give everything back.
         for open in cap.lines().iter().filter(|_| !self.ledger.caps.is_revoked(leaf)) {
             let line = LineKey { leaf, run: open.run, id: open.id };
-            if self.parking.wish(line).is_none() {
+            if !self.parking.contains(line) {
                 let verdict = Verdict::Recall;
                 let update = Update { cap: id, line: line.id, granted: 0, verdict, terms: None };
                 self.outbox.at_once(self.ledger.runs.serial(line.run), update);

@@ -48,11 +48,11 @@ impl fmt::Debug for Allocator {
 
 impl Allocator {
     /// Takes office with the ledger as [`Ledger::begin_epoch`] left it, once that is committed.
-    pub fn new(ledger: Ledger) -> Self {
-        let key = ledger.credits.key.expect("an epoch has begun");
+    /// The keys of its seals come from `secret`, which must be random and stored nowhere.
+    pub fn new(ledger: Ledger, secret: [u8; 32]) -> Self {
         let mut allocator = Self {
             outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
-            dispenser: Dispenser::new(key),
+            dispenser: Dispenser::new(secret),
             parking: Parking::default(),
             effects: Effects::default(),
             slice_in: None,
@@ -89,14 +89,9 @@ impl Allocator {
 
     /// Gives back the credit of leaves, and ends the enrolment of runs, that have not asked since
     /// the last call. So only a run that fell silent just before a change of leader ties up credit.
+    /// Also replaces the key of the seals.
     pub fn release_idle(&mut self, out: &mut Out) {
-        let (leaves, runs) = self.dispenser.take_idle();
-        leaves.into_iter().for_each(|leaf| self.return_credit(leaf));
-        for run in runs {
-            if let Found::At(run) = self.ledger.runs.find(run) {
-                self.log(&Step::Unenrol { run });
-            }
-        }
+        self.end_idle();
         self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));
         self.follow_up(out);
     }
@@ -154,12 +149,6 @@ impl Allocator {
         }
     }
 
-    fn return_credit(&mut self, leaf: Slot) {
-        if self.ledger.own_credit(leaf).is_some() {
-            self.log(&Step::ReturnCredit { leaf });
-        }
-    }
-
     /// Credit is only a cache, so it must not be the reason that a count has too little to pass on.
     fn make_room_for(&mut self, command: &Command) {
         let caps = &self.ledger.caps;
@@ -184,7 +173,7 @@ impl Allocator {
     /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
     fn follow_up(&mut self, out: &mut Out) {
         if std::mem::take(&mut self.effects.fenced) {
-            let parked = self.parking.all().map(|parked| parked.wish.line.leaf);
+            let parked = self.parking.all().map(|parked| parked.demand.line.leaf);
             self.effects.revoked.extend(parked.filter(|leaf| self.ledger.caps.is_revoked(*leaf)));
             self.effects.revoked.sort_unstable();
             self.effects.revoked.dedup();
@@ -196,8 +185,14 @@ impl Allocator {
             let lines = open.chain(self.parking.lines_of(leaf)).collect();
             self.turn_away(lines, Verdict::Revoked);
         }
-        for (run, share) in std::mem::take(&mut self.effects.dismissed) {
+        for (run, share) in std::mem::take(&mut self.effects.reappointed) {
             let Found::At(slot) = self.ledger.runs.find(run) else { continue };
+            if self.dispenser.is_enrolled(run, share) {
+                self.unenrol(run);
+            }
+            if self.ledger.may_serve(slot, share) {
+                continue;
+            }
             let mut lines = BTreeSet::from_iter(self.ledger.lines_of(slot));
             lines.extend(self.parking.lines_of_run(run));
             let cap = |line: &LineKey| &self.ledger.caps[line.leaf];
@@ -218,7 +213,7 @@ impl Allocator {
     /// Tells lines that they get no more units, and why.
     fn turn_away(&mut self, lines: BTreeSet<LineKey>, verdict: Verdict) {
         for line in lines {
-            let parked = self.parking.remove(line).map(|parked| parked.run);
+            let parked = self.parking.remove(line).map(|parked| parked.demand.run);
             let update = self.update(line, verdict);
             self.outbox.after_commit(parked.unwrap_or(self.run_id(line))).updates.push(update);
         }

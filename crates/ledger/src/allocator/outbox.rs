@@ -40,15 +40,17 @@ struct Entry {
     bytes: usize,
     /// Advances of later entries, from credit that this one adds.
     advances: Vec<Notice>,
-    words: BTreeMap<RunId, Word>,
+    confirmations: BTreeMap<RunId, Confirmation>,
     /// Runs that the ledger does not have, with whoever spoke for them.
     ended: Vec<(DeviceId, RunId)>,
     removals: Option<u64>,
+    /// Later entries that have no step, and need no commit of their own.
+    stepless: Vec<Entry>,
 }
 
 /// What one run is told when an entry commits.
 #[derive(Clone, Debug, Default)]
-pub struct Word {
+pub struct Confirmation {
     /// Its last batch in the entry.
     pub logged: u64,
     /// It gets a notice even if there is no update.
@@ -61,6 +63,8 @@ pub struct Word {
 struct Recipient {
     device: DeviceId,
     serial: u64,
+    /// Its last batch that was taken in, and the last that has committed.
+    heard: u64,
     logged: u64,
 }
 
@@ -96,9 +100,31 @@ impl Outbox {
         self.count(bytes);
     }
 
-    /// Makes `run` known, with the last of its batches that an earlier leader logged.
-    pub fn meet(&mut self, run: RunId, device: DeviceId, logged: u64) {
-        self.runs.entry(run).or_insert(Recipient { device, serial: 0, logged });
+    /// Whether nothing waits for the open entry.
+    pub fn is_blank(&self) -> bool {
+        self.entries.back().is_some_and(|open| open.bytes == 0)
+    }
+
+    /// If the open entry has no step, lets its notices leave once all before it has committed. They
+    /// then do not show that this leader is still in office.
+    pub fn skip_if_stepless(&mut self, out: &mut Out) {
+        if self.open().steps.is_empty() {
+            let entry = std::mem::take(self.open());
+            match self.entries.iter_mut().nth_back(1) {
+                Some(previous) => previous.stepless.push(entry),
+                None => self.release(entry, out),
+            }
+        }
+    }
+
+    /// Makes `run` known, with the last of its batches that an earlier leader logged. Says whether
+    /// the batch `sequence` is newer than all before it.
+    pub fn meet(&mut self, run: RunId, device: DeviceId, logged: u64, sequence: u64) -> bool {
+        let known = Recipient { device, serial: 0, heard: logged, logged };
+        let to = self.runs.entry(run).or_insert(known);
+        let is_newer = sequence > to.heard;
+        to.heard = to.heard.max(sequence);
+        is_newer
     }
 
     pub fn forget_unless(&mut self, exists: impl Fn(RunId) -> bool) {
@@ -106,9 +132,9 @@ impl Outbox {
     }
 
     /// What `run` will be told once all that was decided so far is committed.
-    pub fn after_commit(&mut self, run: RunId) -> &mut Word {
+    pub fn after_commit(&mut self, run: RunId) -> &mut Confirmation {
         self.count(size_of::<Update>());
-        self.open().words.entry(run).or_default()
+        self.open().confirmations.entry(run).or_default()
     }
 
     /// Sends an advance once the uncommitted entry `serial` has committed.
@@ -171,15 +197,22 @@ impl Outbox {
     /// The oldest entry that was taken has committed. Returns its serial.
     pub fn on_commit(&mut self, out: &mut Out) -> u64 {
         self.taken = self.taken.checked_sub(1).expect("only an entry that was taken can commit");
-        let Entry { bytes, advances, mut words, ended, removals, .. } =
-            self.entries.pop_front().unwrap_or_default();
+        let entry = self.entries.pop_front().unwrap_or_default();
+        self.release(entry, out);
+        self.committed += 1;
+        self.committed
+    }
+
+    /// Sends all that waited for `entry`.
+    fn release(&mut self, entry: Entry, out: &mut Out) {
+        let Entry { bytes, advances, mut confirmations, ended, removals, stepless, .. } = entry;
         self.uncommitted_bytes -= bytes;
         if let Some(removals) = removals {
             self.removals = removals;
-            self.runs.keys().for_each(|run| words.entry(*run).or_default().confirm = true);
+            self.runs.keys().for_each(|run| confirmations.entry(*run).or_default().confirm = true);
         }
         advances.into_iter().for_each(|notice| self.send(notice, 0, out));
-        for (run, Word { logged, confirm, status, updates }) in words {
+        for (run, Confirmation { logged, confirm, status, updates }) in confirmations {
             if confirm || status > RunStatus::Serving || !updates.is_empty() {
                 self.send(Notice { run, status, updates, ..Notice::default() }, logged, out);
             } else {
@@ -190,8 +223,7 @@ impl Outbox {
         out.extend(
             ended.into_iter().map(|(to, run)| (to, Notice { run, status, ..<_>::default() })),
         );
-        self.committed += 1;
-        self.committed
+        stepless.into_iter().for_each(|entry| self.release(entry, out));
     }
 
     fn open(&mut self) -> &mut Entry {

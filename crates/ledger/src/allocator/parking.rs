@@ -1,8 +1,7 @@
-//! The lines that wait for units to come back.
+//! The queue of lines that wait for units to come back.
 //!
 //! A line waits for the nearest dry count that its leaf draws on, or else for its leaf's window.
-//! Only the first kind joins a queue that other leaves share, so a leaf whose window is on silent
-//! peers holds up no other leaf.
+//! So a leaf whose window is on silent peers holds up no other leaf.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -20,7 +19,7 @@ const TURN: u64 = MIN_LEFTOVER;
 
 /// What a line last asked for, as granted totals.
 #[derive(Clone, Copy, Debug)]
-pub struct Wish {
+pub struct Demand {
     pub line: LineKey,
     pub run: RunId,
     pub reported: LineTotals,
@@ -30,121 +29,105 @@ pub struct Wish {
     pub leftover: bool,
 }
 
+/// What has too few units for a parked line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Awaited {
+    Count(Slot),
+    Window(Slot),
+}
+
 #[derive(Clone, Debug)]
 pub struct Parked {
-    pub wish: Wish,
-    /// Lower tickets are served first. A line keeps its ticket until its need is met.
+    pub demand: Demand,
+    pub awaited: Awaited,
+    /// Lower tickets are served first.
     ticket: u64,
-    /// The dry count in whose queue it stands, or `None` if it waits for the window.
-    pub on: Option<Slot>,
     /// The units that it has had in its present turn.
     in_turn: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Parking {
-    /// Each leaf's parked lines, in the order of their turns.
-    by_leaf: HashMap<Slot, Vec<Parked>, FixedState>,
-    /// The lines that wait for a count, by that count and their ticket.
-    queues: BTreeMap<(Slot, u64), LineKey>,
+    lines: BTreeMap<LineKey, Parked>,
+    queue: BTreeMap<(Awaited, u64), LineKey>,
     by_run: HashMap<RunId, usize, FixedState>,
-    count: usize,
     last_ticket: u64,
 }
 
 impl Parking {
     pub fn count(&self) -> usize {
-        self.count
+        self.lines.len()
     }
 
     pub fn count_of(&self, run: RunId) -> usize {
         self.by_run.get(&run).copied().unwrap_or(0)
     }
 
-    pub fn of(&self, leaf: Slot) -> &[Parked] {
-        self.by_leaf.get(&leaf).map_or(&[], Vec::as_slice)
+    pub fn contains(&self, line: LineKey) -> bool {
+        self.lines.contains_key(&line)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Parked> {
+        self.lines.values()
     }
 
     pub fn lines_of(&self, leaf: Slot) -> impl Iterator<Item = LineKey> {
-        self.of(leaf).iter().map(|parked| parked.wish.line)
+        let from = self.lines.range(LineKey { leaf, run: 0, id: 0 }..);
+        from.map(|(line, _)| *line).take_while(move |line| line.leaf == leaf)
     }
 
-    /// In no order.
-    pub fn all(&self) -> impl Iterator<Item = &Parked> {
-        self.by_leaf.values().flatten()
-    }
-
-    /// Whether the queues and the sums agree with the lines.
-    pub fn is_sound(&self) -> bool {
-        let queued = self.all().filter_map(|it| Some(((it.on?, it.ticket), it.wish.line)));
-        let mut by_run = HashMap::<_, _, FixedState>::default();
-        self.all().for_each(|parked| *by_run.entry(parked.wish.run).or_default() += 1);
-        self.queues == queued.collect() && self.by_run == by_run && self.count == self.all().count()
-    }
-
-    /// In no order. It searches only if the run has any.
+    /// It searches only if the run has any.
     pub fn lines_of_run(&self, run: RunId) -> Vec<LineKey> {
-        let lines = self.all().filter(|parked| parked.wish.run == run);
-        lines.take(self.count_of(run)).map(|parked| parked.wish.line).collect()
+        let lines = self.all().filter(|parked| parked.demand.run == run);
+        lines.take(self.count_of(run)).map(|parked| parked.demand.line).collect()
     }
 
-    pub fn wish(&self, line: LineKey) -> Option<Wish> {
-        self.of(line.leaf).iter().map(|parked| parked.wish).find(|wish| wish.line == line)
+    /// The lines that wait for `awaited`, in the order of their turns.
+    pub fn waiting_for(&self, awaited: Awaited) -> impl Iterator<Item = Demand> {
+        let queued = self.queue.range((awaited, 0)..=(awaited, u64::MAX));
+        queued.map(|(_, line)| self.lines[line].demand)
     }
 
-    /// The line that has waited longest for `count`.
-    pub fn first_for(&self, count: Slot) -> Option<LineKey> {
-        self.queues.range((count, 0)..=(count, u64::MAX)).next().map(|(_, line)| *line)
+    pub fn is_awaited(&self, awaited: Awaited) -> bool {
+        self.waiting_for(awaited).next().is_some()
     }
 
-    /// Replaces the wish of a line that is parked, and says whether it is.
-    pub fn renew(&mut self, wish: &Wish) -> bool {
-        let mut parked = self.by_leaf.get_mut(&wish.line.leaf).into_iter().flatten();
-        parked.find(|it| it.wish.line == wish.line).map(|it| it.wish = *wish).is_some()
+    /// Whether the queue and the sums agree with the lines.
+    pub fn is_sound(&self) -> bool {
+        let queued = self.all().map(|it| ((it.awaited, it.ticket), it.demand.line));
+        let mut by_run = HashMap::<_, _, FixedState>::default();
+        self.all().for_each(|parked| *by_run.entry(parked.demand.run).or_default() += 1);
+        self.queue == queued.collect() && self.by_run == by_run
     }
 
-    /// Parks a line, or moves it to another queue with the ticket that it has.
-    pub fn park(&mut self, wish: Wish, on: Option<Slot>) {
-        let lines = self.by_leaf.entry(wish.line.leaf).or_default();
-        let index = lines.iter().position(|it| it.wish.line == wish.line).unwrap_or_else(|| {
-            (self.count, self.last_ticket) = (self.count + 1, self.last_ticket + 1);
-            *self.by_run.entry(wish.run).or_default() += 1;
-            lines.push(Parked { wish, ticket: self.last_ticket, on: None, in_turn: 0 });
-            lines.len() - 1
-        });
-        let ticket = lines[index].ticket;
-        if let Some(count) = std::mem::replace(&mut lines[index].on, on) {
-            self.queues.remove(&(count, ticket));
-        }
-        self.queues.extend(on.map(|count| ((count, ticket), wish.line)));
+    /// Replaces the demand of a line that is parked, and says whether it is.
+    pub fn renew(&mut self, demand: &Demand) -> bool {
+        self.lines.get_mut(&demand.line).map(|parked| parked.demand = *demand).is_some()
     }
 
-    /// Counts `units` toward a parked line's turn. After a whole turn, it goes behind the others that
-    /// wait for its leaf's window. Its place in a count's queue stays.
-    pub fn on_units(&mut self, line: LineKey, units: u64) {
-        if let Some(lines) = self.by_leaf.get_mut(&line.leaf)
-            && let Some(index) = lines.iter().position(|it| it.wish.line == line)
-        {
-            lines[index].in_turn += units;
-            if lines[index].in_turn >= TURN {
-                lines[index].in_turn = 0;
-                lines[index..].rotate_left(1);
-            }
-        }
-    }
-
-    pub fn remove(&mut self, line: LineKey) -> Option<Wish> {
-        let lines = self.by_leaf.get_mut(&line.leaf)?;
-        let parked = lines.remove(lines.iter().position(|it| it.wish.line == line)?);
-        if lines.is_empty() {
-            self.by_leaf.remove(&line.leaf);
-        }
-        parked.on.map(|count| self.queues.remove(&(count, parked.ticket)));
-        self.count -= 1;
-        match self.count_of(parked.wish.run) {
-            0 | 1 => self.by_run.remove(&parked.wish.run),
-            count => self.by_run.insert(parked.wish.run, count - 1),
+    /// Parks a line that has just had `units`. One that is parked already keeps its ticket, unless
+    /// it waits for a window and has had a whole turn.
+    pub fn park(&mut self, demand: Demand, awaited: Awaited, units: u64) {
+        self.last_ticket += 1;
+        let (demand, mut ticket, mut in_turn) = match self.remove(demand.line) {
+            Some(parked) => (parked.demand, parked.ticket, parked.in_turn + units),
+            None => (demand, self.last_ticket, units),
         };
-        Some(parked.wish)
+        if in_turn >= TURN && matches!(awaited, Awaited::Window(_)) {
+            (ticket, in_turn) = (self.last_ticket, 0);
+        }
+        *self.by_run.entry(demand.run).or_default() += 1;
+        self.queue.insert((awaited, ticket), demand.line);
+        self.lines.insert(demand.line, Parked { demand, awaited, ticket, in_turn });
+    }
+
+    pub fn remove(&mut self, line: LineKey) -> Option<Parked> {
+        let parked = self.lines.remove(&line)?;
+        self.queue.remove(&(parked.awaited, parked.ticket));
+        match self.count_of(parked.demand.run) {
+            0 | 1 => self.by_run.remove(&parked.demand.run),
+            count => self.by_run.insert(parked.demand.run, count - 1),
+        };
+        Some(parked)
     }
 }

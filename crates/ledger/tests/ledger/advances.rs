@@ -11,7 +11,7 @@ use crate::world::*;
 
 impl World {
     /// A near run that knows the present leader.
-    fn near(&self, name: &'static str) -> Peer {
+    pub fn near(&self, name: &'static str) -> Peer {
         let mut peer = Peer::new(name, self.runs[name]);
         self.announce(&mut peer);
         peer
@@ -50,7 +50,7 @@ impl World {
     }
 
     /// Asks until the leaf has credit and the run is enrolled, and gives every unit back.
-    fn warm_up(&mut self, name: &'static str, cap: CapId) -> Peer {
+    pub fn warm_up(&mut self, name: &'static str, cap: CapId) -> Peer {
         let mut peer = self.near(name);
         for more in [1, 1, 1, 0] {
             peer.give_back(cap);
@@ -81,7 +81,7 @@ pub fn busy() -> (World, CapId, [Peer; 2]) {
     (world, cap, peers)
 }
 
-fn holdings(receipt: &Receipt) -> Vec<(&str, u64)> {
+pub fn holdings(receipt: &Receipt) -> Vec<(&str, u64)> {
     receipt.held_by.iter().map(|held| (held.peer.as_str(), held.units)).collect()
 }
 

@@ -10,6 +10,7 @@ mod histories;
 mod late_claims;
 mod liars;
 mod owners;
+mod partial_mirrors;
 mod peer;
 mod policies;
 mod quotas;
@@ -17,6 +18,7 @@ mod refills;
 mod replay;
 mod routes;
 mod runs;
+mod seals;
 mod state;
 mod sweeps;
 #[cfg(debug_assertions)]

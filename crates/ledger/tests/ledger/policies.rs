@@ -135,7 +135,7 @@ fn step() -> impl Strategy<Value = Step> {
 impl Replica {
     fn elect(&mut self) {
         (self.position, self.serial) = (self.position + 1, 0);
-        self.ledger.begin_epoch(self.position, [0; 32]);
+        self.ledger.begin_epoch(self.position);
     }
 
     fn log(&mut self, step: Step) {

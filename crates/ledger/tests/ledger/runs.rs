@@ -139,3 +139,55 @@ fn a_dismissed_peer_is_turned_away_and_loses_its_mirror_capability() {
     assert_eq!(world.refill("p0", report(cap, 48, 0, 60)), (48, NotAppointed));
     assert_eq!(world.refill("p1", report(copying, 0, 0, 1)), (0, Revoked));
 }
+
+#[test]
+fn a_removed_devices_batches_make_commits_only_to_settle_units() {
+    let mut world = World::new();
+    let (cap, run) = (world.grant("ann", 100), world.runs["p0"]);
+    world.refill("p0", report(cap, 0, 0, 10));
+    world.ok("admin", remove("p0", false));
+    let cases = [
+        (12_345, 0, false, Ended),
+        (world.runs["p1"], 0, false, Ended),
+        (run, 0, false, Superseded),
+        (run, 4, true, Superseded),
+        (run, 4, false, Superseded),
+        (run, 10, true, Superseded),
+        (run, 10, false, Ended),
+    ];
+    for (run, served, commits, status) in cases {
+        world.out.clear();
+        let batch = world.next_batch(run, vec![report(cap, served, 0, 20)]);
+        world.leader.refill(key("p0"), &batch, &mut world.out);
+        assert_eq!(world.leader.has_entry(), commits, "run {run} has served {served}");
+        world.commit();
+        let (_, last) = world.out.last().unwrap();
+        assert_eq!(last.status, status);
+        assert!(status == Ended || last.logged == batch.sequence);
+        assert_eq!(world.leader.uncommitted_bytes(), 0);
+        let is_taken_twice = world.leader.refill(key("p0"), &batch, &mut world.out);
+        assert!(!is_taken_twice || !world.leader.knows(key("p0"), run));
+    }
+    assert_eq!(world.units(cap), [90, 0, 10, 0]);
+}
+
+#[test]
+fn a_run_is_told_to_stop_only_once_that_is_committed() {
+    for (removed, proposed) in [(true, false), (true, true), (false, true)] {
+        let mut world = World::new();
+        let run = if removed { world.runs["p0"] } else { 12_345 };
+        if removed {
+            world.submit("admin", world.next_request(), remove("p0", true)).1.unwrap();
+        }
+        if proposed {
+            world.propose();
+        }
+        world.out.clear();
+        let batch = world.next_batch(run, Vec::new());
+        world.leader.refill(key("p0"), &batch, &mut world.out);
+        // A member's run may have been started under a later leader.
+        assert_eq!(world.out, []);
+        world.commit();
+        assert!(world.out.iter().any(|(_, it)| (it.run, it.status) == (run, Ended)));
+    }
+}

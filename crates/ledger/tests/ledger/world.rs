@@ -97,8 +97,9 @@ impl World {
 
     /// The first leader of a group that has this ledger.
     pub fn on(mut ledger: Ledger) -> Self {
-        ledger.begin_epoch(1, [9; 32]);
-        let (leader, (uncommitted, out, runs)) = (Allocator::new(ledger.clone()), <_>::default());
+        ledger.begin_epoch(1);
+        let (leader, (uncommitted, out, runs)) =
+            (Allocator::new(ledger.clone(), [9; 32]), <_>::default());
         Self { leader, ledger, uncommitted, position: 1, out, runs, checked: true }
     }
 
@@ -136,8 +137,8 @@ impl World {
     pub fn elect(&mut self) -> Allocator {
         self.propose();
         self.position += 1;
-        self.ledger.begin_epoch(self.position, [self.position as u8; 32]);
-        let leader = Allocator::new(self.ledger.clone());
+        self.ledger.begin_epoch(self.position);
+        let leader = Allocator::new(self.ledger.clone(), [self.position as u8; 32]);
         let deposed = std::mem::replace(&mut self.leader, leader);
         self.uncommitted.drain(..).for_each(|steps| self.ledger.replay(&steps).unwrap());
         self.check();

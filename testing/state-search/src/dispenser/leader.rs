@@ -17,6 +17,7 @@ pub struct Entry {
     pub after: Ledger,
     pub top_up: u8,
     pub enrols: [bool; 2],
+    pub new_keys: u8,
     /// Sent when the entry commits, to that peer.
     pub notice: Option<(usize, Notice)>,
     /// Advances of later entries, from credit that this one adds.
@@ -43,9 +44,24 @@ impl Leader {
         if self.is_enrolled(run, bug) { self.ahead.own_credit().saturating_sub(pending) } else { 0 }
     }
 
-    /// Whether the run's enrolment has committed.
+    /// The key that it seals with: the newest that has committed.
+    pub fn key(&self, bug: Option<Bug>) -> u8 {
+        let pending = if bug == Some(Bug::UncommittedKey) { 0 } else { self.pending().new_keys };
+        self.ahead.keys[usize::from(self.ahead.epoch)] - pending
+    }
+
+    /// Logs the next key. Fails if the last has yet to commit.
+    pub fn rotate_key(&mut self, bug: Option<Bug>) -> Option<()> {
+        (self.pending().new_keys == 0 || bug == Some(Bug::HastyKey)).then(|| {
+            self.ahead.keys[usize::from(self.ahead.epoch)] += 1;
+            self.log(Entry { new_keys: 1, ..Entry::default() });
+        })
+    }
+
+    /// Whether the run's enrolment has committed, and is for the leaf's paths.
     pub fn is_enrolled(&self, run: usize, bug: Option<Bug>) -> bool {
         self.ahead.runs[run].enrolled == Some(self.ahead.epoch)
+            && (!self.ahead.runs[run].elsewhere || bug == Some(Bug::OtherPaths))
             && (!self.pending().enrols[run] || bug == Some(Bug::UncommittedEnrolment))
     }
 
@@ -66,10 +82,11 @@ impl Leader {
         self.entries = vec![self.pending()];
     }
 
-    /// The sum of the uncommitted top-ups and enrolments.
+    /// The sum of the uncommitted top-ups, enrolments and keys.
     fn pending(&self) -> Entry {
         let top_up = self.entries.iter().map(|entry| entry.top_up).sum();
         let enrols = [0, 1].map(|run| self.entries.iter().any(|entry| entry.enrols[run]));
-        Entry { top_up, enrols, ..Entry::default() }
+        let new_keys = self.entries.iter().map(|entry| entry.new_keys).sum();
+        Entry { top_up, enrols, new_keys, ..Entry::default() }
     }
 }

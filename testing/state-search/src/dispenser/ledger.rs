@@ -20,6 +20,8 @@ pub struct Advance {
     pub part: u8,
     pub before: Totals,
     pub units: u8,
+    /// The number of the key that sealed it.
+    pub key: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +41,8 @@ pub struct Ledger {
     pub credit: Option<Credit>,
     pub revoked: bool,
     pub runs: [Run; 2],
+    /// The number of each epoch's newest key. The one before it is kept too.
+    pub keys: [u8; 3],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -48,6 +52,8 @@ pub struct Run {
     pub sequence: u8,
     /// The epoch that it is enrolled in.
     pub enrolled: Option<u8>,
+    /// It is appointed for none of the leaf's paths.
+    pub elsewhere: bool,
 }
 
 impl Totals {
@@ -150,7 +156,7 @@ impl Ledger {
 
     /// Ends an enrolment. A run that is `dead` may have spent the credit that it never claimed.
     pub fn unenrol(&mut self, run: usize, dead: bool) {
-        let owed = self.owes_claims(run);
+        let owed = self.owes_claims(run).filter(|_| !self.runs[run].elsewhere);
         self.credit.iter_mut().for_each(|credit| credit.lost |= dead && Some(credit.epoch) == owed);
         self.runs[run].enrolled = None;
         self.end_unclaimed();
@@ -159,7 +165,8 @@ impl Ledger {
     /// Ends an earlier leader's credit once no run is left that could claim any.
     fn end_unclaimed(&mut self) {
         let is_unclaimed = |credit: &mut Credit| {
-            credit.epoch < self.epoch && self.runs.iter().all(|r| r.enrolled != Some(credit.epoch))
+            let may_claim = |run: &Run| run.enrolled == Some(credit.epoch) && !run.elsewhere;
+            credit.epoch < self.epoch && !self.runs.iter().any(may_claim)
         };
         if let Some(credit) = self.credit.take_if(is_unclaimed) {
             *(if credit.lost { &mut self.charged } else { &mut self.free }) += credit.units;

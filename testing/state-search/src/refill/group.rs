@@ -123,8 +123,8 @@ impl Group {
 }
 
 fn elect(ledger: &mut Ledger) -> Allocator {
-    ledger.begin_epoch(ledger.epoch() + 1, [9; 32]);
-    Allocator::new(ledger.clone())
+    ledger.begin_epoch(ledger.epoch() + 1);
+    Allocator::new(ledger.clone(), [9; 32])
 }
 
 impl fmt::Debug for Group {
