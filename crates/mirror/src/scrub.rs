@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_content::{Library, Pass};
-use countdown_model::command::Version;
 use countdown_model::mirror::Appointment;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -50,8 +49,11 @@ async fn pass(
     let rate = BYTES_PER_SECOND.max(newest.bytes / LONGEST_PASS.as_secs());
     let held = library.clone();
     // The newest that it has, which is an older one while it copies or its owner is away.
-    let Ok(Some(Version { root, .. })) = blocking(move || held.newest(share_id)).await else {
-        return;
+    let root = match blocking(move || held.newest(share_id)).await {
+        Ok(Some(version)) => version.root,
+        Ok(None) => return,
+        // The pass finds what is wrong with the library's record, and has it repaired.
+        Err(_) => newest.root,
     };
     let checked = while_awaited(move |awaited| {
         library.rehash(share_id, root, Pass::Slow { start }, |bytes| -> ControlFlow<()> {
