@@ -11,6 +11,7 @@ Figures here are as measured at the time. The current ones are in [docs/performa
 | Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [the log](log-store.md), [order of batches](intake-order.md), [speed](grantor-speed.md), [early commit](early-commit.md), [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md), [units that follow their reader](units-follow-the-reader.md), [refill path](refill-path.md), [pacing](pacing.md), [intake](intake.md), [serving](serving.md), [its speed](serving-speed.md), [threading](threading.md), [block size](block-size.md) |
+| Access | [Access that outlived its end](access-ends.md) |
 | Content | [The salted folder tree](folder-tree.md), [the library on disk](library-layout.md), [mirrors](mirrors.md), [cold reads](cold-reads.md) |
 | The client | [Leaving a peer](leaving-a-peer.md), [one read path](one-read-path.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md) |
 | Tools | [Gateway and ffmpeg](gateway-and-ffmpeg.md), [look-ups in the mount](mount-look-ups.md), [its read-ahead](mount-read-ahead.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) |

@@ -1,5 +1,7 @@
 //! `audit`: the trail of changes to permissions.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use countdown_model::Name;
 use countdown_model::query::{AuditAction, AuditRecord};
@@ -11,9 +13,9 @@ use crate::output::{counted, number, table, time, word};
 
 #[derive(clap::Args)]
 pub struct Audit {
-    /// Only what concerns this capability
+    /// Only this capability, and all that derives from it
     cap: Option<String>,
-    /// Only what concerns this device
+    /// Only this device, and all that derives from what it held or granted
     #[arg(long, visible_alias = "holder", value_name = "DEVICE")]
     device: Option<Name>,
 }
@@ -28,8 +30,30 @@ impl Audit {
         let records = client.audit(cap, self.device).await?;
         let heading = ["TIME", "BY", "ACTION", "DEVICE", "CAPABILITY", "DETAILS"];
         let described = context.out.json.then(|| Vec::from_iter(records.iter().map(described)));
-        context.out.lines(&described, table(&heading, records.iter().map(row)))
+        let lines = table(&heading, records.iter().map(row));
+        context.out.lines(&described, lines.into_iter().chain(total(&records)))
     }
+}
+
+/// Sums over the capabilities in `records`, each once.
+fn total(records: &[AuditRecord]) -> Option<String> {
+    let caps: BTreeMap<_, _> = records.iter().filter_map(|it| Some((it.cap?, it))).collect();
+    let sum = |figure: fn(&AuditRecord) -> u64| caps.values().map(|record| figure(record)).sum();
+    let reads = reads(sum(|it| it.served), sum(|it| it.forfeited), sum(|it| it.outstanding));
+    let count = counted(caps.len() as u64, "capability");
+    (!caps.is_empty()).then(|| format!("in all, under {count}: {reads}"))
+}
+
+/// `36 served so far, and up to 4 more (4 forfeited)`.
+fn reads(served: u64, forfeited: u64, outstanding: u64) -> String {
+    let served = format!("{} served so far", number(served));
+    let unknown = [(forfeited, "forfeited"), (outstanding, "not yet reported")];
+    let unknown = unknown.into_iter().filter(|(units, _)| *units > 0);
+    let unknown: Vec<_> = unknown.map(|(units, why)| format!("{} {why}", number(units))).collect();
+    if unknown.is_empty() {
+        return served;
+    }
+    format!("{served}, and up to {} more ({})", number(forfeited + outstanding), unknown.join(", "))
 }
 
 fn described(record: &AuditRecord) -> Value {
@@ -45,6 +69,9 @@ fn described(record: &AuditRecord) -> Value {
         "paths": record.scope.as_ref().map(|scope| scope.items().collect::<Vec<_>>()),
         "units": record.units,
         "served": record.served,
+        "forfeited": record.forfeited,
+        "outstanding": record.outstanding,
+        "revoked_with": record.revoked_with,
     })
 }
 
@@ -56,8 +83,8 @@ fn row(record: &AuditRecord) -> Vec<String> {
         _ => None,
     };
     let details = [
-        units,
-        record.cap.map(|_| format!("{} served so far", number(record.served))),
+        record.revoked_with.map(|ancestor| format!("with {ancestor}")).or(units),
+        record.cap.map(|_| reads(record.served, record.forfeited, record.outstanding)),
         record.parent.map(|parent| format!("from {parent}")),
         record.share.as_ref().map(|share| match &record.scope {
             Some(scope) => format!("{share}: {}", brief(scope)),

@@ -8,14 +8,19 @@ use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
 use super::scope::{self, Contents};
+use super::version::VersionName;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, count};
 use crate::output::{Output, counted, number, table};
 
 #[derive(clap::Args)]
 pub struct Grant {
-    /// The share. Its newest version is granted
+    /// The share
     share: Name,
+    /// A version that a peer still holds: its number, or its hash as `share` printed it
+    /// [default: the newest]
+    #[arg(long, value_name = "N")]
+    version: Option<VersionName>,
     #[command(flatten)]
     wanted: Wanted,
 }
@@ -64,13 +69,20 @@ struct Wanted {
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
+        let root = match &self.version {
+            Some(name) => Some(name.find(&client.versions(self.share.clone()).await?)?),
+            None => None,
+        };
         let mut measure = None;
         if self.wanted.needs_sizes() {
-            measure = Some(scope::measure(context, &client, &self.share, &asked).await?);
+            measure = Some(scope::measure(context, &client, &self.share, root, &asked).await?);
         } else {
-            scope::check(context, &client, &self.share, &asked).await?;
+            scope::check(context, &client, &self.share, root, &asked).await?;
         }
-        let grant = async |issue| client.grant(self.share, issue).await;
+        let grant = async |issue| match root {
+            Some(root) => client.grant_version(self.share, root, issue).await,
+            None => client.grant(self.share, issue).await,
+        };
         self.wanted.conclude(issue, measure, grant, context.out).await
     }
 }

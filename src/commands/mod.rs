@@ -20,6 +20,7 @@ mod serve;
 mod share;
 mod status;
 mod up;
+mod version;
 
 use std::io::{self, Write};
 

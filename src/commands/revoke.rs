@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
-use countdown_model::query::Reach;
+use countdown_model::query::{Reach, UnheldShare};
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
@@ -32,7 +32,7 @@ pub struct Remove {
     /// Its machine can never run again: also forfeit what it held as a serving peer
     #[arg(long)]
     destroyed: bool,
-    /// Give the shares that only it owns to this device, and keep their grants and mirrors
+    /// Give this device the shares that only it owns, with their mirrors, and all that it granted
     #[arg(long, value_name = "DEVICE")]
     transfer_to: Option<Name>,
     #[command(flatten)]
@@ -110,9 +110,19 @@ impl Remove {
         if heir.is_some() && shares.is_empty() {
             context.out.note(format_args!("no share has {name} as its only owner, so none moved"));
         }
+        if let Some(heir) = &heir {
+            context.out.note(format_args!("what {name} granted stays, and {heir} answers for it"));
+        }
         let mut report = Report::of(receipt);
         report.value["shares"] = json!(shares);
-        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await
+        // The removal stands, so its receipt is printed even if this question fails.
+        let unheld = client.unheld_shares(name.clone()).await;
+        if let Ok(unheld) = &unheld {
+            report.value["unheld"] = json!(unheld);
+            report.remarks.extend(unheld.iter().map(describe_unheld));
+        }
+        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
+        Ok(unheld.map(drop)?)
     }
 }
 
@@ -184,4 +194,14 @@ fn describe(receipt: &Receipt) -> String {
         return format!("revoked {revoked}; {outstanding} outstanding");
     }
     format!("revoked {revoked}; {outstanding} outstanding, on {}", holders(&receipt.held_by))
+}
+
+fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) -> String {
+    let way_out = match latest_whole {
+        Some(number) => {
+            format!("`countdown grant {share} --version {number}` grants the latest that one does")
+        }
+        None => "share it again, or add a mirror that has it".into(),
+    };
+    format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
 use countdown_content::{Catalog, Measure};
 use countdown_model::command::Issue;
-use countdown_model::{Name, Refusal, Scope, limits};
+use countdown_model::{Hash, Name, Refusal, Scope, limits};
 
 use crate::context::Context;
 use crate::input::Selection;
@@ -20,18 +20,22 @@ pub enum Contents {
     Listed(Capability),
 }
 
-/// For an owner of `share`: refuses paths that are ambiguous or match nothing in its newest version.
+/// For an owner of `share`: refuses paths that are ambiguous or match nothing in the version `root`,
+/// or else in the newest.
 pub async fn check(
     context: &Context,
     client: &Client,
     share: &Name,
+    root: Option<Hash>,
     asked: &Selection,
 ) -> Result<()> {
     if asked.scope.is_none() {
         return Ok(());
     }
-    as_owner(context, client, share, async |contents| contents.check(asked, context.out).await)
-        .await
+    as_owner(context, client, share, root, asked, async |contents| {
+        contents.check(asked, context.out).await
+    })
+    .await
 }
 
 /// Like [`check`], and says how much the paths cover.
@@ -39,9 +43,10 @@ pub async fn measure(
     context: &Context,
     client: &Client,
     share: &Name,
+    root: Option<Hash>,
     asked: &Selection,
 ) -> Result<Measure> {
-    as_owner(context, client, share, async |contents| {
+    as_owner(context, client, share, root, asked, async |contents| {
         contents.check(asked, context.out).await?;
         contents.measure(&asked.scope.clone().unwrap_or_else(Scope::everything)).await
     })
@@ -53,18 +58,27 @@ async fn as_owner<T>(
     context: &Context,
     client: &Client,
     name: &Name,
+    root: Option<Hash>,
+    asked: &Selection,
     work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
 ) -> Result<T> {
     let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
     if !share.owners.contains(&myself.name) {
         bail!(not_an_owner(name));
     }
-    if let Ok(catalog) = context.library()?.catalog(share.id, share.newest.root) {
+    let root = root.unwrap_or(share.newest.root);
+    if let Ok(catalog) = context.library()?.catalog(share.id, root) {
         return Ok(work(&Contents::Local(catalog)).await?);
     }
     let _listing = context.out.waiting("listing");
     let issue = Issue { to: vec![myself.name], reads: limits::COUNT, scope: None, leaves: Some(1) };
-    let Some(&cap) = client.grant(name.clone(), issue).await?.first() else {
+    let grant = |scope| client.grant_version(name.clone(), root, Issue { scope, ..issue.clone() });
+    let issued = match grant(None).await {
+        // Peers may hold those paths without holding the rest.
+        Err(Refusal::Unavailable(_)) if asked.scope.is_some() => grant(asked.scope.clone()).await,
+        issued => issued,
+    };
+    let Some(&cap) = issued?.first() else {
         bail!(Refusal::Unavailable("no capability was issued; try again".into()));
     };
     let result = work(&Contents::Listed(client.capability(cap))).await;

@@ -127,6 +127,9 @@ fn units_on_a_dead_peer_stay_outstanding_until_it_is_declared_destroyed() {
 
     cluster.admin().ok("remove peer-1 --destroyed");
     assert_eq!(cluster.admin().json(&format!("revoke {cap} --wait"))["outstanding"], 0);
+    let forfeited = &cluster.admin().json(&format!("show {cap}"))["forfeited"];
+    let told = cluster.admin().ok(&format!("audit {cap}"));
+    assert!(told.ends_with(&format!("up to {forfeited} more ({forfeited} forfeited)")), "{told}");
 }
 
 #[test]

@@ -33,12 +33,26 @@ fn a_storage_server_is_lost() {
     let nas = cluster.device("nas");
     write(cluster.path("reel/f"), "frame");
     let mut serving = nas.start("serve");
-    nas.ok("share reel --name reel");
+    let first = &nas.json("share reel --name reel")["version"];
     nas.ok("mirror add reel --to admin");
     serving.kill();
+    write(cluster.path("reel/g"), "a frame that no mirror gets");
+    nas.ok("share reel --name reel");
 
     let guide = include_str!("../../docs/guides/server-is-lost.md");
-    let printed = follow(&cluster, guide, &["admin", "admin", "new-nas", "admin"]);
+    let printed = follow(&cluster, guide, &["admin", "admin", "admin", "new-nas", "admin"]);
+    assert!(printed.contains("`countdown grant reel --version 1`"), "{printed}");
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let cap = &agent.json("caps")[0]["id"];
+    agent.ok(&format!("get {} out", cap.as_str().unwrap()));
+    assert_eq!(fs::read_to_string(cluster.path("out/f")).unwrap(), "frame");
+    for newest in ["--reads 5", "--passes 1", "--reads 5 --path f", "--reads 5 --version 2"] {
+        let told = admin.refused(6, &format!("grant reel --to agent-1 {newest}"));
+        assert!(told.contains("`--version 1`"), "{told}");
+    }
+    admin.refused(3, "grant reel --to agent-1 --reads 5 --version 3");
+    admin.refused(3, "grant reel --to agent-1 --reads 5 --version 1 --path g");
+    admin.ok(&format!("grant reel --to agent-1 --reads 5 --version {}", first.as_str().unwrap()));
     assert!(printed.ends_with("admin\nnas\n"), "{printed}");
     cluster.device("new-nas").ok("share reel --name reel");
 }

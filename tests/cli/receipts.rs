@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::common::{Cluster, noise};
+use crate::common::{Cluster, noise, write};
 
 #[test]
 fn revoking_a_holder_is_no_success_for_a_device_that_has_no_say() {
@@ -39,4 +39,43 @@ fn renewing_ends_delegated_jobs_only_when_told_to() {
     assert_eq!(renewed["revoked"], json!(3));
     cluster.agent(2).refused(4, &format!("cat {job} f"));
     admin.ok(&format!("renew {}", renewed["id"].as_str().unwrap()));
+}
+
+#[test]
+fn removing_an_administrator_ends_what_it_granted_as_a_co_owner() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let (admin, agent, leaver) = (cluster.admin(), cluster.agent(1), cluster.device("leaver"));
+    write(cluster.path("invitation"), admin.ok("invite leaver --admin"));
+    leaver.ok("join invitation");
+    leaver.ok("owners reel --add leaver");
+    let (ends, stays) = (leaver.ok("grant reel --to agent-1 --reads 5"), cluster.grant(5));
+
+    let receipt = admin.json("remove leaver --wait");
+    assert_eq!((&receipt["revoked"], &receipt["unheld"]), (&json!(1), &json!([])));
+    agent.refused(4, &format!("cat {ends} f"));
+    assert_eq!(agent.bytes(&format!("cat {stays} f")), noise("f", 10));
+}
+
+#[test]
+fn the_audit_counts_reads_two_delegations_down_and_shows_how_they_ended() {
+    let cluster = Cluster::with(1, 3);
+    cluster.share(&[("f", 10)]);
+    let (admin, root) = (cluster.admin(), cluster.grant(100));
+    let middle = cluster.agent(1).ok(&format!("delegate {root} --to agent-2 --reads 50"));
+    let leaf = cluster.agent(2).ok(&format!("delegate {middle} --to agent-3 --reads 30"));
+    for _ in 0..20 {
+        cluster.agent(3).bytes(&format!("cat {leaf} f"));
+    }
+    admin.ok(&format!("revoke {root} --wait --timeout 100"));
+
+    for about in [&root, "--device agent-1"] {
+        let told = admin.ok(&format!("audit {about}"));
+        assert!(told.ends_with("in all, under 3 capabilities: 20 served so far"), "{told}");
+    }
+    for about in [&leaf, "--device agent-3"] {
+        let trail = cluster.agent(3).json(&format!("audit {about}"));
+        let end = trail.as_array().unwrap().last().unwrap();
+        assert_eq!([&end["action"], &end["id"], &end["revoked_with"]], ["revoked", &leaf, &root]);
+    }
 }

@@ -32,15 +32,15 @@ impl Client {
         Ok(Invitation { roster: self.group().roster(), secret })
     }
 
-    /// Removes a device and revokes all that it holds. With `destroyed`, the units that it held as
+    /// Removes a device and revokes all that it holds or granted. With `destroyed`, the units that it held as
     /// a peer are forfeited. The shares that only it owns pass to the caller, with their
     /// capabilities revoked and their mirrors dismissed.
     pub async fn remove_device(&self, name: Name, destroyed: bool) -> Result<Receipt, Refusal> {
         Ok(self.remove_and_transfer(name, destroyed, None).await?.0)
     }
 
-    /// Like [`Self::remove_device`], but with an `heir` the shares pass to that device as they
-    /// are. Also returns the shares that were passed on.
+    /// Like [`Self::remove_device`], but with an `heir` the shares and grants pass to that
+    /// device as they are. Also returns the shares that were passed on.
     pub async fn remove_and_transfer(
         &self,
         name: Name,
@@ -83,8 +83,19 @@ impl Client {
     }
 
     /// Issues a capability for the share's newest version to each holder, in their order.
+    /// Refused unless peers hold all its paths in that version.
     pub async fn grant(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
         self.issuing(Command::Grant { share, issue, for_mirror: false }).await
+    }
+
+    /// Like [`Self::grant`], for one of the share's [`Self::versions`].
+    pub async fn grant_version(
+        &self,
+        share: Name,
+        root: Hash,
+        issue: Issue,
+    ) -> Result<Vec<CapId>, Refusal> {
+        self.issuing(Command::GrantVersion { share, root, issue }).await
     }
 
     /// Like [`Self::grant`], for appointed peers, which may also fetch the version's manifest.

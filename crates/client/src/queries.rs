@@ -3,7 +3,8 @@
 use countdown_model::command::Receipt;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
-    Answer, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView,
+    Answer, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView, UnheldShare,
+    VersionView,
 };
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
@@ -72,6 +73,17 @@ impl Client {
         ask!(self.group(), Query::Share(name), Share)
     }
 
+    /// A share's newest version, and the earlier ones that a peer holds, newest first. For owners.
+    pub async fn versions(&self, share: Name) -> Result<Vec<VersionView>, Refusal> {
+        ask!(self.group(), Query::Versions(share), Versions)
+    }
+
+    /// The shares that `device` published or mirrored, and whose newest version no peer holds
+    /// whole. For administrators.
+    pub async fn unheld_shares(&self, device: Name) -> Result<Vec<UnheldShare>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::Unheld { device: device.clone(), cursor }, Unheld)
+    }
+
     /// The shares that this device owns or is appointed to.
     pub async fn shares(&self) -> Result<Vec<ShareView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Shares { cursor }, Shares)
@@ -104,12 +116,17 @@ impl Client {
     }
 
     /// The audit trail, oldest first, narrowed to a capability or a device if one is given.
+    /// Either takes in all that was derived from it, or from what it held or granted.
     pub async fn audit(
         &self,
         cap: Option<CapId>,
         device: Option<Name>,
     ) -> Result<Vec<AuditRecord>, Refusal> {
-        ask_all!(self.group(), |cursor| Query::Audit { cap, device: device.clone(), cursor }, Audit)
+        let query = |cursor| Query::Audit { cap, device: device.clone(), cursor };
+        let records: Result<_, Refusal> = ask_all!(self.group(), |cursor| query(cursor), Audit);
+        let mut records = records?;
+        records.sort_by_key(|record| record.number);
+        Ok(records)
     }
 }
 

@@ -4,7 +4,7 @@
 //! tells of the issue or revocation of a capability that served reads or still may. No flood of
 //! other rows can reach those.
 
-use countdown_model::query::{AuditAction, AuditRecord, Page};
+use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Name, Position, ShareId};
 use serde::{Deserialize, Serialize};
 
@@ -13,18 +13,15 @@ use crate::caps::Cap;
 use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::fair::FairQueue;
-use crate::query::page;
 use crate::scopes::ScopeRef;
-use crate::table::{Found, Slot, Table};
+use crate::table::{Slot, Table};
 
 /// Beyond this many, the oldest row of the device that has made the most is pushed out.
 const RECENT_ROWS: u64 = 2_000_000;
 /// The same for the older rows of capabilities that served reads.
 const USED_ROWS: u64 = 1_000_000;
-/// Most rows that one question looks at, so that a narrow filter does not hold up the group.
-const ROWS_SEARCHED: usize = 100_000;
 
-/// An [`AuditRecord`] with references in place of names and scopes.
+/// An [`AuditRecord`](countdown_model::query::AuditRecord) with references in place of names and scopes.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     pub position: Position,
@@ -103,7 +100,7 @@ impl Trail {
         self.by_number.range(first..).map(|(number, slot)| (*number, &self.rows[*slot]))
     }
 
-    fn row(&self, number: u64) -> Option<&Row> {
+    pub fn row(&self, number: u64) -> Option<&Row> {
         self.by_number.get(&number).map(|slot| &self.rows[*slot])
     }
 }
@@ -111,6 +108,7 @@ impl Trail {
 impl Ledger {
     pub(crate) fn record(&mut self, row: Row) {
         row.scope.into_iter().for_each(|scope| self.scopes.hold(scope));
+        self.added.fates.recorded(self.audit.next_row, &row);
         let trail = &mut self.audit;
         let (author, slot) = (row.by, trail.rows.insert(row));
         trail.by_number.insert(trail.next_row, slot);
@@ -122,8 +120,12 @@ impl Ledger {
     }
 
     /// Keeps the last figures of a capability whose record is going away, and judges its old rows.
-    pub(crate) fn close_rows(&mut self, cap: &Cap) {
+    pub(crate) fn close_rows(&mut self, id: CapId, cap: &Cap) {
         let (issue, used) = (cap.audit_row, cap.may_have_served());
+        match self.audit.row(issue) {
+            Some(_) => _ = self.added.fates.entry(id, issue),
+            None => self.added.fates.forget(id),
+        }
         if used && let Some(&slot) = self.audit.by_number.get(&issue) {
             let row = &mut self.audit.rows[slot];
             (row.served, row.used) = (cap.own_served(), true);
@@ -161,7 +163,9 @@ impl Ledger {
 
     fn drop_row(&mut self, number: u64) {
         let slot = self.audit.by_number.remove(&number).expect("a queue names only kept rows");
-        self.audit.rows.remove(slot).scope.into_iter().for_each(|scope| self.scopes.release(scope));
+        let row = self.audit.rows.remove(slot);
+        self.added.fates.dropped(number, &row);
+        row.scope.into_iter().for_each(|scope| self.scopes.release(scope));
     }
 
     pub(crate) fn row_about(
@@ -180,59 +184,6 @@ impl Ledger {
             parent: cap.parent.map(|parent| self.caps.id(parent)),
             units,
             ..Row::new(call, action)
-        }
-    }
-
-    /// Rows about `cap` or its children, and by or about `device`. A page may be empty and still
-    /// have a next.
-    pub(crate) fn audit_page(
-        &self,
-        by: DeviceRef,
-        cap: Option<CapId>,
-        device: Option<&Name>,
-        cursor: u64,
-    ) -> Page<AuditRecord> {
-        let joined = device.and_then(|name| self.devices.named(name).ok());
-        let matches = |row: &Row| {
-            let named = joined.is_some() && (joined == Some(row.by) || joined == row.device);
-            (cap.is_none() || cap == row.cap.map(|(id, _)| id) || cap == row.parent)
-                && (device.is_none() || named || device == row.invitee.as_ref())
-        };
-        let mut rows = self.audit.rows_from(cursor);
-        let searched = rows.by_ref().take(ROWS_SEARCHED);
-        let found = searched.filter(|(_, row)| matches(row) && self.concerns(by, row));
-        let mut page = page(found.map(|(number, row)| (number, self.audit_record(row))));
-        page.next = page.next.or_else(|| rows.next().map(|(number, _)| number));
-        page
-    }
-
-    fn concerns(&self, by: DeviceRef, row: &Row) -> bool {
-        let may_revoke = |id| matches!(self.caps.find(id), Found::At(s) if self.may_revoke(by, s));
-        self.devices[by].admin
-            || row.by == by
-            || row.device == Some(by)
-            || row.share.is_some_and(|share| self.shares[share].is_owner(by))
-            || row.parent.is_some_and(may_revoke)
-    }
-
-    fn audit_record(&self, row: &Row) -> AuditRecord {
-        let served = row.cap.map_or(0, |(id, issue_row)| match self.caps.find(id) {
-            Found::At(slot) => self.caps[slot].own_served(),
-            _ => self.audit.row(issue_row).map_or(0, |issue| issue.served),
-        });
-        let name = |device: DeviceRef| self.devices[device].name.clone();
-        AuditRecord {
-            position: row.position,
-            at_unix_ms: row.at_unix_ms,
-            by: name(row.by),
-            action: row.action,
-            device: row.device.map(name).or_else(|| row.invitee.clone()),
-            share: row.share.map(|share| self.shares[share].name.clone()),
-            cap: row.cap.map(|(id, _)| id),
-            parent: row.parent,
-            scope: row.scope.map(|scope| self.scopes[scope].clone()),
-            units: row.units,
-            served,
         }
     }
 }

@@ -109,6 +109,9 @@ impl Ledger {
             Command::Grant { share, issue, for_mirror } => {
                 self.grant(call, share, issue, *for_mirror)
             }
+            Command::GrantVersion { share, root, issue } => {
+                self.grant_held(call, share, *root, issue)
+            }
             Command::GrantCopy { share, root, reads } => {
                 self.grant_copy(call, share, *root, *reads)
             }

@@ -6,7 +6,7 @@
 use countdown_model::command::{Done, Issue, Version};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::MISSED_VERSIONS;
-use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
+use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, escape};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::held::Edition;
 use crate::query::page;
+use crate::shares::{DATE_STEP_MS, Share};
 
 /// The reason in a report is cut to this length.
 const MAX_REASON_CHARS: usize = 400;
@@ -104,15 +106,17 @@ impl Ledger {
         root: Hash,
         reads: u64,
     ) -> Result<Done, Refusal> {
-        let Appointment { peer, scope, newest, missed, .. } =
+        let Appointment { share_id, peer, scope, newest, missed, .. } =
             self.own_appointment(call.by, share)?;
-        if !missed.iter().chain([&newest]).any(|version| version.root == root) {
+        let Some(&version) = missed.iter().chain([&newest]).find(|it| it.root == root) else {
             return Err(Refusal::Denied(format!(
                 "a mirror of `{share}` may copy only the newest version, and those that it missed"
             )));
-        }
+        };
+        // A mirror makes no use of the number or the date.
+        let edition = Edition { version, ..self.newest_edition(share_id) };
         let issue = Issue { to: vec![peer], reads, scope: Some(scope), leaves: Some(1) };
-        self.grant_version(call, share, root, &issue, true)
+        self.grant_version(call, share, edition, &issue, true)
     }
 
     /// A report about an earlier target is ignored, so only one made after this can end the request.
@@ -153,6 +157,7 @@ impl Ledger {
         if revision > target.revision || version_number > target.version_number {
             return Err(Refusal::BadInput("the report is ahead of its share".into()));
         }
+        let may_go_back = self.replays_format3();
         let progress = self.copies.progress.entry((share_id, call.by)).or_default();
         let latest = progress.report.as_ref().map_or(0, |report| report.target.revision);
         if revision < latest.max(progress.appointed) {
@@ -160,7 +165,11 @@ impl Ledger {
         }
         let mut report = report.clone();
         match &mut report.state {
-            CopyState::Complete => progress.next_version = version_number.saturating_add(1),
+            CopyState::Complete => {
+                // The mirror may read from this version on, so its own word never lowers it.
+                let floor = if may_go_back { 0 } else { progress.next_version };
+                progress.next_version = version_number.saturating_add(1).max(floor);
+            }
             CopyState::Failed(reason) => {
                 *reason = escape(reason).chars().take(MAX_REASON_CHARS).collect();
             }
@@ -169,8 +178,59 @@ impl Ledger {
         if report.state == CopyState::Complete {
             self.added.to_verify.remove(&(share_id, call.by));
         }
-        progress.report = Some(report);
+        progress.report = Some(report.clone());
+        self.note_held(share_id, call.by, &report);
         Ok(Done::Ok)
+    }
+
+    /// Format 3 kept only each mirror's last report. It also completed the version before its next,
+    /// unless it was appointed after that one, and then it has had no capability to copy it.
+    pub(crate) fn index_held_versions(&mut self) {
+        for ((share, peer), progress) in self.copies.progress.clone() {
+            let last = progress.next_version.checked_sub(1).and_then(|it| self.edition(share, it));
+            if let (Some(last), Some(scope)) = (last, self.shares.appointment(share, peer))
+                && self
+                    .held_for_mirroring(share, peer)
+                    .map(|slot| &self.caps[slot])
+                    .any(|cap| cap.root == last.version.root && self.scopes[cap.scope] == *scope)
+            {
+                self.added.held.add(share, peer, scope, last);
+            }
+            progress.report.iter().for_each(|report| self.note_held(share, peer, report));
+        }
+    }
+
+    fn note_held(&mut self, share: ShareId, peer: DeviceRef, report: &CopyReport) {
+        let edition = self.edition(share, report.target.version_number);
+        let (Some(edition), Some(scope)) = (edition, self.shares.appointment(share, peer)) else {
+            return;
+        };
+        match (&report.state, report.missing) {
+            (CopyState::Complete, _) => self.added.held.add(share, peer, scope, edition),
+            (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
+                self.added.held.remove(share, peer, edition.version.root);
+            }
+            // It is looking, and has found nothing missing.
+            _ => {}
+        }
+    }
+
+    pub(crate) fn newest_edition(&self, share: ShareId) -> Edition {
+        let Share { newest: version, published_unix_ms, .. } = self.shares[share];
+        let before = self.copies.histories.get(&share).map_or(0, |it| it.newest.version_number);
+        Edition { number: before + 1, version, published_unix_ms }
+    }
+
+    /// The version that a [`Target`] numbers so, if it is a recent one. A replaced version gets the
+    /// latest date that it can have had.
+    fn edition(&self, share: ShareId, version_number: u64) -> Option<Edition> {
+        let (newest, number) = (self.newest_edition(share), version_number.checked_add(1)?);
+        let behind = newest.number.checked_sub(number)?;
+        let Some(skipped) = behind.checked_sub(1) else { return Some(newest) };
+        let version =
+            *self.copies.histories.get(&share)?.replaced.iter().nth_back(skipped as usize)?;
+        let published_unix_ms = newest.published_unix_ms.saturating_sub(behind * DATE_STEP_MS);
+        Some(Edition { number, version, published_unix_ms })
     }
 
     /// The mirrors of a share, from `first` on. Only owners and administrators see other devices'.

@@ -33,7 +33,7 @@ pub struct Device {
     pub address: Option<String>,
     /// Its runs that have not ended.
     pub runs: Vec<Slot>,
-    /// The grants of its shares that still had units out when its removal revoked them.
+    /// The grants, its own or of its shares, that still had units out when its removal revoked them.
     pub closed_grants: Vec<CapId>,
 }
 

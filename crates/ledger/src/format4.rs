@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::devices::DeviceRef;
+use crate::fates::Fates;
+use crate::held::HeldVersions;
+use crate::issuers::Issuers;
 
 /// A snapshot of format 3 is read with the default.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -17,6 +20,9 @@ pub struct Added {
     /// The copies that must be hashed before they are next reported complete.
     pub(crate) to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
     pub claims: crate::credit::Claims,
+    pub held: HeldVersions,
+    pub issuers: Issuers,
+    pub fates: Fates,
 }
 
 impl Ledger {
@@ -32,5 +38,8 @@ impl Ledger {
         self.added.in_force = true;
         // These hold each build's own words, and no program that could ask for them can connect.
         self.requests = Default::default();
+        self.index_held_versions();
+        self.index_issuers();
+        self.index_fates();
     }
 }

@@ -3,12 +3,13 @@
 use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
-use countdown_model::{CapId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
 
 use crate::Ledger;
 use crate::caps::Cap;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::held::Edition;
 use crate::table::Slot;
 
 impl Ledger {
@@ -23,15 +24,14 @@ impl Ledger {
         if !for_mirror && self.shares[share].is_owner(call.by) {
             self.require_confirmed(share)?;
         }
-        let root = self.shares[share].newest.root;
-        self.grant_version(call, name, root, issue, for_mirror)
+        self.grant_version(call, name, self.newest_edition(share), issue, for_mirror)
     }
 
     pub(crate) fn grant_version(
         &mut self,
         call: &Call,
         name: &Name,
-        root: Hash,
+        edition: Edition,
         issue: &Issue,
         for_mirror: bool,
     ) -> Result<Done, Refusal> {
@@ -52,10 +52,13 @@ impl Ledger {
                 return Err(Refusal::Denied(fault));
             }
         }
+        if !for_mirror && !self.replays_format3() {
+            self.require_held(share, edition, scope)?;
+        }
         let model = Cap {
             share,
-            root,
-            published_unix_ms: self.shares[share].published_unix_ms,
+            root: edition.version.root,
+            published_unix_ms: edition.published_unix_ms,
             scope: self.scopes.intern(call.by, scope),
             for_mirror,
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
@@ -188,7 +191,12 @@ impl Ledger {
             leaves,
             ..Cap::default()
         };
-        self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0]
+        let issuer = self.added.issuers.of(slot);
+        let id = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
+        if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
+            self.added.issuers.set(new, issuer);
+        }
+        id
     }
 
     /// Makes a copy of `model` for each holder. Everything has been checked.
@@ -209,6 +217,7 @@ impl Ledger {
             self.caps.add_units(slot, reads);
             if model.parent.is_none() {
                 self.shares.grants.insert((model.share, slot));
+                self.added.issuers.set(slot, call.by);
             }
             self.scopes.hold(model.scope);
             self.scopes.add_user(call.by, model.scope);

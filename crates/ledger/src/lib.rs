@@ -18,9 +18,12 @@ mod counts;
 mod credit;
 mod devices;
 mod fair;
+mod fates;
 mod format4;
+mod held;
 mod ids;
 mod issue;
+mod issuers;
 mod lines;
 mod lookalikes;
 mod owners;
@@ -42,6 +45,7 @@ mod stand_ins;
 mod steps;
 mod sweep;
 mod table;
+mod trail_query;
 mod unlogged;
 
 use countdown_model::{DeviceId, GroupId, Name};
@@ -139,8 +143,8 @@ impl Ledger {
         ledger.shares = self.shares.restored();
         ledger.scopes = self.scopes.clone();
         ledger.audit = self.audit.clone();
-        for (_, cap) in self.caps.records() {
-            ledger.close_rows(cap);
+        for (slot, cap) in self.caps.records() {
+            ledger.close_rows(self.caps.id(slot), cap);
             if !cap.is_revoked() {
                 ledger.scopes.remove_user(cap.scope, cap.may_have_served());
             }
@@ -149,6 +153,7 @@ impl Ledger {
         ledger.scopes.trim();
         ledger.leave_format3();
         ledger.added.unlogged = self.added.unlogged.clone();
+        ledger.added.fates.copy_forfeits(&self.added.fates);
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;

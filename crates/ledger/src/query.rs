@@ -52,6 +52,11 @@ impl Ledger {
                 Answer::Names(self.route_table(key, *cap)?.stopped_peers(path))
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
+            Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
+            Query::Unheld { device, cursor } => {
+                self.require_admin(by, "ask what a device alone held")?;
+                Answer::Unheld(self.unheld_page(self.devices.named(device)?, from(cursor)))
+            }
             Query::VisibleShares { cursor } if self.devices[by].admin => {
                 let shares = from(cursor)..self.shares.count();
                 Answer::Shares(page(shares.map(|share| (share.into(), self.share_view(by, share)))))

@@ -1,4 +1,4 @@
-//! Removing a device, which ends all access that it had or alone answered for.
+//! Removing a device, which ends all access that it had, granted or alone answered for.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::issuers::Grants;
 use crate::selection::Selection;
 use crate::table::Slot;
 
@@ -50,20 +51,24 @@ impl Ledger {
             self.record(Row { device: Some(device), units, ..row });
         }
         let passed = self.pass_on_shares(call, device, heir.or(Some(admin)));
-        let receipt = self.end_access(call, device, if heir.is_none() { &passed } else { &[] });
+        let grants = self.pass_on_grants(device, heir);
+        let closed = if heir.is_none() { &passed[..] } else { &[] };
+        let receipt = self.end_access(call, device, closed, grants);
         let shares = passed.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone());
         Ok(Done::Removed { receipt, shares: shares.collect() })
     }
 
-    /// Closes `shares`, and revokes their grants and all that the removed `device` holds.
+    /// Closes `shares`, and revokes their grants, `granted` and all that the removed `device` holds.
     pub(crate) fn end_access(
         &mut self,
         call: &mut Call,
         device: DeviceRef,
         shares: &[ShareId],
+        granted: Vec<Grants>,
     ) -> Receipt {
         shares.iter().for_each(|share| self.close_share(call, *share));
-        let mut selection = Selection { shares: shares.to_vec(), ..self.selection(Vec::new()) };
+        let mut selection =
+            Selection { shares: shares.to_vec(), granted, ..self.selection(Vec::new()) };
         selection.shares.sort_unstable();
         let busy = self.busy_leaves_of(&selection).into_iter();
         let grants = busy.map(|leaf| self.caps.lineage(leaf).last().unwrap_or(leaf));

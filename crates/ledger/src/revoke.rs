@@ -156,7 +156,12 @@ impl Ledger {
             let first = from(Source::Share(share)).unwrap_or_default();
             self.shares.grants_of(share, first).map(move |slot| (Source::Share(share), slot))
         });
-        listed.chain(held.map(|slot| (Source::Holder, slot))).chain(granted)
+        let issued = selection.granted.iter().enumerate().flat_map(move |(at, grants)| {
+            let rest =
+                from(Source::Granted(at)).into_iter().flat_map(|first| grants.range(first..));
+            rest.map(move |slot| (Source::Granted(at), *slot))
+        });
+        listed.chain(held.map(|slot| (Source::Holder, slot))).chain(granted).chain(issued)
     }
 
     pub(crate) fn busy_leaves_of(&self, selection: &Selection) -> Vec<Slot> {
@@ -177,9 +182,10 @@ impl Ledger {
                 self.caps.revoked.push_back(slot);
                 continue;
             }
-            let cap = self.caps.remove(slot);
+            let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
-            self.close_rows(&cap);
+            self.added.issuers.forget(slot);
+            self.close_rows(id, &cap);
             self.scopes.release(cap.scope);
         }
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::caps::Caps;
 use crate::devices::DeviceRef;
+use crate::issuers::Grants;
 use crate::table::Slot;
 
 /// Capabilities to revoke, each with all that is derived from it. Which ones those are is settled
@@ -20,6 +21,8 @@ pub struct Selection {
     pub limit: Option<Authority>,
     /// All grants of these shares. Sorted.
     pub shares: Vec<ShareId>,
+    /// All that some devices had granted.
+    pub granted: Vec<Grants>,
 }
 
 /// What a device that is no administrator may revoke of another's.
@@ -38,6 +41,8 @@ pub enum Source {
     Listed,
     Holder,
     Share(ShareId),
+    /// A place in [`Selection::granted`].
+    Granted(usize),
 }
 
 impl Selection {
@@ -66,9 +71,12 @@ impl Selection {
             Some(Source::Listed)
         } else if self.holder == Some(cap.holder) && self.limit.as_ref().is_none_or(allows) {
             Some(Source::Holder)
+        } else if cap.parent.is_some() {
+            None
+        } else if self.shares.binary_search(&cap.share).is_ok() {
+            Some(Source::Share(cap.share))
         } else {
-            let is_grant = cap.parent.is_none() && self.shares.binary_search(&cap.share).is_ok();
-            is_grant.then_some(Source::Share(cap.share))
+            self.granted.iter().position(|grants| grants.contains(&slot)).map(Source::Granted)
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::scopes::weight;
 use crate::table::{Paged, Slot};
 
 /// Some file systems keep times only to this, and a copy there must still tell versions apart.
-const DATE_STEP_MS: u64 = 2_000;
+pub const DATE_STEP_MS: u64 = 2_000;
 /// 2011-01-01. Copies that were made from mounts of format 2 have dates up to 2010.
 const EARLIEST_DATE_MS: u64 = 1_293_840_000_000;
 
@@ -186,7 +186,10 @@ impl Ledger {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
             self.on_reappointed(call.by, share, call.effects);
-            if !self.shares[share].is_owner(last) {
+            if self.shares[share].is_owner(last) {
+                let edition = self.newest_edition(share);
+                self.added.held.add(share, last, &Scope::everything(), edition);
+            } else {
                 self.dismiss_peer(call, share, last);
             }
         }
@@ -209,6 +212,7 @@ impl Ledger {
         self.require_room_for_appointment(share, peer, scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
         self.on_reappointed(peer, share, call.effects);
+        self.added.held.appointed(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = Row::new(call, AuditAction::Appointed);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
@@ -265,6 +269,10 @@ impl Ledger {
 
     pub(crate) fn end_appointment(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
         self.set_appointment(share, peer, None);
+        // A share that closes with its lost publisher can be opened again from its mirrors' copies.
+        if !self.devices[self.shares[share].publisher].removed {
+            self.added.held.forget(share, peer);
+        }
         let row = Row::new(call, AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });
         self.on_reappointed(peer, share, call.effects);

@@ -140,9 +140,9 @@ impl Ledger {
     /// Whether the command may have been refused for want of what a revocation that its sender knows
     /// of has yet to free.
     pub(crate) fn may_lift(&self, id: RequestId, command: &Command, refusal: &Refusal) -> bool {
-        use Command::{Delegate, Grant, Renew, RenewAlone, TopUp};
+        use Command::{Delegate, Grant, GrantVersion, Renew, RenewAlone, TopUp};
         let lacks = match command {
-            Grant { .. } | Delegate { .. } | TopUp { .. } | Renew { .. } => {
+            Grant { .. } | GrantVersion { .. } | Delegate { .. } | TopUp { .. } | Renew { .. } => {
                 matches!(refusal, Refusal::Denied(_) | Refusal::TooFewLeft { .. })
             }
             RenewAlone { .. } => true,

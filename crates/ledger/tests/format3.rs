@@ -2,8 +2,12 @@
 //! command both accepted and refused. Never record them again: a rule that changes needs a branch
 //! for format 3, as `snapshot.rs` describes.
 
-use countdown_ledger::{Ledger, Steps};
+use std::collections::BTreeMap;
+
+use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::Position;
+use countdown_model::command::{Command, RequestId};
+use countdown_model::query::{Answer, AuditAction, CapState, Query};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -55,4 +59,43 @@ fn replay_from_any_snapshot_reaches_each_later_one() {
         }
         assert!(replicas.len() > 2);
     }
+}
+
+#[test]
+fn an_upgraded_ledger_knows_who_granted_what_and_who_forfeited_what() {
+    let (mut grants, mut forfeits) = (0, 0);
+    for recorded in histories().iter().flatten() {
+        let Recorded::Snapshot(bytes) = recorded else { continue };
+        let upgraded = upgraded(Ledger::read_from(&bytes[..]).unwrap());
+        let ledger = Ledger::read_from(&upgraded[..]).unwrap();
+        let members = ledger.member_rights();
+        let admin = members.iter().find(|member| member.admin).unwrap().key;
+        let (mut trail, mut next) = (Vec::new(), Some(0));
+        while let Some(cursor) = next {
+            let query = Query::Audit { cap: None, device: None, cursor };
+            let Ok(Answer::Audit(page)) = ledger.query(admin, &query) else { panic!("no trail") };
+            trail.extend(page.rows);
+            next = page.next;
+        }
+        let lost: BTreeMap<_, _> = trail.iter().map(|row| (row.cap, row.forfeited)).collect();
+        assert_eq!(lost.values().sum::<u64>(), ledger.totals().forfeited);
+        forfeits += ledger.totals().forfeited;
+
+        for leaver in members.iter().filter(|member| member.key != admin) {
+            let mut ledger = ledger.clone();
+            let name = leaver.name.clone();
+            let command = Command::RemoveDevice { name, destroyed: false, heir: None };
+            let id = RequestId { floor: Position::MAX, nonce: 1 };
+            let request =
+                Request { position: Position::MAX, at_unix_ms: 0, by: admin, id, command };
+            ledger.command(&request).unwrap();
+            for row in trail.iter().filter(|row| row.action == AuditAction::Granted) {
+                let view = ledger.query(admin, &Query::Capability(row.cap.unwrap()));
+                let Ok(Answer::Capability(view)) = view else { panic!("{view:?}") };
+                assert!(row.by != leaver.name || view.state == CapState::Revoked);
+                grants += u64::from(row.by == leaver.name);
+            }
+        }
+    }
+    assert!(grants > 0 && forfeits > 0);
 }

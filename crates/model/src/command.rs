@@ -23,6 +23,7 @@ pub enum Command {
     Join { secret: [u8; 32] },
     /// `Removed`. With `destroyed`, what the device held as a peer is forfeited. The shares that
     /// only it owns pass to `heir` as they are, or else to the caller with no grant or mirror left.
+    /// What it granted of any share passes to `heir` too, or else is revoked.
     RemoveDevice { name: Name, destroyed: bool, heir: Option<Name> },
     /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
     /// The caller becomes its publisher.
@@ -35,7 +36,8 @@ pub enum Command {
     /// `Ok`. Ends an appointment, and revokes the capabilities issued for it.
     Dismiss { share: Name, peer: Name },
     /// `Issued`. Root capabilities for the share's newest version. Only an owner may, except that
-    /// a mirror may grant itself one leaf `for_mirror`, within its appointment.
+    /// a mirror may grant itself one leaf `for_mirror`, within its appointment. Any other grant is
+    /// refused unless peers hold all its paths in that version.
     Grant { share: Name, issue: Issue, for_mirror: bool },
     /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says.
     Delegate { parent: CapId, issue: Issue, pooled: bool },
@@ -63,6 +65,8 @@ pub enum Command {
     /// `Ok`. Gives a mirror a new target, which it completes only by hashing its whole copy. For the
     /// share's owners, administrators and the mirror itself.
     VerifyCopy { share: Name, peer: Name },
+    /// `Issued`. Like `Grant`, for the version `root`.
+    GrantVersion { share: Name, root: Hash, issue: Issue },
 }
 
 /// One version of a share.

@@ -32,6 +32,11 @@ pub enum Query {
     StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
     Share(Name),
+    /// `Versions`: the newest, and the earlier ones that a peer holds, newest first. For owners.
+    Versions(Name),
+    /// `Unheld`: the shares that `device` published or mirrored, and whose newest version no peer
+    /// holds whole. For administrators.
+    Unheld { device: Name, cursor: u64 },
     /// `Shares`: those that the caller owns or is appointed to.
     Shares { cursor: u64 },
     /// `Shares`: all for an administrator, and otherwise as the last.
@@ -46,7 +51,8 @@ pub enum Query {
     Devices { only_peers: bool, cursor: u64 },
     /// `Keys`: the removed devices, in the order of removal. The cursor is how many to skip.
     RemovedKeys { cursor: u64 },
-    /// `Audit`: oldest first, and only what concerns the caller unless it is an administrator.
+    /// `Audit`: only what concerns the caller unless it is an administrator. Oldest first, except
+    /// that a record with `revoked_with` follows its capability's issue.
     Audit { cap: Option<CapId>, device: Option<Name>, cursor: u64 },
 }
 
@@ -61,6 +67,8 @@ pub enum Answer {
     Routes(Routes),
     Names(Vec<Name>),
     Share(ShareView),
+    Versions(Vec<VersionView>),
+    Unheld(Page<UnheldShare>),
     Shares(Page<ShareView>),
     Appointments(Page<Appointment>),
     Device(DeviceView),
@@ -180,6 +188,24 @@ pub enum Confirmer {
     AnyOwner,
 }
 
+/// One version of a share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionView {
+    /// Counts the share's versions from 1.
+    pub number: u64,
+    pub version: Version,
+}
+
+/// A share whose newest version no peer holds whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnheldShare {
+    pub share: Name,
+    /// The number of that version.
+    pub newest: u64,
+    /// The number of the latest version that a peer does hold whole.
+    pub latest_whole: Option<u64>,
+}
+
 /// A device as it stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceView {
@@ -200,6 +226,8 @@ pub struct DeviceView {
 /// One change of permissions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditRecord {
+    /// Its place in the trail.
+    pub number: u64,
     pub position: Position,
     /// By the clock of the grantor that took the request. For people only.
     pub at_unix_ms: u64,
@@ -211,11 +239,17 @@ pub struct AuditRecord {
     pub share: Option<Name>,
     pub cap: Option<CapId>,
     pub parent: Option<CapId>,
+    /// The ancestor whose revocation ended `cap`, if that one's own record is not shown.
+    pub revoked_with: Option<CapId>,
     pub scope: Option<Scope>,
     /// Reads granted or added; for a revocation, the units outstanding.
     pub units: u64,
     /// Operations reported served under `cap` itself so far.
     pub served: u64,
+    /// Units of `cap` itself that were lost with a peer. Each may have been served.
+    pub forfeited: u64,
+    /// Units of `cap` itself that are not yet reported served or returned.
+    pub outstanding: u64,
 }
 
 /// The kinds of [`AuditRecord`].

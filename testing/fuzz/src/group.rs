@@ -216,6 +216,8 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::ReachOver(name(HOLDER)),
         Query::Routes { cap, path: SharePath::root() },
         Query::Share(name(9)),
+        Query::Versions(name(9)),
+        Query::Unheld { device: name(PEER), cursor: 0 },
         Query::Shares { cursor: 0 },
         Query::VisibleShares { cursor: 0 },
         Query::Myself,

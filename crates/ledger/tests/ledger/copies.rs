@@ -1,12 +1,12 @@
 //! What the ledger says that a mirror should hold, and what it makes of the mirror's reports.
 
-use countdown_model::command::{Command, Version};
+use countdown_model::command::{Command, Issue, Version};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
 use countdown_model::query::{Answer, Query};
-use countdown_model::{Hash, Outcome, Scope};
+use countdown_model::{Hash, Outcome, Scope, SharePath};
 
-use crate::world::{World, key, name, scope};
+use crate::world::{World, grant, issue, key, name, remove, scope};
 
 #[test]
 fn a_report_counts_only_for_the_target_that_the_mirror_had_read() {
@@ -84,6 +84,77 @@ fn a_mirror_may_copy_the_versions_that_it_missed_and_no_others() {
     assert_eq!(behind.missed.last(), Some(&version(39)));
     world.ok("p0", report(behind.target, CopyState::Complete));
     assert_eq!((p0(&world).versions_behind, p0(&world).missed), (0, vec![]));
+}
+
+#[test]
+fn no_report_opens_a_version_that_the_mirror_could_not_read_before() {
+    let mut world = World::new();
+    (2..=4).for_each(|root| drop(world.ok("owner", publish(root))));
+    world.ok("owner", appoint(scope(&["a"])));
+    let target = p0(&world).target;
+    for version_number in (0..=target.version_number).chain([0]) {
+        world.ok("p0", report(Target { version_number, ..target }, CopyState::Complete));
+        assert_eq!(p0(&world).missed, []);
+        for root in 1..4 {
+            assert_eq!(world.ask("p0", grant_copy(root)).unwrap_err().outcome(), Outcome::Denied);
+        }
+    }
+}
+
+#[test]
+fn only_what_a_peer_holds_is_granted() {
+    let mut world = World::new();
+    world.ok("owner", appoint(scope(&["a"])));
+    world.ok(
+        "owner",
+        Command::Appoint { share: name("reel"), peer: name("p1"), scope: scope(&["b"]) },
+    );
+    let first = p0(&world).target;
+    world.ok("p0", report(first, CopyState::Complete));
+    let p1 = ask(&world, "p1", Query::Appointments { cursor: 0 })[0].target;
+    world.ok("owner", publish(2));
+    world.ok("p1", report(p1, CopyState::Complete));
+    world.ok("p0", report(p0(&world).target, CopyState::Failed("no peer".into())));
+    let newest = world.grant("ann", 1);
+    let heir = Some(name("cy"));
+    world.ok("admin", Command::RemoveDevice { name: name("owner"), destroyed: true, heir });
+
+    let of = |root, items: &[&str]| {
+        let issue = Issue { scope: Some(scope(items)), ..issue(&["ann"], 1) };
+        Command::GrantVersion { share: name("reel"), root: version(root).root, issue }
+    };
+    let unheld = [
+        grant(issue(&["ann"], 1)),
+        of(2, &["a"]),
+        of(1, &["."]),
+        of(1, &["a", "c"]),
+        of(9, &["a"]),
+    ];
+    for command in unheld {
+        assert_eq!(world.ask("cy", command).unwrap_err().outcome(), Outcome::Unavailable);
+    }
+    assert_eq!(world.ask("ann", of(1, &["a"])).unwrap_err().outcome(), Outcome::Denied);
+    let old = world.issued("cy", of(1, &["a/x", "b"]))[0];
+    assert_eq!(world.show(old).terms.root, version(1).root);
+    let date = |cap| match world.query("ann", Query::Routes { cap, path: SharePath::root() }) {
+        Ok(Answer::Routes(routes)) => routes.published_unix_ms,
+        other => panic!("{other:?}"),
+    };
+    assert!(date(old) < date(newest));
+
+    // A wider appointment adds nothing to what is held, and a narrower one takes away.
+    world.ok("cy", appoint(Scope::everything()));
+    world.ok("cy", of(1, &["a"]));
+    assert!(world.ask("cy", of(1, &["c"])).is_err());
+    world.ok("cy", appoint(scope(&["a/x"])));
+    assert!(world.ask("cy", of(1, &["a"])).is_err());
+
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    world.ok("cy", of(2, &["a/x"]));
+    world.ok("p0", report(p0(&world).target, CopyState::Failed("its disk is gone".into())));
+    assert!(world.ask("cy", of(2, &["a/x"])).is_err());
+    world.ok("admin", remove("p1", false));
+    assert!(world.ask("cy", of(1, &["b"])).is_err());
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod runs;
 mod seals;
 mod state;
 mod sweeps;
+mod trail;
 #[cfg(debug_assertions)]
 mod work;
 mod world;

@@ -67,6 +67,7 @@ fn removing_the_only_owner_revokes_every_grant_and_the_receipt_counts_each_unit_
     assert_eq!(world.ask("admin", invite("owner")).unwrap_err().outcome(), Outcome::Unavailable);
 
     // A repeat spares what the new owner has granted since.
+    world.ok("admin", publish("reel"));
     let new = world.issued("admin", grant(issue(&["ann"], 5)))[0];
     let again = world.receipt("admin", remove("owner", false));
     assert_eq!((again.revoked, again.outstanding, world.show(new).state), (0, 10, CapState::Live));
@@ -77,9 +78,9 @@ fn removing_the_only_owner_revokes_every_grant_and_the_receipt_counts_each_unit_
 }
 
 #[test]
-fn a_share_with_an_heir_or_another_owner_keeps_its_grants_and_mirrors() {
+fn a_share_with_an_heir_keeps_its_grants_and_mirrors() {
     let to = |heir| Command::RemoveDevice { name: name("owner"), destroyed: false, heir };
-    for (co_owners, heir) in [(&[][..], Some("cy")), (&["cy"], None), (&["cy"], Some("bob"))] {
+    for (co_owners, heir) in [(&[][..], Some("cy")), (&["cy"], Some("bob"))] {
         let mut world = World::new();
         let (anns, own) = (world.grant("ann", 9), world.grant("owner", 9));
         world.ok("owner", change(co_owners, &[]));
@@ -89,8 +90,52 @@ fn a_share_with_an_heir_or_another_owner_keeps_its_grants_and_mirrors() {
         assert_eq!(share(&world, "reel").owners, names(&["cy"]));
         assert_eq!(world.refill("p0", report(anns, 0, 0, 1)).0, 1);
         world.ok("cy", Command::TopUp { cap: anns, reads: 1 });
+        world.ok("cy", publish("reel"));
         world.ok("cy", grant(issue(&["bob"], 1)));
     }
+}
+
+#[test]
+fn removing_a_co_owner_ends_what_it_granted_and_nothing_else() {
+    for still_an_owner in [true, false] {
+        let mut world = World::new();
+        world.ok("owner", change(&["cy"], &[]));
+        let renewed = |world: &mut World, by, cap| match world.ok(by, Command::Renew { cap }) {
+            Done::Renewed { cap, .. } => cap,
+            other => panic!("{other:?}"),
+        };
+        let (owners, cys) = (world.grant("ann", 9), world.issued("cy", grant(issue(&["ann"], 9))));
+        let (owners, cys) =
+            (renewed(&mut world, "cy", owners), renewed(&mut world, "owner", cys[0]));
+        let job = world.delegate(cys, "bob", 7, false);
+        world.refill("p0", report(job, 0, 0, 7));
+        if !still_an_owner {
+            world.ok("owner", change(&[], &["cy"]));
+        }
+
+        let receipt = world.receipt("admin", remove("cy", false));
+        assert_eq!(
+            (receipt.revoked, receipt.outstanding, outstanding_for(&world, "cy")),
+            (2, 7, 7)
+        );
+        assert_eq!(world.show(job).state, CapState::Revoked);
+        assert_eq!(world.refill("p1", report(owners, 0, 0, 1)).0, 1);
+        assert_eq!(mirrors(&world, "reel"), names(&PEERS));
+    }
+}
+
+#[test]
+fn an_heir_answers_for_the_grants_that_passed_to_it() {
+    let mut world = World::new();
+    world.ok("owner", change(&["cy"], &[]));
+    let cap = world.issued("cy", grant(issue(&["ann"], 9)))[0];
+    let heir = Some(name("bob"));
+    world.ok("admin", Command::RemoveDevice { name: name("cy"), destroyed: false, heir });
+    assert_eq!(world.receipt("admin", remove("cy", false)).revoked, 0);
+    assert_eq!(world.show(cap).state, CapState::Live);
+    let heir = Some(name("p0"));
+    world.ok("admin", Command::RemoveDevice { name: name("bob"), destroyed: false, heir });
+    assert_eq!(world.receipt("admin", remove("p0", false)).revoked, 1);
 }
 
 #[test]

@@ -105,6 +105,16 @@ fn removing_a_holder_or_an_owner() {
 }
 
 #[test]
+fn removing_a_co_owner() {
+    is_bounded(|big| {
+        let (share, add) = (name("reel"), vec![name("cy")]);
+        big.run("owner", Command::ChangeOwners { share, add, remove: Vec::new() });
+        big.run("admin", remove("owner", true));
+        assert_eq!(big.world.ledger.totals().live_capabilities, 0);
+    });
+}
+
+#[test]
 fn a_change_of_leader_and_the_death_of_a_run() {
     is_bounded(|big| {
         big.count(World::elect);

@@ -1,0 +1,186 @@
+//! Which versions of a share some peer holds whole. Only those can be granted.
+//!
+//! The publisher holds the newest version. A mirror holds each version that it reported complete,
+//! until it reports that it lacks part of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countdown_model::command::{Done, Issue, Version};
+use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
+use countdown_model::query::{Page, UnheldShare, VersionView};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::query::page;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct HeldVersions(
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    imbl::OrdMap<(ShareId, DeviceRef), MirrorCopy>,
+);
+
+/// What one mirror holds of one share.
+#[derive(Clone, Serialize, Deserialize)]
+struct MirrorCopy {
+    /// The paths that it holds in each of `versions`. Never wider than its appointment.
+    scope: Scope,
+    /// The latest few, oldest first.
+    versions: Vec<Edition>,
+}
+
+/// A version, with its place in its share's history.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Edition {
+    /// Counts from 1.
+    pub number: u64,
+    pub version: Version,
+    pub published_unix_ms: u64,
+}
+
+impl HeldVersions {
+    /// `peer` has all of `scope` in this version.
+    pub fn add(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, edition: Edition) {
+        let empty = || MirrorCopy { scope: scope.clone(), versions: Vec::new() };
+        let copy = self.0.entry((share, peer)).or_insert_with(empty);
+        if copy.scope != *scope {
+            *copy = empty();
+        }
+        copy.versions.retain(|held| held.number != edition.number);
+        if copy.versions.len() >= MISSED_VERSIONS {
+            copy.versions.remove(0);
+        }
+        copy.versions.push(edition);
+    }
+
+    /// `peer` lacks part of this version.
+    pub fn remove(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
+        if let Some(copy) = self.0.get_mut(&(share, peer)) {
+            copy.versions.retain(|held| held.version.root != root);
+        }
+    }
+
+    pub fn forget(&mut self, share: ShareId, peer: DeviceRef) {
+        self.0.remove(&(share, peer));
+    }
+
+    /// `peer` is now appointed to `scope`, and serves nothing else.
+    pub fn appointed(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope) {
+        let Some(copy) = self.0.get_mut(&(share, peer)) else { return };
+        if copy.scope.first_outside(scope).is_none() {
+            copy.scope = scope.clone();
+        } else if scope.first_outside(&copy.scope).is_some() {
+            self.forget(share, peer);
+        }
+    }
+}
+
+impl Ledger {
+    /// Grants the version `root`, which need not be the newest.
+    pub(crate) fn grant_held(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        root: Hash,
+        issue: &Issue,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "grant it")?;
+        let edition = self.held_editions(share).into_values().rfind(|it| it.version.root == root);
+        let edition = edition.ok_or_else(|| {
+            Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
+        })?;
+        self.grant_version(call, name, edition, issue, false)
+    }
+
+    /// Refuses unless peers hold all of `scope` in this version, and then names one that they do.
+    pub(crate) fn require_held(
+        &self,
+        share: ShareId,
+        edition: Edition,
+        scope: &Scope,
+    ) -> Result<(), Refusal> {
+        if self.is_held(share, edition.version.root, scope) {
+            return Ok(());
+        }
+        let (name, number) = (&self.shares[share].name, edition.number);
+        let way_out = match self.latest_held(share, scope) {
+            Some(other) => {
+                format!("version {other} is held, so `--version {other}` would grant it")
+            }
+            None => format!("share it again, or name paths in `countdown mirror list {name}`"),
+        };
+        Err(Refusal::Unavailable(format!(
+            "no peer holds all of those paths in version {number} of `{name}`; {way_out}"
+        )))
+    }
+
+    /// The newest version, and the earlier ones that a peer holds, newest first.
+    pub(crate) fn versions(&self, by: DeviceRef, name: &Name) -> Result<Vec<VersionView>, Refusal> {
+        let share = self.owned_share(by, name, "list its versions")?;
+        let editions = self.held_editions(share).into_values().rev().take(PAGE_ROWS);
+        Ok(editions
+            .map(|Edition { number, version, .. }| VersionView { number, version })
+            .collect())
+    }
+
+    /// The shares, from `first` on, that `device` published or mirrored and whose newest version no
+    /// peer holds whole.
+    pub(crate) fn unheld_page(&self, device: DeviceRef, first: ShareId) -> Page<UnheldShare> {
+        let everything = Scope::everything();
+        let unheld = (first..self.shares.count()).filter(|&share| {
+            let served = self.shares[share].publisher == device
+                || self.shares.appointment(share, device).is_some();
+            served && !self.is_held(share, self.shares[share].newest.root, &everything)
+        });
+        page(unheld.map(|share| {
+            let (name, newest) = (self.shares[share].name.clone(), self.newest_edition(share));
+            let latest_whole = self.latest_held(share, &everything);
+            (share.into(), UnheldShare { share: name, newest: newest.number, latest_whole })
+        }))
+    }
+
+    /// The newest version and those that a peer holds, by number.
+    fn held_editions(&self, share: ShareId) -> BTreeMap<u64, Edition> {
+        let held = self.copies_of(share).flat_map(|copy| copy.versions.iter().copied());
+        held.chain([self.newest_edition(share)]).map(|it| (it.number, it)).collect()
+    }
+
+    /// The number of the latest version in which peers hold all of `scope`.
+    fn latest_held(&self, share: ShareId, scope: &Scope) -> Option<u64> {
+        let mut editions = self.held_editions(share).into_values().rev().take(MISSED_VERSIONS + 1);
+        editions.find(|it| self.is_held(share, it.version.root, scope)).map(|it| it.number)
+    }
+
+    fn is_held(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
+        if self.shares[share].newest.root == root
+            && self.serves(share, self.shares[share].publisher)
+        {
+            return true;
+        }
+        let has_it =
+            |copy: &&MirrorCopy| copy.versions.iter().any(|held| held.version.root == root);
+        let held: Vec<_> = self.copies_of(share).filter(has_it).collect();
+        let paths: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.paths()).collect();
+        let frames: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.frames()).collect();
+        let covers = |held: &Scope| held.first_outside(scope).is_none();
+        match Scope::new(
+            paths.into_iter().cloned().collect(),
+            frames.into_iter().cloned().collect(),
+        ) {
+            Ok(together) => covers(&together),
+            // Together they have more items than a scope can, or none.
+            Err(_) => held.iter().any(|copy| covers(&copy.scope)),
+        }
+    }
+
+    fn copies_of(&self, share: ShareId) -> impl Iterator<Item = &MirrorCopy> {
+        let all = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
+        all.filter(move |((_, peer), _)| self.serves(share, *peer)).map(|(_, copy)| copy)
+    }
+
+    fn serves(&self, share: ShareId, peer: DeviceRef) -> bool {
+        self.shares.appointment(share, peer).is_some() && !self.devices[peer].removed
+    }
+}

@@ -1,0 +1,164 @@
+//! Searching the audit trail. A capability's trail takes in all that was derived from it.
+
+use std::cell::Cell;
+use std::iter::successors;
+
+use countdown_model::limits::DEPTH;
+use countdown_model::query::{AuditAction, AuditRecord, Page};
+use countdown_model::{CapId, Name};
+
+use crate::Ledger;
+use crate::audit::Row;
+use crate::devices::DeviceRef;
+use crate::query::page;
+
+/// About the most rows and ancestors that one question looks at, so that a narrow filter does not
+/// hold up the group.
+const MOST_LOOKED_AT: usize = 100_000;
+
+/// One question.
+struct Search<'a> {
+    ledger: &'a Ledger,
+    by: DeviceRef,
+    cap: Option<CapId>,
+    device: Option<&'a Name>,
+    /// That device, if it has joined.
+    joined: Option<DeviceRef>,
+    looked_at: Cell<usize>,
+}
+
+/// A capability, whether or not it still has a record.
+#[derive(Clone, Copy)]
+struct Link {
+    id: CapId,
+    holder: Option<DeviceRef>,
+    parent: Option<CapId>,
+    /// The row of its issue.
+    issue: u64,
+}
+
+impl Ledger {
+    /// Rows about `cap` or its descendants, and about `device`, by it, or about what derives from a
+    /// capability that it held or granted. A page may be empty and still have a next.
+    pub(crate) fn audit_page(
+        &self,
+        by: DeviceRef,
+        cap: Option<CapId>,
+        device: Option<&Name>,
+        cursor: u64,
+    ) -> Page<AuditRecord> {
+        let joined = device.and_then(|name| self.devices.named(name).ok());
+        let search = Search { ledger: self, by, cap, device, joined, looked_at: Cell::new(0) };
+        let mut rows = self.audit.rows_from(cursor).peekable();
+        let searched = std::iter::from_fn(|| rows.next_if(|_| search.may_go_on()));
+        let found = searched.filter(|(_, row)| search.shows(row)).map(|(number, row)| {
+            (number, (self.audit_record(number, row), search.revocation_from_above(number, row)))
+        });
+        let Page { rows: found, next } = page(found);
+        Page {
+            rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
+            next: next.or_else(|| rows.next().map(|(number, _)| number)),
+        }
+    }
+
+    fn link(&self, id: CapId) -> Option<Link> {
+        let Ok(slot) = self.caps.slot(id) else {
+            return Link::of(self.audit.row(self.added.fates.of(id)?.issue)?);
+        };
+        let cap = &self.caps[slot];
+        let parent = cap.parent.map(|parent| self.caps.id(parent));
+        Some(Link { id, holder: Some(cap.holder), parent, issue: cap.audit_row })
+    }
+
+    fn audit_record(&self, number: u64, row: &Row) -> AuditRecord {
+        let (served, outstanding) =
+            row.cap.map_or((0, 0), |(id, issue)| match self.caps.slot(id) {
+                Ok(slot) => (self.caps[slot].own_served(), self.caps[slot].window()),
+                Err(_) => (self.audit.row(issue).map_or(0, |issue| issue.served), 0),
+            });
+        let cap = row.cap.map(|(id, _)| id);
+        let name = |device: DeviceRef| self.devices[device].name.clone();
+        AuditRecord {
+            number,
+            position: row.position,
+            at_unix_ms: row.at_unix_ms,
+            by: name(row.by),
+            action: row.action,
+            device: row.device.map(name).or_else(|| row.invitee.clone()),
+            share: row.share.map(|share| self.shares[share].name.clone()),
+            cap,
+            parent: row.parent,
+            revoked_with: None,
+            scope: row.scope.map(|scope| self.scopes[scope].clone()),
+            units: row.units,
+            served,
+            forfeited: cap.and_then(|id| self.added.fates.of(id)).map_or(0, |it| it.forfeited),
+            outstanding,
+        }
+    }
+}
+
+impl Link {
+    fn of(row: &Row) -> Option<Self> {
+        row.cap.map(|(id, issue)| Self { id, holder: row.device, parent: row.parent, issue })
+    }
+}
+
+impl Search<'_> {
+    fn may_go_on(&self) -> bool {
+        self.looked_at.update(|count| count + 1);
+        self.looked_at.get() <= MOST_LOOKED_AT
+    }
+
+    /// The row's capability, and then its ancestors.
+    fn lineage(&self, row: &Row) -> impl Iterator<Item = Link> {
+        let links = successors(Link::of(row), |link| self.ledger.link(link.parent?));
+        links.take(DEPTH).inspect(|link| {
+            self.looked_at.update(|count| count + usize::from(link.parent.is_some()));
+        })
+    }
+
+    fn shows(&self, row: &Row) -> bool {
+        let is_under =
+            |top| self.lineage(row).any(|link| link.id == top || link.parent == Some(top));
+        self.cap.is_none_or(is_under)
+            && (self.device.is_none()
+                || self.device == row.invitee.as_ref()
+                || self.joined.is_some_and(|device| self.involves(device, row)))
+            && self.may_see(row)
+    }
+
+    fn involves(&self, device: DeviceRef, row: &Row) -> bool {
+        let granted = |link: Link| {
+            link.parent.is_none()
+                && self.ledger.audit.row(link.issue).is_some_and(|issue| issue.by == device)
+        };
+        row.by == device
+            || row.device == Some(device)
+            || self.lineage(row).any(|link| link.holder == Some(device) || granted(link))
+    }
+
+    fn may_see(&self, row: &Row) -> bool {
+        let Self { ledger, by, .. } = *self;
+        ledger.devices[by].admin
+            || row.by == by
+            || row.device == Some(by)
+            || row.share.is_some_and(|share| ledger.shares[share].is_owner(by))
+            || self.lineage(row).any(|link| link.holder == Some(by))
+    }
+
+    /// One row records the revocation of a whole subtree. If `row` is the issue of a capability that
+    /// ended by such a row, which the search does not show, this stands in for it. It tells nothing
+    /// of the ancestor but its id.
+    fn revocation_from_above(&self, number: u64, row: &Row) -> Option<AuditRecord> {
+        let ledger = self.ledger;
+        row.cap.filter(|(_, issue)| *issue == number)?;
+        let revocation = |link: Link| Some((link.id, ledger.added.fates.of(link.id)?.revocation?));
+        let (top, number) = self.lineage(row).find_map(revocation)?;
+        let above = ledger.audit.row(number).filter(|above| !self.shows(above))?;
+        let Row { position, at_unix_ms, by, .. } = *above;
+        let action = AuditAction::Revoked;
+        let own = Row { position, at_unix_ms, by, action, units: 0, ..row.clone() };
+        Some(AuditRecord { revoked_with: Some(top), ..ledger.audit_record(number, &own) })
+    }
+}

@@ -1,0 +1,70 @@
+//! What the audit trail says of capabilities that were delegated further.
+
+use std::collections::BTreeMap;
+
+use countdown_model::CapId;
+use countdown_model::command::Command;
+use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
+
+use crate::world::*;
+
+fn trail(world: &World, by: &str, cap: Option<CapId>, device: Option<&str>) -> Vec<AuditRecord> {
+    let (mut records, mut next) = (Vec::new(), Some(0));
+    while let Some(cursor) = next {
+        let query = Query::Audit { cap, device: device.map(name), cursor };
+        let Ok(Answer::Audit(page)) = world.query(by, query) else { panic!("no trail") };
+        records.extend(page.rows);
+        next = page.next;
+    }
+    records
+}
+
+/// Served and forfeited, with each capability counted once.
+fn total(records: &[AuditRecord]) -> (u64, u64) {
+    let caps: BTreeMap<_, _> = records.iter().map(|record| (record.cap, record)).collect();
+    caps.values().fold((0, 0), |sum, it| (sum.0 + it.served, sum.1 + it.forfeited))
+}
+
+#[test]
+fn a_trail_has_its_descendants_reads_and_its_ancestors_revocation_even_once_they_are_collected() {
+    for pooled in [false, true] {
+        let mut world = World::new();
+        world.admit("dee");
+        let root = world.grant("ann", 100);
+        let middle = world.delegate(root, "bob", 50, pooled);
+        let leaf = world.delegate(middle, "cy", 30, pooled);
+        world.refill("p0", report(leaf, 0, 0, 24));
+        world.refill("p0", report(leaf, 20, 0, 4));
+        assert_eq!(trail(&world, "cy", Some(leaf), None)[0].outstanding, 4);
+        world.ok("p0", Command::EndRun { run: world.runs["p0"] });
+        world.revoke(root);
+
+        assert_whole(&world, root, leaf);
+        world.checked = false;
+        for _ in 0..7 {
+            world.issued("owner", grant(issue(&["p3"; 20_000], 1)));
+            world.ok("p3", Command::RevokeHolder { holder: name("p3") });
+            if world.query("owner", Query::Capability(root)).is_err() {
+                break;
+            }
+        }
+        assert!(world.query("owner", Query::Capability(root)).is_err(), "it was not collected");
+        assert_whole(&world, root, leaf);
+    }
+}
+
+fn assert_whole(world: &World, root: CapId, leaf: CapId) {
+    for by in ["admin", "ann"] {
+        assert_eq!(total(&trail(world, by, Some(root), None)), (20, 4));
+        assert_eq!(total(&trail(world, by, None, Some("ann"))), (20, 4));
+    }
+    assert_eq!(trail(world, "dee", Some(root), None), []);
+    for (by, cap, device) in
+        [("admin", Some(leaf), None), ("admin", None, Some("cy")), ("cy", None, None)]
+    {
+        let mut ends = trail(world, by, cap, device);
+        ends.retain(|record| record.action == AuditAction::Revoked);
+        let [end] = &ends[..] else { panic!("{ends:?}") };
+        assert_eq!((end.cap, end.revoked_with, &end.by), (Some(leaf), Some(root), &name("owner")));
+    }
+}
