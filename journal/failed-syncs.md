@@ -33,6 +33,14 @@ of the resume failed on that for ever. A block that cannot be read is now a miss
 | A grantor's log | The last frame was written again | Also settled, so that replay sees only what the disk has |
 | Small files, trees, versions and snapshots | Named only after their own sync | Unchanged |
 
-The price is that a repeated `get` reads its destination from the disk, with a sync for each file.
+The price is that a repeated `get` reads its destination from the disk, with a sync for each file. Seconds on ext4, on 32 cores at a load average
+of over 100, with a development build after the change, so only roughly:
+
+| Input | | First run | Three repeats |
+|---|---|---|---|
+| 2,000 x 32 KiB | Before | 1.22 | 0.12, 0.12, 0.13 |
+| | After | 1.15 | 0.50, 0.39, 0.54 |
+| 512 MiB | Before | 1.39 | 0.35, 0.20, 0.22 |
+| | After | 1.34 | 0.29, 0.52, 0.46 |
 
 `tests/cli/thin_disk.rs` makes the real thing: ext4 on a sparse image in a small tmpfs. It needs root.
