@@ -26,6 +26,7 @@ mod connections;
 mod detector;
 mod devices;
 mod digest;
+mod discard;
 mod election;
 mod entry;
 mod format2;

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
+use crate::discard::discard;
 use crate::stats::Counters;
 pub use attached::Outbox;
 use attached::{Attached, Wakeups};
@@ -255,6 +256,12 @@ impl Office {
         }
     }
 
+    /// See [`Allocator::take_copy`].
+    pub fn take_copy(&self, steps: &Steps) -> Option<Ledger> {
+        let Holder::This(term) = &mut *self.holder.lock() else { return None };
+        term.allocator.take_copy(steps)
+    }
+
     pub fn parked(&self) -> usize {
         self.with_term(|term| term.allocator.parked()).unwrap_or(0)
     }
@@ -312,7 +319,9 @@ impl Office {
         drop(current);
         self.due.notify_one();
         self.progress.notify_waiters();
-        drop(last);
+        if let Holder::This(term) = last {
+            discard(term.allocator);
+        }
     }
 }
 

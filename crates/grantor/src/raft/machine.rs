@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
 use crate::digest::Digests;
+use crate::discard::discard;
 use crate::entry::Proposal;
 use crate::office::Office;
 use crate::state::{Head, State};
@@ -44,7 +45,8 @@ pub struct Machine {
 }
 
 pub struct Builder {
-    state: State,
+    /// Taken by the work in the background, so that its pages are freed there.
+    state: Option<State>,
     log: Log,
 }
 
@@ -69,6 +71,11 @@ impl Core {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
         })?;
+        if let Some(Proposal::Steps(steps)) = proposal
+            && let Some(copy) = self.office.take_copy(steps)
+        {
+            discard(std::mem::replace(&mut state.ledger, copy.into()));
+        }
         if let Some(Proposal::Epoch { token, .. }) = proposal {
             self.office.on_epoch(*token, &state.ledger);
         }
@@ -87,7 +94,7 @@ impl Core {
     /// Jumps to `state`. Nobody here learns what the entries in between did, so all start over.
     fn skip_to(&self, state: State) {
         let mut current = self.state.write();
-        *current = state;
+        discard(std::mem::replace(&mut *current, state));
         self.position.send_replace(current.position());
         drop(current);
         self.office.resign();
@@ -129,7 +136,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_snapshot_builder(&mut self) -> Builder {
         self.core.backlog.store(0, Relaxed);
         self.core.counters.snapshots_taken.add(1);
-        Builder { state: self.core.state.read().clone(), log: self.log.clone() }
+        Builder { state: Some(self.core.state.read().clone()), log: self.log.clone() }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, file: SnapshotFile) -> io::Result<()> {
@@ -148,7 +155,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotFile;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        describe(self.log.save_state(self.state.clone()).await?)
+        let state = self.state.take().ok_or_else(|| io::Error::other("it was built already"))?;
+        describe(self.log.save_state(state).await?)
     }
 }
 

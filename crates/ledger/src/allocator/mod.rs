@@ -11,6 +11,7 @@ mod grants;
 mod outbox;
 mod parking;
 mod policy;
+mod sharing;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -26,6 +27,7 @@ use crate::table::{Found, Slot};
 use dispenser::Dispenser;
 use outbox::{Out, Outbox};
 use parking::Parking;
+use sharing::Sharing;
 
 #[derive(Clone)]
 pub struct Allocator {
@@ -37,6 +39,7 @@ pub struct Allocator {
     effects: Effects,
     /// The entry that holds the latest slice of a sweep, until that commits.
     slice_in: Option<u64>,
+    sharing: Sharing,
 }
 
 /// Shows all but the ledger.
@@ -56,6 +59,7 @@ impl Allocator {
             parking: Parking::default(),
             effects: Effects::default(),
             slice_in: None,
+            sharing: Sharing::new(&ledger),
             ledger,
         };
         allocator.sweep(&mut Vec::new());
@@ -108,7 +112,18 @@ impl Allocator {
 
     /// The next entry for the log.
     pub fn take_entry(&mut self) -> Option<Steps> {
-        self.outbox.take_entry().inspect(|steps| self.ledger.last_entry = steps.serial)
+        let steps = self.outbox.take_entry()?;
+        self.ledger.last_entry = steps.serial;
+        if !self.outbox.has_entry() {
+            self.sharing.on_level(&self.ledger);
+        }
+        Some(steps)
+    }
+
+    /// Now and then, a ledger that equals one which has just replayed `steps`. The replica should
+    /// use it in place of its own, so that the two share their memory again.
+    pub fn take_copy(&mut self, steps: &Steps) -> Option<Ledger> {
+        self.sharing.take(steps)
     }
 
     /// The oldest entry that was taken has committed, and [was next](Ledger::is_next).
@@ -179,6 +194,7 @@ impl Allocator {
             self.effects.revoked.dedup();
         }
         for leaf in std::mem::take(&mut self.effects.revoked) {
+            self.sharing.on_revoked();
             // A renewal may have collected the record already.
             let lines = self.ledger.caps.get(leaf).into_iter().flat_map(|cap| cap.lines());
             let open = lines.map(|line| LineKey { leaf, run: line.run, id: line.id });

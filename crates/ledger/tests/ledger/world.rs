@@ -16,6 +16,8 @@ pub struct World {
     pub leader: Allocator,
     /// The replica, which has replayed the committed entries.
     pub ledger: Ledger,
+    /// The ledger that it last gave up for a copy of the leader's.
+    pub replaced: Option<Ledger>,
     /// Entries that the leader has handed out, and that are not yet committed.
     pub uncommitted: VecDeque<Steps>,
     pub position: Position,
@@ -100,7 +102,7 @@ impl World {
         ledger.begin_epoch(1);
         let (leader, (uncommitted, out, runs)) =
             (Allocator::new(ledger.clone(), [9; 32]), <_>::default());
-        Self { leader, ledger, uncommitted, position: 1, out, runs, checked: true }
+        Self { leader, ledger, replaced: None, uncommitted, position: 1, out, runs, checked: true }
     }
 
     /// Has one entry revoke at most this many records, from the next leader on.
@@ -120,6 +122,10 @@ impl World {
         assert!(self.ledger.is_next(&steps));
         self.ledger.replay(&steps).unwrap();
         self.leader.on_commit(&mut self.out);
+        if let Some(copy) = self.leader.take_copy(&steps) {
+            assert!(!self.checked || bytes(&copy) == bytes(&self.ledger), "the copy differs");
+            self.replaced = Some(std::mem::replace(&mut self.ledger, copy));
+        }
         self.check();
     }
 
