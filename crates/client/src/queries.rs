@@ -65,7 +65,12 @@ impl Client {
 
     /// How many capabilities of `holder` this device may revoke, and how many it may not.
     pub async fn reach_over(&self, holder: Name) -> Result<Reach, Refusal> {
-        ask!(self.group(), Query::ReachOver(holder), Reach)
+        let query = |cursor| Query::ReachOver { holder: holder.clone(), cursor };
+        let parts: Result<_, Refusal> = ask_all!(self.group(), |cursor| query(cursor), Reach);
+        Ok(parts?.iter().fold(Reach::default(), |sum, part| Reach {
+            within: sum.within + part.within,
+            beyond: sum.beyond + part.beyond,
+        }))
     }
 
     /// A share as it stands.

@@ -87,8 +87,8 @@ impl Replica {
         }
     }
 
-    /// Sees a command through changes of leader, and through a large revocation that its result
-    /// waits for. Its id makes a repeat harmless.
+    /// Sees a command through changes of leader, and through any slices that its result waits
+    /// for. Its id makes a repeat harmless.
     async fn command(
         &self,
         by: DeviceId,

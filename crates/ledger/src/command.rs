@@ -55,10 +55,8 @@ impl Ledger {
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
             return Err(Refusal::Removed);
         }
-        if self.has_too_many_sweeps(device, command) {
-            return Err(unfinished());
-        }
-        let (mut call, sweeps) = (call(device, effects), self.sweeps());
+        let (sweeps, issues) = (self.sweeps(), self.added.bulk_issues.count());
+        let mut call = call(device, effects);
         let result = self.dispatch(&mut call, command);
         self.scopes.trim();
         if result.is_ok() || self.replays_format3() {
@@ -66,6 +64,10 @@ impl Ledger {
         }
         match result {
             Ok(done) if self.sweeps() > sweeps => self.answer_when_known(request, done),
+            Ok(_) if self.added.bulk_issues.count() > issues => {
+                self.added.bulk_issues.set_request(request);
+                Err(unfinished())
+            }
             Err(refusal) if self.may_lift(request, command, &refusal) => Err(unfinished()),
             result => result,
         }

@@ -14,6 +14,7 @@ use crate::issuers::Issuers;
 pub struct Added {
     /// Whether the rules of format 4 are in force.
     in_force: bool,
+    pub bulk_issues: crate::bulk::BulkIssues,
     pub sweeps: crate::sweep::Sweeps,
     pub unconfirmed: crate::restoring::Unconfirmed,
     pub unlogged: crate::unlogged::Unlogged,

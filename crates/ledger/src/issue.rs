@@ -64,7 +64,7 @@ impl Ledger {
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
             ..Cap::default()
         };
-        Ok(Done::Issued(self.issue(call, AuditAction::Granted, &model, issue.reads, &holders)))
+        Ok(self.issue_to_all(call, AuditAction::Granted, model, issue.reads, holders))
     }
 
     pub(crate) fn delegate(
@@ -109,7 +109,7 @@ impl Ledger {
             leaves,
             ..Cap::default()
         };
-        Ok(Done::Issued(self.issue(call, AuditAction::Delegated, &model, issue.reads, &holders)))
+        Ok(self.issue_to_all(call, AuditAction::Delegated, model, issue.reads, holders))
     }
 
     /// Takes the units from the parent. A root's are new, and a pooled one's ceiling just rises.
@@ -200,7 +200,27 @@ impl Ledger {
     }
 
     /// Makes a copy of `model` for each holder. Everything has been checked.
-    fn issue(
+    pub(crate) fn issue(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        model: &Cap,
+        reads: u64,
+        holders: &[DeviceRef],
+    ) -> Vec<CapId> {
+        let ids = self.make_records(call, action, model, reads, holders);
+        self.give_units(&ids, reads);
+        ids
+    }
+
+    pub(crate) fn give_units(&mut self, ids: &[CapId], reads: u64) {
+        for id in ids {
+            self.caps.add_units(self.caps.slot(*id).expect("it is live"), reads);
+        }
+    }
+
+    /// They have no units yet. `reads` is for their audit rows.
+    pub(crate) fn make_records(
         &mut self,
         call: &Call,
         action: AuditAction,
@@ -214,7 +234,6 @@ impl Ledger {
         for &holder in holders {
             let audit_row = self.audit.next_row();
             let slot = self.caps.insert(Cap { holder, audit_row, ..model.clone() });
-            self.caps.add_units(slot, reads);
             if model.parent.is_none() {
                 self.shares.grants.insert((model.share, slot));
                 self.added.issuers.set(slot, call.by);
@@ -281,7 +300,12 @@ impl Ledger {
     }
 
     /// Checks the limit on leaves at `parent` and above, for a change in their worst leak.
-    fn require_leaves(&self, parent: Slot, added: u64, removed: u64) -> Result<(), Refusal> {
+    pub(crate) fn require_leaves(
+        &self,
+        parent: Slot,
+        added: u64,
+        removed: u64,
+    ) -> Result<(), Refusal> {
         for slot in self.caps.lineage(parent) {
             let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
             let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);

@@ -10,6 +10,7 @@ pub mod format2;
 
 mod allocator;
 mod audit;
+mod bulk;
 mod caps;
 mod check;
 mod command;

@@ -17,7 +17,7 @@ use crate::table::{Found, Slot};
 
 /// Most bytes in the rows of one answer. The rest of a frame is room for a scope and the head.
 pub const ANSWER_BYTES: usize = FRAME_BYTES / 2;
-/// Most ids that one prefix is tried against.
+/// Most capabilities that one question looks at.
 const IDS_SEARCHED: usize = 20_000;
 
 impl Ledger {
@@ -33,9 +33,11 @@ impl Ledger {
                 Answer::Capability(Box::new(CapView { held_by, ..self.cap_view(slot) }))
             }
             Query::Holdings { cursor } => {
-                let live =
-                    self.caps.held_by(by, from(cursor)).filter(|s| !self.caps.is_revoked(*s));
-                Answer::Capabilities(page(live.map(|slot| (slot.into(), self.cap_view(slot)))))
+                let mut held = self.caps.held_by(by, from(cursor));
+                let live = held.by_ref().take(IDS_SEARCHED).filter(|s| !self.caps.is_revoked(*s));
+                let mut page = page(live.map(|slot| (slot.into(), self.cap_view(slot))));
+                page.next = page.next.or_else(|| held.next().map(u64::from));
+                Answer::Capabilities(page)
             }
             Query::Tree { cap, cursor } => {
                 Answer::Capabilities(self.tree(self.visible(by, *cap)?, *cursor)?)
@@ -44,7 +46,9 @@ impl Ledger {
                 let device = self.devices.named(name)?;
                 Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
-            Query::ReachOver(name) => Answer::Reach(self.reach(by, self.devices.named(name)?)),
+            Query::ReachOver { holder, cursor } => {
+                Answer::Reach(self.reach(by, self.devices.named(holder)?, from(cursor)))
+            }
             Query::Routes { cap, path } => {
                 Answer::Routes(self.route_table(key, *cap)?.routes(path))
             }
@@ -109,16 +113,16 @@ impl Ledger {
         if self.may_revoke(by, slot) { Ok(slot) } else { Err(Refusal::NotYours) }
     }
 
-    fn reach(&self, by: DeviceRef, holder: DeviceRef) -> Reach {
-        let mut reach = Reach::default();
-        for slot in self.caps.held_by(holder, 0) {
+    fn reach(&self, by: DeviceRef, holder: DeviceRef, first: Slot) -> Page<Reach> {
+        let (mut reach, mut held) = (Reach::default(), self.caps.held_by(holder, first));
+        for slot in held.by_ref().take(IDS_SEARCHED) {
             if self.may_revoke(by, slot) {
                 reach.within += 1;
             } else {
                 reach.beyond += u64::from(self.caps[slot].in_force());
             }
         }
-        reach
+        Page { rows: vec![reach], next: held.next().map(u64::from) }
     }
 
     fn resolve(&self, by: DeviceRef, prefix: &str) -> Result<CapId, Refusal> {

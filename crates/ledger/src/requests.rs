@@ -56,6 +56,11 @@ impl Requests {
         }
     }
 
+    /// Has a repeat of the request count as new. Its sender must not have been told any result.
+    pub fn forget(&mut self, by: DeviceRef, nonce: u64) {
+        self.bytes -= self.results.remove(&(by, nonce)).as_ref().map_or(0, cost);
+    }
+
     /// Changes a result, unless it is forgotten.
     pub fn replace(&mut self, by: DeviceRef, nonce: u64, result: Result<Done, Refusal>) {
         if let Some(known) = self.results.get_mut(&(by, nonce)) {

@@ -7,17 +7,22 @@ use countdown_model::limits::COMMAND_BYTES;
 
 use crate::lookalikes::ORDERS;
 use crate::query::encoded_size;
-use crate::{Ledger, Request, Standing};
+use crate::{Ledger, Request, Standing, unfinished};
 
 impl Ledger {
     /// Refuses a command that is too large for the log, or that brings a name which is not fit.
+    /// Keeps one out of the log that could only be told to wait.
     pub(crate) fn screen(&self, request: &Request) -> Result<(), Refusal> {
         if encoded_size(&request.command) > COMMAND_BYTES {
             return Err(Refusal::over_limit("bytes in a command", COMMAND_BYTES));
         }
         // A repeat gets its first result, and a caller without the right learns of no name.
-        if self.first_sent_by(request.by, request.id).is_none() {
-            return Ok(());
+        let Some(by) = self.first_sent_by(request.by, request.id) else {
+            let waits = self.member(request.by).is_ok_and(|by| self.owes_answer(by, request.id));
+            return if waits { Err(unfinished()) } else { Ok(()) };
+        };
+        if self.has_too_much_under_way(by, &request.command) {
+            return Err(unfinished());
         }
         match (&request.command, self.standing(request.by)) {
             (Command::Invite { name, .. }, Standing::Admin) => {

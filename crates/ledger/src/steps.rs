@@ -89,8 +89,8 @@ pub enum Step {
     },
     /// Follows its command, or stands alone if the leader would not log that.
     Refused(Box<Refused>),
-    /// The next slice of a large revocation.
-    Sweep,
+    /// The next slice of a large revocation, and of a grant or delegation to many holders.
+    Slice,
     /// The keys that this epoch's advances may have until they are logged.
     SealKeys(Box<[SealKey; 2]>),
 }
@@ -189,7 +189,7 @@ impl Ledger {
             Step::Unenrol { run } if self.runs.get(run).is_some() && !self.owes_claims(run) => {
                 self.unenrol(run, false, effects);
             }
-            Step::Sweep => self.sweep(effects),
+            Step::Slice => self.do_slice(effects),
             Step::SealKeys(ref keys) => self.set_seal_keys(**keys),
             Step::Batch { .. } | Step::Enrol { .. } | Step::Unenrol { .. } => {}
         }

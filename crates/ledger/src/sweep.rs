@@ -2,11 +2,11 @@
 //!
 //! The command's entry puts up a *fence*: from then on [`Caps::is_revoked`] holds for all that it
 //! selects, so none of that draws a unit, delegates or is topped up. A *sweep* then marks the records,
-//! children first, a slice in each [`Step::Sweep`]. That frees their units, scopes and quotas. Sweeps
+//! children first, a slice in each [`Step::Slice`]. That frees their units, scopes and quotas. Sweeps
 //! are part of the state, so a new leader carries them on.
 //!
 //! [`Caps::is_revoked`]: crate::caps::Caps::is_revoked
-//! [`Step::Sweep`]: crate::steps::Step::Sweep
+//! [`Step::Slice`]: crate::steps::Step::Slice
 
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::query::AuditAction;
@@ -27,9 +27,9 @@ const SLICE: u32 = 2_048;
 const COUNTED_PER_RECORD: usize = 8;
 /// An audit row takes as long as this many records.
 const RECORDS_PER_ROW: usize = 2;
-/// Every refill is checked against every fence, so one device may not put up more.
-const SWEEPS_PER_DEVICE: usize = 8;
-const UNFINISHED: &str = "a large revocation is being finished; try again";
+/// Every refill is checked against every fence, so one device may not have more under way.
+const LARGE_COMMANDS_PER_DEVICE: usize = 8;
+const UNFINISHED: &str = "a large command is being finished; try again";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sweeps {
@@ -125,16 +125,21 @@ impl Ledger {
         }
     }
 
-    /// Whether `command` must wait for earlier sweeps of its device.
-    pub(crate) fn has_too_many_sweeps(&self, by: DeviceRef, command: &Command) -> bool {
-        use Command::{Appoint, Dismiss, Renew, RenewAlone, Revoke, RevokeHolder};
-        let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
-        let may_sweep = matches!(command, Revoke { .. } | RevokeHolder { .. })
-            || matches!(
-                command,
-                Renew { .. } | RenewAlone { .. } | Appoint { .. } | Dismiss { .. }
-            );
-        may_sweep && own.count() >= SWEEPS_PER_DEVICE
+    /// Whether `command` must wait for earlier large ones of its device.
+    pub(crate) fn has_too_much_under_way(&self, by: DeviceRef, command: &Command) -> bool {
+        use Command::{Appoint, Delegate, Dismiss, Grant, Renew, RenewAlone, Revoke, RevokeHolder};
+        let sweeps = || self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
+        let under_way = match command {
+            Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
+            Appoint { .. } | Dismiss { .. } => sweeps(),
+            Grant { issue, .. } | Delegate { issue, .. }
+                if issue.to.len() > self.holders_in_slice() =>
+            {
+                self.added.bulk_issues.of(by).count()
+            }
+            _ => 0,
+        };
+        under_way >= LARGE_COMMANDS_PER_DEVICE
     }
 
     /// Whether the command may have been refused for want of what a revocation that its sender knows
@@ -168,11 +173,24 @@ impl Ledger {
     /// Whether the result that is remembered for this request is not yet complete.
     pub(crate) fn owes_answer(&self, by: DeviceRef, id: RequestId) -> bool {
         let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
-        own.filter_map(|sweep| sweep.owed.as_ref()).any(|(nonce, _)| *nonce == id.nonce)
+        let owed = own.filter_map(|sweep| sweep.owed.as_ref()).map(|(nonce, _)| *nonce);
+        owed.chain(self.added.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
+    }
+
+    /// Whether [`Self::do_slice`] has work.
+    pub(crate) fn has_slice(&self) -> bool {
+        self.sweeps() + self.added.bulk_issues.count() > 0
+    }
+
+    /// Carries on with the commands that were too large for their own entries.
+    pub(crate) fn do_slice(&mut self, effects: &mut Effects) {
+        self.issue_slice(effects);
+        self.sweep(effects);
+        self.scopes.trim();
     }
 
     /// Does one slice of the sweep whose turn it is.
-    pub(crate) fn sweep(&mut self, effects: &mut Effects) {
+    fn sweep(&mut self, effects: &mut Effects) {
         let Some(mut sweep) = self.added.sweeps.pending.pop_front() else { return };
         let Sweep { position, at_unix_ms, by, .. } = sweep;
         let call = &mut Call { position, at_unix_ms, by, effects };
@@ -196,7 +214,6 @@ impl Ledger {
             let result = self.complete(call, done, count, renews);
             self.requests.replace(by, nonce, result);
         }
-        self.scopes.trim();
     }
 
     /// Hands the selections to the code that changes counts, which does not store them.

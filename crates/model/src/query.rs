@@ -23,8 +23,8 @@ pub enum Query {
     /// `Outstanding`: what is still out under revoked capabilities of this holder, and under all
     /// that its removal revoked.
     OutstandingFor(Name),
-    /// `Reach`: how much of what this holder has the caller may revoke.
-    ReachOver(Name),
+    /// `Reach`: how much of what this holder has the caller may revoke. The rows add up.
+    ReachOver { holder: Name, cursor: u64 },
     /// `Routes`. For the holder, even once revoked. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
     Routes { cap: CapId, path: SharePath },
@@ -63,7 +63,7 @@ pub enum Answer {
     Capability(Box<CapView>),
     Capabilities(Page<CapView>),
     Outstanding(Receipt),
-    Reach(Reach),
+    Reach(Page<Reach>),
     Routes(Routes),
     Names(Vec<Name>),
     Share(ShareView),

@@ -19,8 +19,8 @@ pub struct Scope(Arc<Items>);
 /// Sorted, with nothing that another item already covers, and touching ranges merged.
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Items {
-    paths: Vec<SharePath>,
-    frames: Vec<Frames>,
+    paths: Box<[SharePath]>,
+    frames: Box<[Frames]>,
 }
 
 /// An inclusive range of numbered names in one folder, typed `sh010/plate.%04d.exr@1001-1100`.
@@ -38,7 +38,7 @@ pub struct Frames {
 impl Scope {
     /// The whole share.
     pub fn everything() -> Self {
-        Self(Arc::new(Items { paths: vec![SharePath::root()], frames: Vec::new() }))
+        Self(Arc::new(Items { paths: [SharePath::root()].into(), frames: [].into() }))
     }
 
     /// The union of `paths` and `frames`. Refused if empty or past the limits.
@@ -66,7 +66,7 @@ impl Scope {
             _ if bytes > limits::SCOPE_BYTES => {
                 Err(Refusal::over_limit("bytes in a scope", limits::SCOPE_BYTES))
             }
-            _ => Ok(Self(Arc::new(Items { paths, frames }))),
+            _ => Ok(Self(Arc::new(Items { paths: paths.into(), frames: frames.into() }))),
         }
     }
 
@@ -179,7 +179,7 @@ impl TryFrom<Items> for Scope {
     type Error = Refusal;
 
     fn try_from(items: Items) -> Result<Self, Refusal> {
-        Self::new(items.paths, items.frames)
+        Self::new(items.paths.into(), items.frames.into())
     }
 }
 

@@ -213,7 +213,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Holdings { cursor: 0 },
         Query::Tree { cap, cursor: 0 },
         Query::OutstandingFor(name(HOLDER)),
-        Query::ReachOver(name(HOLDER)),
+        Query::ReachOver { holder: name(HOLDER), cursor: 0 },
         Query::Routes { cap, path: SharePath::root() },
         Query::Share(name(9)),
         Query::Versions(name(9)),

@@ -37,7 +37,7 @@ pub struct Allocator {
     parking: Parking,
     /// What has yet to be followed up.
     effects: Effects,
-    /// The entry that holds the latest slice of a sweep, until that commits.
+    /// The entry that holds the latest slice of a large command, until that commits.
     slice_in: Option<u64>,
     sharing: Sharing,
 }
@@ -62,7 +62,7 @@ impl Allocator {
             sharing: Sharing::new(&ledger),
             ledger,
         };
-        allocator.sweep(&mut Vec::new());
+        allocator.log_slice(&mut Vec::new());
         allocator
     }
 
@@ -131,7 +131,7 @@ impl Allocator {
         let serial = self.outbox.on_commit(out);
         self.dispenser.on_commit(serial);
         self.slice_in.take_if(|entry| *entry <= serial);
-        self.sweep(out);
+        self.log_slice(out);
     }
 
     /// Roughly how much waits for a commit. The caller bounds it, by taking no more requests.
@@ -156,9 +156,9 @@ impl Allocator {
     }
 
     /// Logs one slice for each commit, so that all else gets its turn in between.
-    fn sweep(&mut self, out: &mut Out) {
-        if self.slice_in.is_none() && self.ledger.sweeps() > 0 {
-            self.log(&Step::Sweep);
+    fn log_slice(&mut self, out: &mut Out) {
+        if self.slice_in.is_none() && self.ledger.has_slice() {
+            self.log(&Step::Slice);
             self.slice_in = Some(self.outbox.serial());
             self.follow_up(out);
         }

@@ -1,4 +1,4 @@
-//! Revocations that take several entries must look like those that take one.
+//! Commands that take several entries must look like those that take one.
 
 use countdown_ledger::{Ledger, unfinished};
 use countdown_model::command::{Command, Done, Issue};
@@ -112,6 +112,36 @@ fn one_device_has_only_a_few_sweeps_at_once_and_holds_up_no_other() {
     world.commit();
 }
 
+#[test]
+fn a_delegation_to_many_gives_all_their_units_or_none() {
+    let spoilers: [fn(&mut World, CapId); 5] = [
+        |_, _| {},
+        |world, root| drop(world.revoke(root)),
+        |world, root| drop(world.delegate(root, "ann", 1, false)),
+        |world, _| drop(world.ok("admin", remove("cy", false))),
+        |world, _| drop(world.ok("admin", Command::RevokeHolder { holder: name("bob") })),
+    ];
+    for (spoil, succeeds) in spoilers.into_iter().zip([true, false, false, false, true]) {
+        let mut world = World::new();
+        world.set_slice(4);
+        let root = world.grant("ann", 40);
+        let issue = issue(&["bob", "bob", "bob", "cy"], 10);
+        let delegate = Command::Delegate { parent: root, issue, pooled: false };
+        let id = world.next_request();
+        assert_eq!(begin(&mut world, "ann", delegate.clone()), Err(unfinished()));
+        assert_eq!(world.show(root).units.free, 40);
+        spoil(&mut world, root);
+        let result = world.send("ann", id, &delegate);
+        assert_eq!(result.is_ok(), succeeds, "{result:?}");
+        let Ok(Answer::Capabilities(held)) = world.query("bob", Query::Holdings { cursor: 0 })
+        else {
+            panic!("no holdings")
+        };
+        let counts: Vec<_> = held.rows.iter().map(|view| view.units.free).collect();
+        assert_eq!(counts, if succeeds { vec![10; 3] } else { Vec::new() });
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Act {
     Grant,
@@ -143,7 +173,7 @@ fn play(acts: &[(Act, &str)], slice: u32) -> Vec<String> {
     let mut caps = vec![world.grant("ann", 1_000)];
     for (act, to) in acts {
         let cap = |at: &Index| *at.get(&caps);
-        let roomy = |reads| Issue { leaves: Some(99), ..issue(&[to], reads) };
+        let roomy = |reads| Issue { leaves: Some(99), ..issue(&[to, "cy"], reads) };
         let (by, command) = match act {
             Act::Grant => ("owner".into(), grant(roomy(1_000))),
             Act::Delegate(at, pooled) => {

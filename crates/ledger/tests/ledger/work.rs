@@ -150,3 +150,18 @@ fn appointing_and_dismissing_a_peer_that_holds_much() {
         big.run("owner", Command::Dismiss { share, peer });
     });
 }
+
+#[test]
+fn a_grant_to_many_holders_makes_few_records_in_each_entry() {
+    let Big { mut world, .. } = Big::new(4);
+    let live = |world: &World| world.leader.ledger().totals().live_capabilities;
+    let mut seen = vec![live(&world)];
+    world.submit("owner", world.next_request(), grant(issue(&["cy"; 1_000], 1))).1.unwrap_err();
+    while world.leader.has_entry() {
+        seen.push(live(&world));
+        world.propose();
+        world.commit_one();
+    }
+    assert!(seen.windows(2).all(|pair| pair[1] - pair[0] <= 16));
+    assert_eq!(live(&world) - seen[0], 1_000);
+}

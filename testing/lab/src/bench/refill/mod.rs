@@ -9,13 +9,13 @@ mod flood;
 mod trials;
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
-use countdown_model::command::{Command, Version};
+use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::{Answer, Query};
-use countdown_model::{CapId, Hash, Name};
+use countdown_model::{CapId, Hash, Name, Scope};
 use countdown_wire::Group;
 
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span};
@@ -59,6 +59,12 @@ pub struct Args {
     /// Further live capabilities, which nobody reads
     #[arg(long, value_name = "N", default_value_t = 0)]
     capabilities: u32,
+    /// Give each of those a scope of its own, and so a command of its own
+    #[arg(long, requires = "capabilities")]
+    own_scopes: bool,
+    /// Meanwhile revoke all of those with one command
+    #[arg(long, requires = "capabilities")]
+    revoke_all: bool,
     /// Meanwhile revoke this many trees of 10,000 capabilities, each with a unit out on a peer
     #[arg(long, value_name = "N", default_value_t = 0)]
     revocations: u8,
@@ -100,13 +106,15 @@ async fn measure(args: &Args) -> Result<()> {
     let peers = bed.admit("peer", args.peers.into()).await?;
     bed.publish(Version { root: Hash::default(), files: 0, bytes: 0 }, &peers).await?;
     let lender = Lender::admit(&bed).await?;
-    let hot = lender.grow(&bed, args.leaves as usize).await?;
+    let hot = lender.grow(&bed, args.leaves as usize, false).await?;
+    let started = Instant::now();
+    let idle = lender.grow(&bed, args.capabilities as usize, args.own_scopes).await?;
     if args.capabilities > 0 {
-        lender.grow(&bed, args.capabilities as usize).await?;
+        println!("issue_s={:.1}", started.elapsed().as_secs_f64());
     }
     let mut doomed = Vec::new();
     for _ in 0..args.revocations {
-        doomed.push(lender.grow(&bed, DERIVED).await?);
+        doomed.push(lender.grow(&bed, DERIVED, false).await?);
     }
     let askers = in_bulk(peers.iter().enumerate().map(async |(index, name)| {
         let stride = peers.len() / SPREAD;
@@ -135,6 +143,7 @@ async fn measure(args: &Args) -> Result<()> {
         async { Ok(span.busy_cores(&grantors).await) },
         trials::observe(&bed, span, args.fault),
         trials::revoke(&bed, span, &doomed),
+        trials::revoke_idle(&bed, span, args.revoke_all.then_some(&idle)),
         flood.pour(span, crowd_cores.clone()),
         crowd.rush(&bed, span, (args.fault == Some(Fault::Outage)).then_some(&*elected)),
     )?;
@@ -179,10 +188,20 @@ impl Lender {
     }
 
     /// The leaves go to the holders in turn.
-    async fn grow(&self, bed: &Bed, count: usize) -> Result<Tree> {
+    async fn grow(&self, bed: &Bed, count: usize, own_scopes: bool) -> Result<Tree> {
         let all = issue(vec![self.name.clone()], PLENTY, count as u32 + 1);
         let grant = Command::Grant { share: SHARE.parse()?, issue: all, for_mirror: false };
         let mut tree = Tree { top: issued(&bed.admin, grant).await?[0], leaves: Vec::new() };
+        let parent = tree.top;
+        while own_scopes && tree.leaves.len() < count {
+            let numbers = (tree.leaves.len()..count).zip(self.holders.iter().cycle()).take(100_000);
+            let made = in_bulk(numbers.map(async |(number, holder)| {
+                let scope = Some(Scope::parse([format!("shots/{number}/plates")])?);
+                let issue = Issue { scope, ..issue(vec![holder.clone()], PLENTY, 1) };
+                Ok(issued(&self.link, Command::Delegate { parent, issue, pooled: true }).await?[0])
+            }));
+            tree.leaves.extend(made.await?);
+        }
         while tree.leaves.len() < count {
             let to = self.holders.iter().take(count - tree.leaves.len()).cloned().collect();
             let each =

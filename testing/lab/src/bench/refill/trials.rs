@@ -81,6 +81,18 @@ pub async fn revoke(bed: &Bed, span: Span, trees: &[Tree]) -> Result<()> {
     Ok(())
 }
 
+/// Revokes a tree that nobody reads a quarter of the way through, and prints how long that took.
+pub async fn revoke_idle(bed: &Bed, span: Span, tree: Option<&Tree>) -> Result<()> {
+    let Some(tree) = tree else { return Ok(()) };
+    sleep_until((span.from + (span.until - span.from) / 4).into()).await;
+    let asked = Instant::now();
+    let done = bed.admin.command(Command::Revoke { cap: tree.top }).await?;
+    let all = tree.leaves.len() as u64 + 1;
+    ensure!(matches!(&done, Done::Revoked(receipt) if receipt.revoked == all), "{done:?}");
+    println!("revoke_all_ms={:.1}", asked.elapsed().as_secs_f64() * 1e3);
+    Ok(())
+}
+
 /// Prints the time from a follower's start until it follows again, with everything applied.
 pub async fn restart(bed: &mut Bed) -> Result<()> {
     let (index, ahead) = leader(bed).await?;

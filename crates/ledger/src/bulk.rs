@@ -1,0 +1,130 @@
+//! Grants and delegations to more holders than one entry has time for.
+//!
+//! The records are made a slice for each entry, with no units, so nothing can be read under them.
+//! The last entry gives all of them their units at once. If the command could no longer succeed by
+//! then, they are revoked and the command is forgotten, so that its repeat is judged afresh.
+
+use countdown_model::command::{Done, RequestId};
+use countdown_model::limits::WINDOW;
+use countdown_model::query::AuditAction;
+use countdown_model::{CapId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::caps::Cap;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::steps::Effects;
+use crate::table::Slot;
+
+/// Making a record takes as long as revoking this many.
+const RECORDS_PER_ISSUE: usize = 4;
+
+/// They take turns.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct BulkIssues(imbl::Vector<BulkIssue>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct BulkIssue {
+    position: Position,
+    at_unix_ms: u64,
+    by: DeviceRef,
+    nonce: u64,
+    action: AuditAction,
+    model: Cap,
+    reads: u64,
+    holders: Vec<DeviceRef>,
+    /// For the first of the holders. Never empty.
+    made: Vec<CapId>,
+}
+
+impl BulkIssues {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The nonces of the commands that `by` waits for.
+    pub fn of(&self, by: DeviceRef) -> impl Iterator<Item = u64> {
+        self.0.iter().filter(move |issue| issue.by == by).map(|issue| issue.nonce)
+    }
+
+    /// Names the command that has just started one.
+    pub fn set_request(&mut self, id: RequestId) {
+        self.0.back_mut().expect("one has started").nonce = id.nonce;
+    }
+}
+
+impl Ledger {
+    /// Most holders that one entry issues to.
+    pub(crate) fn holders_in_slice(&self) -> usize {
+        self.slice().div_ceil(RECORDS_PER_ISSUE)
+    }
+
+    /// Issues to `holders`, or begins to. Everything has been checked.
+    pub(crate) fn issue_to_all(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        model: Cap,
+        reads: u64,
+        holders: Vec<DeviceRef>,
+    ) -> Done {
+        if holders.len() <= self.holders_in_slice() {
+            return Done::Issued(self.issue(call, action, &model, reads, &holders));
+        }
+        // The first record keeps the scope in use.
+        let made = self.make_records(call, action, &model, reads, &holders[..1]);
+        let Call { position, at_unix_ms, by, .. } = *call;
+        let issue =
+            BulkIssue { position, at_unix_ms, by, nonce: 0, action, model, reads, holders, made };
+        self.added.bulk_issues.0.push_back(issue);
+        Done::Issued(Vec::new())
+    }
+
+    /// Does one slice of the issue whose turn it is.
+    pub(crate) fn issue_slice(&mut self, effects: &mut Effects) {
+        let Some(mut issue) = self.added.bulk_issues.0.pop_front() else { return };
+        let BulkIssue { position, at_unix_ms, by, nonce, action, reads, .. } = issue;
+        let call = &mut Call { position, at_unix_ms, by, effects };
+        let left = &issue.holders[issue.made.len()..];
+        let next = &left[..left.len().min(self.holders_in_slice())];
+        if next.is_empty() && self.may_finish(&issue) {
+            self.give_units(&issue.made, reads);
+            self.requests.replace(by, nonce, Ok(Done::Issued(issue.made)));
+        } else if !next.is_empty() && self.may_go_on(&issue, next) {
+            let made = self.make_records(call, action, &issue.model, reads, next);
+            issue.made.extend(made);
+            self.added.bulk_issues.0.push_back(issue);
+        } else {
+            self.revoke_all(call, issue.made.iter().filter_map(|id| self.live_slot(*id)).collect());
+            self.requests.forget(by, nonce);
+        }
+    }
+
+    fn may_go_on(&self, issue: &BulkIssue, holders: &[DeviceRef]) -> bool {
+        let Cap { parent, share, scope, for_mirror, .. } = issue.model;
+        let may_hold = |holder: &DeviceRef| {
+            !self.devices[*holder].removed
+                && (!for_mirror || self.shares.is_appointed_to(share, *holder, &self.scopes[scope]))
+        };
+        let has_leaves = |parent| self.require_leaves(parent, WINDOW * holders.len() as u64, 0);
+        // While the first is live, so is the parent.
+        self.live_slot(issue.made[0]).is_some()
+            && (parent.is_some() || self.shares[share].is_owner(issue.by))
+            && parent.is_none_or(|parent| has_leaves(parent).is_ok())
+            && self.require_room_for_capabilities(share, holders.len()).is_ok()
+            && holders.iter().all(may_hold)
+    }
+
+    fn may_finish(&self, issue: &BulkIssue) -> bool {
+        let units = issue.reads.saturating_mul(issue.made.len() as u64);
+        let reserves_from = issue.model.parent.filter(|_| !issue.model.pooled);
+        self.may_go_on(issue, &[])
+            && issue.made.iter().all(|id| self.live_slot(*id).is_some())
+            && reserves_from.is_none_or(|parent| units <= self.caps[parent].units().free)
+    }
+
+    fn live_slot(&self, id: CapId) -> Option<Slot> {
+        self.live(id, |_| true).ok()
+    }
+}
