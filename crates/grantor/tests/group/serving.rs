@@ -1,6 +1,6 @@
 //! Commands, queries and refills, with and without a majority.
 
-use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::Query;
 use countdown_model::refill::Verdict;
@@ -205,4 +205,19 @@ impl serde::Serialize for Raw<'_> {
         self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
         tuple.end()
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commands_that_take_many_entries_are_answered_in_full_and_the_replicas_agree() {
+    let (cluster, group) = Cluster::founded(3).await;
+    grant(&group).await;
+    let to = vec![name("admin"); 20_000];
+    let issue = Issue { to, reads: 1, scope: None, leaves: None };
+    let to_many = Command::Grant { share: name("reel"), issue, for_mirror: false };
+    assert!(matches!(command(&group, to_many).await, Done::Issued(ids) if ids.len() == 20_000));
+    let done = command(&group, Command::RevokeHolder { holder: name("admin") }).await;
+    assert!(matches!(done, Done::Revoked(receipt) if receipt.revoked == 20_001));
+    let is_swept = || cluster.grantor(0).ledger().filter(|(_, ledger)| ledger.sweeps() == 0);
+    assert_eq!(eventually("the sweep", is_swept).await.1.totals().live_capabilities, 0);
+    cluster.agree().await;
 }

@@ -80,3 +80,21 @@ fn a_restored_group_keeps_devices_and_shares_but_no_capability_or_invitation() {
     assert_eq!(world.refill("p0", report(old, 0, 0, 1)), (0, Unknown));
     assert_eq!(world.refill("p0", report(new, 0, 0, 1)), (1, Open));
 }
+
+#[test]
+fn a_replica_that_has_built_many_records_gets_an_equal_copy_of_its_leaders_ledger() {
+    let mut world = World { checked: false, ..World::new() };
+    let cap = world.grant("ann", 1_000);
+    world.submit("owner", world.next_request(), grant(issue(&["cy"; 20_000], 1))).1.unwrap_err();
+    for served in 0.. {
+        world.propose();
+        // The leader runs ahead of the entry that commits.
+        let batch = world.next_batch(world.runs["p0"], vec![report(cap, served, 0, served + 1)]);
+        world.leader.refill(key("p0"), &batch, &mut world.out);
+        world.commit_one();
+        if let Some(replayed) = &world.replaced {
+            return assert!(bytes(replayed) == bytes(&world.ledger));
+        }
+        assert!(served < 100, "no copy came");
+    }
+}

@@ -117,7 +117,7 @@ fn a_delegation_to_many_gives_all_their_units_or_none() {
     let spoilers: [fn(&mut World, CapId); 5] = [
         |_, _| {},
         |world, root| drop(world.revoke(root)),
-        |world, root| drop(world.delegate(root, "ann", 1, false)),
+        |world, root| _ = world.delegate(root, "ann", 1, false),
         |world, _| drop(world.ok("admin", remove("cy", false))),
         |world, _| drop(world.ok("admin", Command::RevokeHolder { holder: name("bob") })),
     ];
