@@ -29,7 +29,7 @@ pass to an heir. The ledger now indexes grants by the device that answers for th
 grant would survive once an owner had renewed it, and an owner's would end because a leaver had.
 
 The mirrors and owners that a leaver added to a share with other owners stay. Dismissing those mirrors would cut off other owners'
-capabilities just when a server has been lost.
+capabilities just when a server has been lost. The receipt names them, from the audit trail.
 
 ## The audit
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
-use countdown_model::query::{Reach, UnheldShare};
+use countdown_model::query::{Appointee, Reach, UnheldShare};
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
 use crate::context::Context;
-use crate::output::{Output, counted, number};
+use crate::output::{Output, counted, number, word};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -115,14 +115,20 @@ impl Remove {
         }
         let mut report = Report::of(receipt);
         report.value["shares"] = json!(shares);
-        // The removal stands, so its receipt is printed even if this question fails.
-        let unheld = client.unheld_shares(name.clone()).await;
-        if let Ok(unheld) = &unheld {
+        // The removal stands, so its receipt is printed even if these questions fail.
+        let left =
+            tokio::try_join!(client.unheld_shares(name.clone()), client.appointees(name.clone()));
+        if let Ok((unheld, appointees)) = &left {
+            report.value["appointees"] = json!(appointees);
+            // An heir takes things over as they are.
+            if heir.is_none() {
+                report.remarks.extend(appointees.iter().map(|it| describe_appointee(it, &name)));
+            }
             report.value["unheld"] = json!(unheld);
             report.remarks.extend(unheld.iter().map(describe_unheld));
         }
         self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
-        Ok(unheld.map(drop)?)
+        Ok(left.map(drop)?)
     }
 }
 
@@ -204,4 +210,9 @@ fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) ->
         None => "share it again, or add a mirror that has it".into(),
     };
     format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
+}
+
+fn describe_appointee(Appointee { device, role, share }: &Appointee, by: &Name) -> String {
+    let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
+    format!("{by} made {device} {}{of}, and that stays", word(role))
 }

@@ -43,16 +43,24 @@ fn renewing_ends_delegated_jobs_only_when_told_to() {
 
 #[test]
 fn removing_an_administrator_ends_what_it_granted_as_a_co_owner() {
-    let cluster = Cluster::new();
+    let cluster = Cluster::with(1, 1);
     cluster.share(&[("f", 10)]);
     let (admin, agent, leaver) = (cluster.admin(), cluster.agent(1), cluster.device("leaver"));
     write(cluster.path("invitation"), admin.ok("invite leaver --admin"));
     leaver.ok("join invitation");
     leaver.ok("owners reel --add leaver");
+    leaver.ok("mirror add reel --to peer-1");
     let (ends, stays) = (leaver.ok("grant reel --to agent-1 --reads 5"), cluster.grant(5));
 
     let receipt = admin.json("remove leaver --wait");
     assert_eq!((&receipt["revoked"], &receipt["unheld"]), (&json!(1), &json!([])));
+    assert_eq!(
+        receipt["appointees"],
+        json!([{"device": "peer-1", "role": "mirror", "share": "reel"}])
+    );
+    assert!(
+        admin.ok("remove leaver").ends_with("leaver made peer-1 mirror of reel, and that stays")
+    );
     agent.refused(4, &format!("cat {ends} f"));
     assert_eq!(agent.bytes(&format!("cat {stays} f")), noise("f", 10));
 }

@@ -1,10 +1,12 @@
 //! A typed method for each question to the ledger. All are free, and paging is hidden.
 
+use std::collections::BTreeSet;
+
 use countdown_model::command::Receipt;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
-    Answer, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView, UnheldShare,
-    VersionView,
+    Answer, Appointee, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView,
+    UnheldShare, VersionView,
 };
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
@@ -87,6 +89,14 @@ impl Client {
     /// whole. For administrators.
     pub async fn unheld_shares(&self, device: Name) -> Result<Vec<UnheldShare>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Unheld { device: device.clone(), cursor }, Unheld)
+    }
+
+    /// The administrators, owners and mirrors that `device` made, and that still are. For
+    /// administrators.
+    pub async fn appointees(&self, device: Name) -> Result<Vec<Appointee>, Refusal> {
+        let query = |cursor| Query::Appointees { device: device.clone(), cursor };
+        let found: Result<_, Refusal> = ask_all!(self.group(), |cursor| query(cursor), Appointees);
+        Ok(BTreeSet::from_iter(found?).into_iter().collect())
     }
 
     /// The shares that this device owns or is appointed to.

@@ -16,7 +16,7 @@ use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::held::Edition;
 use crate::query::page;
-use crate::shares::{DATE_STEP_MS, Share};
+use crate::shares::{DATE_STEP_MS, Share, Shares};
 
 /// The reason in a report is cut to this length.
 const MAX_REASON_CHARS: usize = 400;
@@ -51,6 +51,19 @@ struct Progress {
 }
 
 impl Copies {
+    /// Versions keep their numbers. No mirror has reported, and none may copy a replaced version.
+    pub fn restored(&self, shares: &Shares) -> Self {
+        let mut copies = Self::default();
+        for (&share, history) in &self.histories {
+            let newest = Target { revision: 0, ..history.newest };
+            copies.histories.insert(share, History { newest, replaced: Vec::new() });
+            let progress = Progress { next_version: newest.version_number, ..Progress::default() };
+            let peers = shares[share].appointments.keys();
+            copies.progress.extend(peers.map(|peer| ((share, *peer), progress.clone())));
+        }
+        copies
+    }
+
     /// `publisher` has made `newest` follow `previous`, which may be the same version.
     pub fn published(
         &mut self,

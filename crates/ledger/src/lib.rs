@@ -155,6 +155,8 @@ impl Ledger {
         ledger.leave_format3();
         ledger.added.unlogged = self.added.unlogged.clone();
         ledger.added.fates.copy_forfeits(&self.added.fates);
+        ledger.added.held = self.added.held.clone();
+        ledger.copies = self.copies.restored(&self.shares);
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;

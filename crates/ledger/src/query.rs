@@ -57,6 +57,10 @@ impl Ledger {
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
+            Query::Appointees { device, cursor } => {
+                self.require_admin(by, "ask whom a device appointed")?;
+                Answer::Appointees(self.appointees_page(self.devices.named(device)?, *cursor))
+            }
             Query::Unheld { device, cursor } => {
                 self.require_admin(by, "ask what a device alone held")?;
                 Answer::Unheld(self.unheld_page(self.devices.named(device)?, from(cursor)))

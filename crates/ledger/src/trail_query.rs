@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::iter::successors;
 
 use countdown_model::limits::DEPTH;
-use countdown_model::query::{AuditAction, AuditRecord, Page};
+use countdown_model::query::{Appointee, AuditAction, AuditRecord, DeviceRole, Page};
 use countdown_model::{CapId, Name};
 
 use crate::Ledger;
@@ -59,6 +59,30 @@ impl Ledger {
             rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
             next: next.or_else(|| rows.next().map(|(number, _)| number)),
         }
+    }
+
+    /// The members that still have a role which `device` gave them.
+    pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
+        let mut rows = self.audit.rows_from(cursor);
+        let own = rows.by_ref().take(MOST_LOOKED_AT).filter(|(_, row)| row.by == device);
+        let mut page = page(own.filter_map(|(number, row)| Some((number, self.appointee(row)?))));
+        page.next = page.next.or_else(|| rows.next().map(|(number, _)| number));
+        page
+    }
+
+    fn appointee(&self, row: &Row) -> Option<Appointee> {
+        let device = row.device.or_else(|| self.devices.named(row.invitee.as_ref()?).ok())?;
+        let share = row.share.map(|share| &self.shares[share]);
+        let (role, lasts) = match row.action {
+            AuditAction::Invited => (DeviceRole::Administrator, self.devices[device].admin),
+            AuditAction::OwnerAdded => (DeviceRole::Owner, share?.is_owner(device)),
+            AuditAction::Appointed => {
+                (DeviceRole::Mirror, share?.appointments.contains_key(&device))
+            }
+            _ => return None,
+        };
+        let (device, share) = (&self.devices[device], share.map(|share| share.name.clone()));
+        (lasts && !device.removed).then(|| Appointee { device: device.name.clone(), role, share })
     }
 
     fn link(&self, id: CapId) -> Option<Link> {

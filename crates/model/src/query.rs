@@ -37,6 +37,9 @@ pub enum Query {
     /// `Unheld`: the shares that `device` published or mirrored, and whose newest version no peer
     /// holds whole. For administrators.
     Unheld { device: Name, cursor: u64 },
+    /// `Appointees`: the members that still have a role which the audit trail says `device` gave
+    /// them, some more than once. For administrators.
+    Appointees { device: Name, cursor: u64 },
     /// `Shares`: those that the caller owns or is appointed to.
     Shares { cursor: u64 },
     /// `Shares`: all for an administrator, and otherwise as the last.
@@ -69,6 +72,7 @@ pub enum Answer {
     Share(ShareView),
     Versions(Vec<VersionView>),
     Unheld(Page<UnheldShare>),
+    Appointees(Page<Appointee>),
     Shares(Page<ShareView>),
     Appointments(Page<Appointment>),
     Device(DeviceView),
@@ -204,6 +208,24 @@ pub struct UnheldShare {
     pub newest: u64,
     /// The number of the latest version that a peer does hold whole.
     pub latest_whole: Option<u64>,
+}
+
+/// A member that can reach a share, or any, without being granted it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Appointee {
+    pub device: Name,
+    pub role: DeviceRole,
+    /// An administrator has none.
+    pub share: Option<Name>,
+}
+
+/// What an [`Appointee`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceRole {
+    Administrator,
+    Owner,
+    Mirror,
 }
 
 /// A device as it stands.

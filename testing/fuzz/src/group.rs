@@ -217,6 +217,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Routes { cap, path: SharePath::root() },
         Query::Share(name(9)),
         Query::Versions(name(9)),
+        Query::Appointees { device: name(OWNER), cursor: 0 },
         Query::Unheld { device: name(PEER), cursor: 0 },
         Query::Shares { cursor: 0 },
         Query::VisibleShares { cursor: 0 },

@@ -3,8 +3,8 @@
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
-use countdown_model::query::{Answer, Query};
-use countdown_model::{Hash, Outcome, Scope, SharePath};
+use countdown_model::query::{Answer, Query, VersionView};
+use countdown_model::{GroupId, Hash, Outcome, Scope, SharePath};
 
 use crate::world::{World, grant, issue, key, name, remove, scope};
 
@@ -155,6 +155,18 @@ fn only_what_a_peer_holds_is_granted() {
     assert!(world.ask("cy", of(2, &["a/x"])).is_err());
     world.ok("admin", remove("p1", false));
     assert!(world.ask("cy", of(1, &["b"])).is_err());
+}
+
+#[test]
+fn versions_keep_their_numbers_through_a_restore() {
+    let mut world = World::new();
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    (2..=3).for_each(|root| drop(world.ok("owner", publish(root))));
+    let world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
+    let numbered = |number| VersionView { number, version: version(number as u8) };
+    let versions = world.query("owner", Query::Versions(name("reel")));
+    assert_eq!(versions, Ok(Answer::Versions(vec![numbered(3), numbered(1)])));
+    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (1, vec![]));
 }
 
 #[test]
