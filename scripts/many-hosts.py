@@ -19,16 +19,26 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from subprocess import Popen
+from typing import NamedTuple
 
 import tomllib
 
 ROUTER = "10.9.255.254"
 MTU = 60_000
+LISTENING_PORTS = "1-16383"
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 
 
 class BadInput(Exception):
     """Nothing has been played."""
+
+
+class Roles(NamedTuple):
+    """The addresses of the machines that have a limit on packets."""
+
+    grantors: list[str]
+    servers: list[str]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fsync-ms", help="instead of the scenario's own")
     add("--pass", dest="settings", action="append", default=[], help="as for the lab")
     add("--control", action="store_true", help="also play against plain range servers")
-    add("--packets", type=int, help="that a grantor's machine passes in a second [default: any]")
+    add("--packets", type=int, help="that a grantor or a merger passes in a second [default: any]")
     add("--weight", type=int, default=1, help="how many of those a device's packet stands for")
     add("--delay-us", type=int, default=500, help="that each takes on top [default: 500]")
     add("--lead", type=int, default=20, help="seconds for set-up [default: 20]")
@@ -60,8 +70,28 @@ def address_of(index: int) -> str:
 
 def open_tun(name: str) -> int:
     device = os.open("/dev/net/tun", os.O_RDWR)
-    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
+    fcntl.ioctl(device, LISTENING_PORTS = "1-16383"
+TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
     return device
+
+
+def start_tunnel(devices: list[str], args: argparse.Namespace, grantors: list[str]) -> Popen:
+    """A grantor's card, or without `grantors` the cards of all mergers."""
+    ends = [open_tun(name) for name in devices]
+    numbers = [args.packets, args.delay_us, args.weight if grantors else 1]
+    command = [args.programs / "examples/tunnel", *map(str, numbers), *grantors]
+    tunnel = Popen(command, stdin=ends[0], stdout=ends[1])
+    for end in ends:
+        os.close(end)
+    return tunnel
+
+
+def packets_on(device: str) -> int:
+    for line in Path("/proc/net/dev").read_text().splitlines():
+        name, *counts = line.split()
+        if name == f"{device}:":
+            return int(counts[1]) + int(counts[9])
+    return 0
 
 
 class Host:
@@ -69,8 +99,8 @@ class Host:
 
     cables = itertools.count()
 
-    def __init__(self, index: int, cores: set[int], grantors: list[str], args: argparse.Namespace):
-        self.index, self.cores, self.grantors, self.args = index, cores, grantors, args
+    def __init__(self, index: int, cores: set[int], roles: Roles, args: argparse.Namespace):
+        self.index, self.cores, self.roles, self.args = index, cores, roles, args
         self.address = address_of(index)
 
     def power_on(self, command: list[str]) -> None:
@@ -79,7 +109,7 @@ class Host:
         wait_for_cable = ["sh", "-c", 'echo; read _; "$@" >&2; echo $?', "-"]
         pin = ["taskset", "-c", ",".join(map(str, self.cores))]
         with (self.args.out / f"machine-{self.index}.log").open("a") as log:
-            self.lab = subprocess.Popen(
+            self.lab = Popen(
                 [*isolate, *wait_for_cable, *pin, *command, "--index", str(self.index)],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
@@ -93,14 +123,9 @@ class Host:
     def plug_in(self) -> None:
         number, self.tunnel = next(self.cables), None
         self.cable, card = f"cable{number}", f"card{number}"
-        if self.address in self.grantors and self.args.packets:
-            ends = [open_tun(card), open_tun(self.cable)]
-            numbers = [self.args.packets, self.args.delay_us, self.args.weight]
-            rate = [*map(str, numbers), *self.grantors]
-            program = self.args.programs / "examples/tunnel"
-            self.tunnel = subprocess.Popen([program, *rate], stdin=ends[0], stdout=ends[1])
-            for end in ends:
-                os.close(end)
+        inside = ("nsenter", "--net", "--target", str(self.lab.pid))
+        if self.address in self.roles.grantors and self.args.packets:
+            self.tunnel = start_tunnel([card, self.cable], self.args, self.roles.grantors)
         else:
             ip(f"link add {self.cable} type veth peer name {card}")
         ip(
@@ -113,8 +138,28 @@ class Host:
             f"address add {self.address} dev {card}",
             f"link set {card} mtu {MTU} txqueuelen 16384 up",
             f"route add default via {ROUTER} dev {card} onlink",
-            inside=("nsenter", "--net", "--target", str(self.lab.pid)),
+            inside=inside,
         )
+        if self.address in self.roles.servers and self.args.packets:
+            self.route_through_mergers_cards(inside)
+
+    def route_through_mergers_cards(self, inside: tuple[str, ...]) -> None:
+        """Serving peers talk to each other only to merge. That includes those on this machine."""
+        accept_local = "echo 1 >/proc/sys/net/ipv4/conf/all/accept_local"
+        subprocess.run([*inside, "sh", "-c", accept_local], check=True)
+        ip(
+            f"rule add pref 1 iif lo to {self.address} lookup main",
+            "rule add pref 2 lookup local",
+            "rule del pref 0",
+            inside=inside,
+        )
+        # The cuts' rules come first.
+        rule = f"rule add pref 32000 iif {self.cable} ipproto tcp"
+        for server in self.roles.servers:
+            ip(
+                f"{rule} to {server} dport {LISTENING_PORTS} lookup 1",
+                f"{rule} to {server} sport {LISTENING_PORTS} lookup 2",
+            )
 
     def power_off(self) -> None:
         """The cable goes first, so that nobody hears its connections close."""
@@ -122,13 +167,6 @@ class Host:
         for process in filter(None, [self.lab, self.tunnel]):
             process.send_signal(signal.SIGKILL)
             process.wait()
-
-    def packets(self) -> int:
-        for line in Path("/proc/net/dev").read_text().splitlines():
-            name, *counts = line.split()
-            if name == f"{self.cable}:":
-                return int(counts[1]) + int(counts[9])
-        return 0
 
 
 def find_hosts(targets: str | list[str], hosts: list[Host], groups: list[str]) -> list[Host]:
@@ -163,7 +201,7 @@ def steps_of(
         pairs += [pair[::-1] for pair in pairs]
     rules = [f"from {source} to {destination} blackhole" for source, destination in pairs]
     return [
-        (at, partial(ip, *(f"rule {verb} {rule}" for rule in rules)))
+        (at, partial(ip, *(f"rule {verb} pref 100 {rule}" for rule in rules)))
         for at, verb in [(start, "add"), (end, "del")]
     ]
 
@@ -179,9 +217,14 @@ def play(args: argparse.Namespace, scratch: str) -> int:
         return plan.returncode
     machines = [line.split() for line in plan.stdout.splitlines() if line.split()[0].isdigit()]
     groups, cores = [line[-1] for line in machines], itertools.cycle(os.sched_getaffinity(0))
-    grantors = [address_of(index) for index, group in enumerate(groups) if group == "grantors"]
+    scenario = tomllib.loads(Path(args.scenario).read_text())
+    serving = {files["on"] for files in scenario["files"]}
+    roles = Roles(
+        [address_of(index) for index, group in enumerate(groups) if group == "grantors"],
+        [address_of(index) for index, group in enumerate(groups) if group in serving],
+    )
     hosts = [
-        Host(index, set(itertools.islice(cores, int(line[1]))), grantors, args)
+        Host(index, set(itertools.islice(cores, int(line[1]))), roles, args)
         for index, line in enumerate(machines)
     ]
     start = int(time.time()) + args.lead
@@ -196,14 +239,22 @@ def play(args: argparse.Namespace, scratch: str) -> int:
         for fault in faults
         for at, step in steps_of(fault, find, command)
     ]
-    scenario = tomllib.loads(Path(args.scenario).read_text())
     span, counts = (scenario.get("warmup_s", 0), scenario["duration_s"]), []
     if args.packets and not faults:
-        steps += [
-            (at, lambda: counts.append([it.packets() for it in find("grantors")]), math.inf)
-            for at in span
-        ]
 
+        def count() -> None:
+            cables = [it.cable for it in find("grantors")]
+            counts.append([packets_on(device) for device in [*cables, "mergers1"]])
+
+        steps += [(at, count, math.inf) for at in span]
+
+    if args.packets:
+        start_tunnel(["mergers1", "mergers2"], args, [])
+        for table in (1, 2):
+            ip(
+                f"link set mergers{table} mtu {MTU} txqueuelen 16384 up",
+                f"route add default dev mergers{table} table {table}",
+            )
     for host in hosts:
         host.power_on(command)
     overdue = []
@@ -214,11 +265,11 @@ def play(args: argparse.Namespace, scratch: str) -> int:
             overdue.append(f"the step at {at} s was {took * 1e3:.0f} ms late")
     failed = [host.index for host in hosts if host.lab.stdout.readline().strip() != b"0"]
     if counts:
-        rates = [
+        *rates, merged = [
             (after - before) // int(span[1] - span[0])
             for before, after in zip(*counts, strict=True)
         ]
-        print(f"packets a second at each grantor: {rates}", flush=True)
+        print(f"packets a second at each grantor: {rates}; at all mergers: {merged}", flush=True)
     if failed:
         print(f"error: the lab failed on machines {failed}; see {args.out}", file=sys.stderr)
         return 2

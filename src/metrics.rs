@@ -108,6 +108,7 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
         "sent_bytes_total": stats.bytes_sent,
         "connections": stats.connections,
         "units_held": stats.holding,
+        "merging": stats.merging,
         "withdrawn_files": withdrawn_files,
     });
     let mut page = String::new();

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context as _, Result, bail};
-use countdown_grantor::{Grantor, GrantorConfig};
+use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, Name, Refusal, escape};
@@ -62,6 +62,9 @@ pub struct Run {
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
+    /// For tests and measurements: appoint mergers `always` or `never`, whatever the load
+    #[arg(long, hide = true, env = "COUNTDOWN_MERGERS", value_parser = ["always", "never"])]
+    mergers: Option<String>,
 }
 
 impl GrantorCommand {
@@ -116,7 +119,12 @@ impl Run {
         let remembered = home.load(daemon::GRANTOR_FILE)?.map(|at: Listening| at.listen);
         let listen = self.listen.or(remembered).unwrap_or(daemon::LOOPBACK.into());
         let config = GrantorConfig::for_home(home, home.with_hints(context.network()?), &listen)?;
-        let config = GrantorConfig { founder: self.founder, vouch: self.vouch, ..config };
+        let merging = match self.mergers.as_deref() {
+            None => Merging::WhenCrowded,
+            Some("always") => Merging::Always,
+            Some(_) => Merging::Never,
+        };
+        let config = GrantorConfig { founder: self.founder, vouch: self.vouch, merging, ..config };
         let grantor = Grantor::start(config).await;
         let grantor = grantor.with_context(|| format!("cannot start on {}", escape(&listen)))?;
 

@@ -10,8 +10,9 @@ use countdown_model::{CapId, DeviceId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
-use crate::exchange::{Exchange, Heard, Urgency};
+use crate::exchange::{Exchange, Heard};
 use crate::line::Line;
+use crate::pacer::Urgency;
 use crate::stats::Via;
 use crate::{BudgetStats, Time};
 
@@ -136,7 +137,7 @@ impl<W> Budget<W> {
 
     /// Whether the grantors have owed an answer for so long that a mirror may do better.
     pub fn is_cut_off(&self, now: Time) -> bool {
-        self.exchange.owed_since().is_some_and(|since| since + self.exchange.patience() <= now)
+        self.exchange.pacer.is_cut_off(now)
     }
 
     /// The unit's reply has been handed to the network, or its connection ended part way.
@@ -167,9 +168,10 @@ impl<W> Budget<W> {
         notice.updates.into_iter().for_each(|update| self.take_update(now, update));
     }
 
-    /// The link to the grantors has a new connection, so messages may have been lost.
-    pub fn resynchronise(&mut self, now: Time) {
-        self.exchange.on_new_connection();
+    /// The link to the grantors has a new connection, so messages may have been lost. `path` is its
+    /// quickest round trip, if that is known.
+    pub fn resynchronise(&mut self, now: Time, path: Option<Duration>) {
+        self.exchange.pacer.on_new_connection(path);
         self.report_everything(now);
     }
 
@@ -205,14 +207,14 @@ impl<W> Budget<W> {
         self.run_timers(now);
         let [ready, probe] = self.send_times().map(|at| at.is_some_and(|at| at <= now));
         if !ready {
-            probe.then(|| self.exchange.on_probe())?;
+            probe.then(|| self.exchange.pacer.on_probe())?;
             self.confirm = true;
         }
-        let renounces = self.exchange.renounce_if_unanswered(now);
+        let renounces = self.exchange.pacer.is_silent(now);
         if renounces {
             self.report_everything(now);
         }
-        let (sequence, path) = (self.exchange.next_sequence(), self.exchange.path());
+        let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
         let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
@@ -226,7 +228,7 @@ impl<W> Budget<W> {
         }
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
-        let batch = self.exchange.send(now, reports, confirm);
+        let batch = self.exchange.send(now, reports, confirm, renounces);
         Some(Batch { closed: self.closed.is_some(), ..batch })
     }
 
@@ -252,8 +254,8 @@ impl<W> Budget<W> {
 
     /// When a batch is due for what is queued, and when one is due as a probe.
     fn send_times(&self) -> [Option<Time>; 2] {
-        let times =
-            [self.exchange.ready_at(self.urgency), self.exchange.probe_at(self.waiting > 0)];
+        let pacer = &self.exchange.pacer;
+        let times = [pacer.ready_at(self.urgency), pacer.probe_at(self.waiting > 0)];
         times.map(|at| at.filter(|_| !self.ended))
     }
 
@@ -336,7 +338,7 @@ impl<W> Budget<W> {
 
     /// Follows up any change to a line: wakes reads, gives back, queues a report, sets its timer.
     fn review(&mut self, now: Time, id: LineId) {
-        let path = self.exchange.path();
+        let path = self.exchange.pacer.path();
         let Some(line) = self.lines.get_mut(&id) else { return };
         while !line.waiters.is_empty()
             && let Some(terms) = line.take()
@@ -351,7 +353,7 @@ impl<W> Budget<W> {
             self.queue.push_back(id);
         }
         self.urgency = self.urgency.max(urgency);
-        let wake = line.wake_at(now, &self.exchange);
+        let wake = line.wake_at(now, &self.exchange.pacer);
         if line.timer.is_none_or(|set| wake < set) {
             line.timer = Some(wake);
             self.timers.push(Reverse((wake, id)));
@@ -365,7 +367,7 @@ impl<W> Budget<W> {
                 continue;
             };
             line.timer = None;
-            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.exchange) {
+            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.exchange.pacer) {
                 self.waiting -= 1;
                 self.stats.timed_out += 1;
                 self.woken.push_back((waiter, Err(refusal)));

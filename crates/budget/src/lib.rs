@@ -4,23 +4,28 @@
 //! | Module | Job |
 //! |---|---|
 //! | `account` | Conserves one line's units |
-//! | `exchange` | The run's conversation with the leader, and the advances that it must account for |
+//! | `claims` | The advances that the run must account for |
+//! | `pacer` | When a batch may leave, and when the leader counts as silent |
+//! | `exchange` | The run's conversation with the leader |
 //! | `line` | One leaf's waiting reads, and what the leader has been told of it |
 //! | `stock` | The one rule for how many units to keep |
 //! | `cache` | All of a run's lines |
 //!
-//! The promises rest on the account and on the exchange's advances. The rest can cost only time.
+//! The promises rest on the account and the claims. The rest can cost only time.
 
 mod account;
 mod cache;
+mod claims;
 mod exchange;
 mod line;
+mod pacer;
 mod stats;
 mod stock;
 
 pub use account::Account;
 pub use cache::{Budget, Leaf, Taken, Unit};
 pub use exchange::{Exchange, Heard};
+pub use pacer::{Pacer, Urgency};
 pub use stats::{BudgetStats, Histogram};
 
 /// Time since any fixed instant.

@@ -8,7 +8,7 @@ use countdown_model::refill::{Report, Terms, Update, Verdict};
 use countdown_model::{Backoff, LineId, Refusal, limits};
 
 use crate::account::Account;
-use crate::exchange::{Exchange, Urgency};
+use crate::pacer::{Pacer, Urgency};
 use crate::stock::{Demand, Path};
 use crate::{Leaf, Time};
 
@@ -171,10 +171,9 @@ impl<W> Line<W> {
     }
 
     /// The read that has waited too long, if there is one, with the reason.
-    pub fn pop_overdue(&mut self, now: Time, exchange: &Exchange) -> Option<(W, Refusal)> {
-        self.overdue_at(exchange).filter(|at| *at <= now)?;
-        let cut_off = exchange.owed_since().is_some_and(|since| since + exchange.patience() <= now);
-        let held = self.account.taken() > 0 || (self.parked && !cut_off);
+    pub fn pop_overdue(&mut self, now: Time, pacer: &Pacer) -> Option<(W, Refusal)> {
+        self.overdue_at(pacer).filter(|at| *at <= now)?;
+        let held = self.account.taken() > 0 || (self.parked && !pacer.is_cut_off(now));
         let refusal = if held { Refusal::WindowHeld(Vec::new()) } else { Refusal::NoMajority };
         self.waiters.pop_front().map(|(_, waiter)| (waiter, refusal))
     }
@@ -222,10 +221,10 @@ impl<W> Line<W> {
     }
 
     /// When the line next needs attention unasked.
-    pub fn wake_at(&self, now: Time, exchange: &Exchange) -> Time {
-        let Some(overdue) = self.overdue_at(exchange) else {
+    pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
+        let Some(overdue) = self.overdue_at(pacer) else {
             let forget = Some(self.forget_at()).filter(|at| *at > now);
-            return self.demand.pause_at(exchange.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
+            return self.demand.pause_at(pacer.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
         };
         let retry = self.refused.as_ref().map(|(_, until)| *until).filter(|until| *until > now);
         retry.map_or(overdue, |retry| retry.min(overdue))
@@ -241,13 +240,13 @@ impl<W> Line<W> {
         self.demand.latest() + if useful { KEEP_TERMS } else { WAIT_LIMIT }
     }
 
-    fn overdue_at(&self, exchange: &Exchange) -> Option<Time> {
+    fn overdue_at(&self, pacer: &Pacer) -> Option<Time> {
         let since = self.waiters.front()?.0.max(self.progressed);
         if self.account.taken() > 0 {
             return Some(since + BUSY_WAIT_LIMIT);
         }
-        let stuck_since = exchange.owed_since().map_or(since, |owed| owed.min(since));
-        let min_wait = (MIN_WAIT + 2 * exchange.path().refill).min(WAIT_LIMIT);
+        let stuck_since = pacer.owed_since().map_or(since, |owed| owed.min(since));
+        let min_wait = (MIN_WAIT + 2 * pacer.path().refill).min(WAIT_LIMIT);
         Some((stuck_since + WAIT_LIMIT).max(since + min_wait))
     }
 

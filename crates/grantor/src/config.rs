@@ -9,6 +9,8 @@ use countdown_model::group::Roster;
 use countdown_storage::{Disk, FileDisk};
 use countdown_wire::{Home, Network};
 
+use crate::office::Merging;
+
 /// Opens a grantor's data folder.
 pub type OpenDisk = Box<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>;
 /// Stores a grantor's roster durably.
@@ -40,6 +42,7 @@ pub struct GrantorConfig {
     /// queries another.
     /// Otherwise everything runs on the caller's runtime, as a simulation needs.
     pub own_thread: bool,
+    pub merging: Merging,
 }
 
 impl GrantorConfig {
@@ -70,6 +73,7 @@ impl GrantorConfig {
             founder: None,
             vouch: false,
             own_thread: false,
+            merging: Merging::default(),
             snapshot_bytes: 32 << 20,
             digest_every: Duration::from_secs(60),
             clock: || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),

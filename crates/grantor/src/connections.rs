@@ -1,4 +1,4 @@
-//! Accepts connections, and hands each to the code for devices or for other grantors.
+//! Accepts connections, and hands each to the code for devices, mergers or other grantors.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::node::Node;
-use crate::{devices, members};
+use crate::{devices, members, mergers};
 
 const HELLO_LIMIT: Duration = Duration::from_secs(10);
 
@@ -49,6 +49,10 @@ impl Node {
             Hello::Device { group, seen } => {
                 devices::serve(&self, connection, serial, group, seen).await
             }
+            Hello::Merger { run } => match self.replica().map(|replica| replica.core.clone()) {
+                Some(core) => mergers::serve(&core.office, connection, serial, run).await,
+                None => Ok(()),
+            },
         }
     }
 }

@@ -11,14 +11,16 @@ use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::Required;
+use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
-use crate::office::Outbox;
+use crate::office::{Outbox, Via};
 use crate::replica::Replica;
 
 /// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
@@ -26,8 +28,6 @@ const OPEN_CALLS: usize = 512;
 const OPEN_BYTES: usize = 1 << 20;
 /// With more than this unsent, nothing more is taken on.
 const UNSENT_BYTES: usize = 256 << 10;
-/// More than the largest batch within [`limits::BATCH_LINES`], with its claims.
-const REFILL_BYTES: usize = 1 << 20;
 const RUNS_PER_CONNECTION: usize = 8;
 /// An idle device still pings, so one that is silent for this long has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
@@ -52,11 +52,22 @@ pub async fn serve(
         )),
         (_, None) => turn_away(node, first, &mut writer)?,
         (_, Some(replica)) => {
-            let outbox = Outbox::new(serial);
-            let runs = VecDeque::new();
             let slot = node.occupancy.admit();
-            let mut session =
-                Session { node, replica: &replica, device, slot: &slot, outbox, runs };
+            let mut session = Session {
+                node,
+                replica: &replica,
+                device,
+                slot: &slot,
+                outbox: Outbox::new(serial),
+                hold: Hold::new(),
+                rare: SelectAll::new(),
+                watches_leader: false,
+                runs: VecDeque::new(),
+                is_seated: false,
+                calls: FuturesUnordered::new(),
+                waiting: VecDeque::new(),
+                open_bytes: 0,
+            };
             let mut phases = node.phase.subscribe();
             let this = |other: &Arc<Replica>| Arc::ptr_eq(other, &replica);
             let stopped = phases.wait_for(|phase| !phase.replica.as_ref().is_some_and(this));
@@ -106,10 +117,23 @@ struct Session<'a> {
     replica: &'a Replica,
     device: DeviceId,
     slot: &'a Slot<'a>,
-    outbox: Arc<Outbox>,
+    outbox: Arc<Outbox<FromGrantor>>,
+    hold: Hold,
+    rare: SelectAll<BoxStream<'static, RareEvent>>,
+    watches_leader: bool,
     /// The runs attached through this connection, oldest first.
     runs: VecDeque<RunId>,
+    /// One of them was sent to a merger, so the connection is in use although it only pings.
+    is_seated: bool,
+    /// Unanswered calls, each with its id and size.
+    calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
+    /// Batches that wait for room in the office.
+    waiting: VecDeque<(Batch, Bytes)>,
+    /// The size of both together.
+    open_bytes: usize,
 }
+
+type Answer = (Position, Result<Reply, Refusal>);
 
 /// What seldom happens to a connection.
 #[derive(Clone, Copy)]
@@ -120,7 +144,7 @@ enum RareEvent {
     SilenceCheck,
 }
 
-impl Session<'_> {
+impl<'a> Session<'a> {
     /// Serves until there is a reason to close the connection.
     async fn run(
         &mut self,
@@ -128,54 +152,43 @@ impl Session<'_> {
         mut reader: FrameReader,
         writer: &mut FrameWriter,
     ) -> io::Result<Refusal> {
-        let (replica, device, outbox) = (self.replica, self.device, self.outbox.clone());
+        let (replica, outbox) = (self.replica, self.outbox.clone());
         if *replica.core.position.borrow() < seen
             && let Err(refusal) = replica.while_in_majority(replica.catch_up().map(Ok)).await
         {
             return Ok(refusal);
         }
-        let (mut rare, mut received) = (self.rare_events(), reader.received());
-        let (mut calls, mut open_bytes) = (FuturesUnordered::new(), 0);
-        // Batches that wait for room in the office, and the turn of the first.
-        let (mut waiting, mut turn) = (VecDeque::<(Batch, Bytes)>::new(), FuturesUnordered::new());
-        let (office, mut watching) = (&replica.core.office, false);
+        self.rare = self.rare_events();
+        let (mut received, mut turn) = (reader.received(), FuturesUnordered::new());
         loop {
-            let unsent = writer.pending();
-            let can_send = unsent < UNSENT_BYTES;
-            let can_take = calls.len() + waiting.len() < OPEN_CALLS && open_bytes < OPEN_BYTES;
-            if turn.is_empty() && !waiting.is_empty() {
-                turn.push(office.turn());
+            let can_send = writer.pending() < UNSENT_BYTES;
+            let can_take =
+                self.calls.len() + self.waiting.len() < OPEN_CALLS && self.open_bytes < OPEN_BYTES;
+            if turn.is_empty() && !self.waiting.is_empty() {
+                turn.push(replica.core.office.turn());
             }
             tokio::select! {
                 biased;
-                Some(event) = rare.next() => match event {
+                Some(event) = self.rare.next() => match event {
                     RareEvent::Broken => {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
-                    RareEvent::NewRoster => {
-                        let state = replica.core.state.read();
-                        let (roster, position) = (state.head.roster(), state.position());
-                        writer.push(&FromGrantor::Welcome { roster, position })?;
-                    }
-                    RareEvent::NewLeader => {
-                        let leader = *replica.leader.borrow();
-                        let leader = leader.map(|it| Leader { device: it.device, term: it.term });
-                        writer.push(&FromGrantor::Leader(leader))?;
-                    }
+                    RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
+                    RareEvent::NewLeader => self.send(writer, &leader(replica))?,
                     RareEvent::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
                             return Err(io::ErrorKind::TimedOut.into());
                         }
                     }
                 },
-                notice = outbox.next(), if can_send => writer.push(&notice)?,
-                Some((id, bytes, (position, result))) = calls.next(), if can_send && !calls.is_empty() => {
-                    open_bytes -= bytes;
-                    reply(writer, id, position, result)?;
+                message = outbox.next(), if can_send => self.send(writer, &message)?,
+                Some((id, bytes, answer)) = self.calls.next(), if can_send && !self.calls.is_empty() => {
+                    self.open_bytes -= bytes;
+                    self.reply(writer, id, answer)?;
                 }
                 Some(_turn) = turn.next(), if !turn.is_empty() => {
-                    if let Some((batch, frame)) = waiting.pop_front() {
-                        open_bytes -= frame.len();
+                    if let Some((batch, frame)) = self.waiting.pop_front() {
+                        self.open_bytes -= frame.len();
                         self.refill(&batch, frame);
                     }
                 }
@@ -184,47 +197,84 @@ impl Session<'_> {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
                     }
-                    let frame = frame?;
-                    match decode_frame(&frame) {
-                        Ok(ToGrantor::Ping) => writer.push(&FromGrantor::Pong {
-                            in_majority: replica.in_majority(),
-                            is_leader: replica.is_leader(),
-                        })?,
-                        Ok(ToGrantor::WatchLeader) => if !std::mem::replace(&mut watching, true) {
-                            rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
-                        },
-                        Ok(ToGrantor::Detach) => {
-                            // The peer reports every line again where it has gone.
-                            self.detach();
-                            open_bytes -= waiting.drain(..).map(|(_, it)| it.len()).sum::<usize>();
-                            turn.clear();
-                        }
-                        Ok(ToGrantor::Call { id, call }) => {
-                            self.slot.on_work();
-                            let bytes = frame.len();
-                            open_bytes += bytes;
-                            let answer = replica.answer(device, call, bytes);
-                            calls.push(answer.map(move |answer| (id, bytes, answer)));
-                        }
-                        Ok(ToGrantor::Refill(batch)) => {
-                            self.slot.on_work();
-                            if let Err(refusal) = self.attach(batch.run).await {
-                                return Ok(refusal);
-                            }
-                            if waiting.is_empty() && office.has_room() {
-                                self.refill(&batch, frame);
-                            } else {
-                                open_bytes += frame.len();
-                                waiting.push_back((batch, frame));
-                            }
-                        }
-                        Err(refusal) => return Ok(refusal),
+                    if let Err(refusal) = self.on_frame(frame?, writer).await? {
+                        return Ok(refusal);
                     }
                 }
                 // Last, so that all that has arrived is answered in one write.
-                flushed = writer.flush(), if unsent > 0 => flushed?,
+                flushed = self.hold.flush(writer), if writer.pending() > 0 => flushed?,
             }
         }
+    }
+
+    /// The inner error is a reason to close the connection.
+    async fn on_frame(
+        &mut self,
+        frame: Bytes,
+        writer: &mut FrameWriter,
+    ) -> io::Result<Result<(), Refusal>> {
+        let replica = self.replica;
+        match decode_frame(&frame) {
+            Ok(ToGrantor::Ping) => {
+                self.is_seated.then(|| self.slot.on_work());
+                let (in_majority, is_leader) = (replica.in_majority(), replica.is_leader());
+                self.send(writer, &FromGrantor::Pong { in_majority, is_leader })?;
+            }
+            Ok(ToGrantor::WatchLeader) => {
+                if !std::mem::replace(&mut self.watches_leader, true) {
+                    self.rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
+                }
+            }
+            Ok(ToGrantor::Detach) => {
+                // The peer reports every line again where it has gone.
+                self.detach();
+                self.open_bytes -= self.waiting.drain(..).map(|(_, it)| it.len()).sum::<usize>();
+            }
+            Ok(ToGrantor::Call { id, call }) => {
+                self.slot.on_work();
+                let bytes = frame.len();
+                self.open_bytes += bytes;
+                let answer = replica.answer(self.device, call, bytes);
+                self.calls.push(answer.map(move |answer| (id, bytes, answer)).boxed());
+            }
+            Ok(ToGrantor::Refill(batch)) => {
+                self.slot.on_work();
+                if let Err(refusal) = self.attach(batch.run).await {
+                    return Ok(Err(refusal));
+                }
+                if self.waiting.is_empty() && replica.core.office.has_room() {
+                    self.refill(&batch, frame);
+                } else {
+                    self.open_bytes += frame.len();
+                    self.waiting.push_back((batch, frame));
+                }
+            }
+            Err(refusal) => return Ok(Err(refusal)),
+        }
+        Ok(Ok(()))
+    }
+
+    fn send(&mut self, writer: &mut FrameWriter, message: &FromGrantor) -> io::Result<()> {
+        self.is_seated |= matches!(message, FromGrantor::Seat(_));
+        match message {
+            FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
+                self.hold.before_notice(notice, notice.pace.gap(), writer);
+            }
+            _ => self.hold.release(),
+        }
+        writer.push(message)
+    }
+
+    fn reply(
+        &mut self,
+        writer: &mut FrameWriter,
+        id: u64,
+        (position, result): Answer,
+    ) -> io::Result<()> {
+        self.send(writer, &FromGrantor::Reply { id, position, result }).or_else(|error| {
+            let result = Err(Refusal::BadInput(format!("the answer cannot be sent: {error}")));
+            writer.push(&FromGrantor::Reply { id, position, result })
+        })
     }
 
     /// One stream, which costs a busy connection nothing until one of its parts is woken.
@@ -265,8 +315,8 @@ impl Session<'_> {
     /// the peer is told to report again when there is one.
     fn refill(&self, batch: &Batch, frame: Bytes) {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
-        self.outbox.expect_notice();
-        if !office.refill(device, batch, None)
+        self.outbox.expect_message();
+        if !office.refill(device, batch, Via::Direct)
             && let Some(leader) = replica.leader.borrow().map(|leader| leader.device)
             && leader != replica.members.me()
         {
@@ -279,6 +329,17 @@ impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.detach();
     }
+}
+
+fn welcome(replica: &Replica) -> FromGrantor {
+    let state = replica.core.state.read();
+    FromGrantor::Welcome { roster: state.head.roster(), position: state.position() }
+}
+
+fn leader(replica: &Replica) -> FromGrantor {
+    FromGrantor::Leader(
+        replica.leader.borrow().map(|it| Leader { device: it.device, term: it.term }),
+    )
 }
 
 /// Gives `event` at once, and again whenever the watched value changes.
@@ -298,22 +359,10 @@ fn decode_frame(frame: &[u8]) -> Result<ToGrantor, Refusal> {
         Ok((ToGrantor::Refill(batch), _)) if batch.reports.len() > limits::BATCH_LINES => {
             Err(Refusal::over_limit("lines in a refill batch", limits::BATCH_LINES))
         }
-        Ok((ToGrantor::Refill(_), _)) if frame.len() > REFILL_BYTES => {
-            Err(Refusal::over_limit("bytes in a refill batch", REFILL_BYTES))
+        Ok((ToGrantor::Refill(_), _)) if frame.len() > limits::BATCH_BYTES => {
+            Err(Refusal::over_limit("bytes in a refill batch", limits::BATCH_BYTES))
         }
         Ok((message, [])) => Ok(message),
         _ => Err(Refusal::BadInput("a request is malformed".into())),
     }
-}
-
-fn reply(
-    writer: &mut FrameWriter,
-    id: u64,
-    position: Position,
-    result: Result<Reply, Refusal>,
-) -> io::Result<()> {
-    writer.push(&FromGrantor::Reply { id, position, result }).or_else(|error| {
-        let result = Err(Refusal::BadInput(format!("the answer cannot be sent: {error}")));
-        writer.push(&FromGrantor::Reply { id, position, result })
-    })
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! peers ──batches──▶ the leader's office ──amounts──▶ Raft ──▶ every replica's ledger
-//!       ◀──notices──  (a follower only relays)
+//!       ◀──notices──  (a follower only relays, and so does a merger)
 //! ```
 //!
 //! A [`Grantor`] with no group waits for [`found`], [`restore`] or [`add`]. One whose disk may be old
@@ -16,7 +16,7 @@
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
-//! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `devices`, `members::server`, `connections`, `lifecycle` |
+//! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `hold`, `devices`, `mergers`, `members::server`, `connections`, `lifecycle` |
 
 mod access;
 mod backup;
@@ -31,9 +31,11 @@ mod election;
 mod entry;
 mod format2;
 mod founding;
+mod hold;
 mod leading;
 mod lifecycle;
 mod members;
+mod mergers;
 mod node;
 mod occupancy;
 mod office;
@@ -63,6 +65,7 @@ pub use config::{GrantorConfig, OpenDisk, SaveRoster};
 pub use countdown_ledger::MemberRights;
 pub use founding::{add, found, remove, restore};
 use node::Node;
+pub use office::Merging;
 pub use recovery::rule as recovery_rule;
 pub use stats::GrantorStats;
 

@@ -135,6 +135,8 @@ impl Node {
     pub fn stats(&self) -> GrantorStats {
         let (counters, replica) = (&self.counters, self.replica());
         let replica = replica.as_deref();
+        let (mergers, gap) =
+            replica.map(|replica| replica.core.office.traffic()).unwrap_or_default();
         GrantorStats {
             status: self.status(),
             in_majority: replica.is_some_and(|replica| replica.in_majority()),
@@ -145,6 +147,9 @@ impl Node {
             log_bytes_total: counters.log_bytes.get(),
             commands_total: counters.commands.get(),
             refill_batches_total: counters.batches.get(),
+            merged_batches_total: counters.merged_batches.get(),
+            mergers: mergers as u64,
+            batch_gap_us: gap.as_micros() as u64,
             refill_reports_total: counters.reports.get(),
             advances_total: counters.advances.get(),
             parked: replica.map_or(0, |replica| replica.core.office.parked() as u64),

@@ -79,7 +79,12 @@ impl Replica {
             roster: watch::Sender::new(state.head.roster()),
             state: RwLock::new(state),
             backlog: 0.into(),
-            office: Office::new(config.clock, counters.clone()),
+            office: Office::new(
+                config.clock,
+                config.network.clone(),
+                config.merging,
+                counters.clone(),
+            ),
             counters: counters.clone(),
             digests: Default::default(),
             unreadable: Mutex::new(None),

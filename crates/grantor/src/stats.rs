@@ -24,6 +24,12 @@ pub struct GrantorStats {
     /// Commands and batches that it took in as leader.
     pub commands_total: u64,
     pub refill_batches_total: u64,
+    /// Those of the batches that came through a merger.
+    pub merged_batches_total: u64,
+    /// Peers that merge others' batches for it.
+    pub mergers: u64,
+    /// The time that it asks other peers to leave between their batches. Above 0 it is overloaded.
+    pub batch_gap_us: u64,
     /// Lines reported on in those batches.
     pub refill_reports_total: u64,
     /// Refills that it answered from credit, without waiting for the log.
@@ -60,6 +66,7 @@ pub struct Counters {
     pub log_bytes: Counter,
     pub commands: Counter,
     pub batches: Counter,
+    pub merged_batches: Counter,
     pub reports: Counter,
     pub advances: Counter,
 }

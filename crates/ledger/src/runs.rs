@@ -64,6 +64,12 @@ impl Ledger {
         (is_own && !self.stand_ins.contains(run)).then_some(run)
     }
 
+    /// Where the run `id` listens, if it is `key`'s and is serving.
+    pub fn address_of(&self, key: DeviceId, id: RunId) -> Option<&str> {
+        let run = Some(&self.runs[self.run_of(key, id)?]).filter(|run| !run.superseded)?;
+        self.devices[run.device].address.as_deref()
+    }
+
     /// Whether the run may get units for `share`.
     pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
         let Run { superseded, device, .. } = self.runs[run];

@@ -6,9 +6,10 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Done, RequestId};
+use crate::merge::Seat;
 use crate::query::{Answer, Query};
 use crate::refill::{Batch, Notice};
-use crate::{DeviceId, GroupId, Position, Refusal, escape};
+use crate::{DeviceId, GroupId, Position, Refusal, RunId, escape};
 
 /// A device and where it listens. Typed `KEY@HOST:PORT`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub enum Hello {
     Device { group: GroupId, seen: Position },
     /// The grantors' own protocol follows: replication, recovery and founding.
     Replica,
+    /// The device's `run` is appointed as a merger. See [`crate::merge`].
+    Merger { run: RunId },
 }
 
 /// One frame from a device.
@@ -83,6 +86,10 @@ pub enum FromGrantor {
     /// The grantor is full, and closes this connection as its most idle. The device should not soon
     /// come back without work.
     Evicted,
+    /// The leader asks this run to merge other runs' batches, on a connection of its own.
+    Merge { run: RunId },
+    /// The leader asks this run to send its batches through a merger.
+    Seat(Seat),
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -6,6 +6,7 @@
 pub mod command;
 pub mod group;
 pub mod limits;
+pub mod merge;
 pub mod mirror;
 pub mod query;
 pub mod read;

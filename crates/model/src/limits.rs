@@ -26,6 +26,8 @@ pub const FRAME_BYTES: usize = 4 << 20;
 pub const COMMAND_BYTES: usize = FRAME_BYTES - (16 << 10);
 /// Most lines in one refill batch.
 pub const BATCH_LINES: usize = 4_096;
+/// Most bytes in one refill batch: more than the largest takes with its claims.
+pub const BATCH_BYTES: usize = 1 << 20;
 /// Most unanswered reads on one connection to a serving peer.
 pub const READS_IN_FLIGHT: usize = 1_024;
 /// Most connections that one grantor or serving peer holds open.

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CapId, Refusal, SharePath};
+use crate::{CapId, Refusal, RunId, SharePath};
 
 /// One frame from a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum ToPeer {
     Ping,
     /// The peer's appointments may have changed. Unanswered.
     Nudge,
+    /// Another peer takes its [seat](crate::merge::Seat) here. Only as a connection's first frame.
+    Merge { run: RunId },
 }
 
 /// What one unit pays for.

@@ -12,6 +12,7 @@
 //!   granted and returned. No earlier grant can then add a unit, so the ledger closes the line.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,8 @@ pub struct Batch {
     pub sequence: u64,
     /// The run is close enough to the leader to gain from advances.
     pub near: bool,
+    /// How much longer the last answer took than the run's quickest round trip.
+    pub delay_us: u32,
     /// The run has stopped serving, and needs its enrolment no more.
     pub closed: bool,
     /// The run has had no answer, and asks for nothing. It takes no advance until this batch is
@@ -83,8 +86,18 @@ pub struct Notice {
     /// How many devices the group has removed, so that the run can ask which.
     pub removals: u64,
     pub status: RunStatus,
+    pub pace: Pace,
     pub advance: Option<Advance>,
     pub updates: Vec<Update>,
+}
+
+/// How often the leader wants a run's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Pace {
+    /// They cost the leader a packet each, and must be this far apart.
+    Direct { gap_us: u16 },
+    /// They come through a merger.
+    Merged,
 }
 
 /// Whether a run may go on.
@@ -154,6 +167,22 @@ pub enum Verdict {
     NotYours,
     /// This peer does not serve the capability's share. Give everything back.
     NotAppointed,
+}
+
+impl Pace {
+    /// The least time between two batches.
+    pub fn gap(self) -> Duration {
+        match self {
+            Self::Direct { gap_us } => Duration::from_micros(gap_us.into()),
+            Self::Merged => Duration::ZERO,
+        }
+    }
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self::Direct { gap_us: 0 }
+    }
 }
 
 impl LineTotals {

@@ -53,7 +53,7 @@ pub struct Peer {
     _refilling: JoinSet<()>,
 }
 
-/// Totals since the run began, and two gauges.
+/// Totals since the run began, and some gauges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStats {
     pub budget: BudgetStats,
@@ -66,6 +66,8 @@ pub struct PeerStats {
     pub connections: u64,
     /// Units in this run's hands now.
     pub holding: u64,
+    /// It merges other peers' batches for the leader.
+    pub merging: bool,
 }
 
 struct Shared {
@@ -90,9 +92,10 @@ impl Peer {
     /// reads. The group must not have been used yet, or its connection stays where it is.
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
         let PeerConfig { group, source, listen, advertise, location } = config;
-        let listener = group.network().listen(&listen).await.map_err(|error| {
-            Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
-        })?;
+        let listener =
+            group.network().listen_with(&listen, refills.clone()).await.map_err(|error| {
+                Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
+            })?;
         let address = listener.address().to_owned();
         let advertised = advertise.unwrap_or_else(|| address.clone());
         if advertised.parse::<SocketAddr>().is_ok_and(|bound| bound.ip().is_unspecified()) {
@@ -144,6 +147,7 @@ impl Peer {
             budget,
             holding,
             served: self.shared.served.load(Ordering::Relaxed),
+            merging: self.group.is_merging(),
             bytes_sent: self.shared.bytes_sent.load(Ordering::Relaxed),
             refused: self.shared.refused.load(Ordering::Relaxed),
             connections: self.shared.connections.load(Ordering::Relaxed),
@@ -243,7 +247,7 @@ async fn accept(mut listener: Listener, shared: Arc<Shared>) {
             let limit = limits::CONNECTIONS;
             Refusal::Unavailable(format!("the peer has {limit} connections, its limit; try later"))
         } else {
-            let session = sessions.spawn(Session::new(connection, shared.clone()).run());
+            let session = sessions.spawn(Session::serve(connection, shared.clone()));
             holders.insert(session.id(), (holder, session));
             continue;
         };

@@ -64,7 +64,16 @@ impl Request {
 }
 
 impl Session {
-    pub fn new(connection: Connection, shared: Arc<Shared>) -> Self {
+    /// Serves a holder, or hands a merger's member over.
+    pub async fn serve(mut connection: Connection, shared: Arc<Shared>) {
+        let Ok(first) = connection.reader.frame().await else { return };
+        match decode(&first) {
+            Ok((ToPeer::Merge { run }, _)) => shared.group.adopt(run, connection),
+            _ => Self::new(connection, shared).run(&first).await,
+        }
+    }
+
+    fn new(connection: Connection, shared: Arc<Shared>) -> Self {
         shared.connections.fetch_add(1, Relaxed);
         let (mailbox, mail) = mpsc::unbounded_channel();
         Self {
@@ -82,8 +91,8 @@ impl Session {
         }
     }
 
-    pub async fn run(mut self) {
-        let Err(error) = self.converse().await;
+    async fn run(mut self, first: &[u8]) {
+        let Err(error) = self.converse(first).await;
         tracing::debug!(holder = %self.connection.remote, %error, "a connection ended");
         if error.kind() == io::ErrorKind::InvalidData {
             let closing = FromPeer::Closing(Refusal::BadInput(error.to_string()));
@@ -91,13 +100,15 @@ impl Session {
         }
     }
 
-    async fn converse(&mut self) -> io::Result<std::convert::Infallible> {
-        let mut messages = Vec::new();
+    async fn converse(&mut self, first: &[u8]) -> io::Result<std::convert::Infallible> {
+        let mut messages = vec![decode(first)?.0];
         loop {
-            tokio::select! {
-                biased;
-                Some(mail) = self.mail.recv() => self.on_mail(mail)?,
-                frame = self.connection.reader.frame() => messages.push(decode(&frame?)?.0),
+            if messages.is_empty() {
+                tokio::select! {
+                    biased;
+                    Some(mail) = self.mail.recv() => self.on_mail(mail)?,
+                    frame = self.connection.reader.frame() => messages.push(decode(&frame?)?.0),
+                }
             }
             while let Ok(mail) = self.mail.try_recv() {
                 self.on_mail(mail)?;
@@ -162,6 +173,7 @@ impl Session {
                     })?,
                     ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
                     ToPeer::Nudge => shared.nudge.notify_one(),
+                    ToPeer::Merge { .. } => {}
                 }
             }
             Ok(())

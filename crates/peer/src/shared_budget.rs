@@ -115,7 +115,7 @@ impl SharedBudget {
                     removals.on_count(notice.removals);
                     budget.handle_notice(now, notice);
                 }
-                RefillEvent::Moved => budget.resynchronise(now),
+                RefillEvent::Moved(path) => budget.resynchronise(now, Some(path)),
             }
         }
         deliver(budget, now);

@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes, BytesMut};
 use countdown_model::{DeviceId, encode_into, limits};
@@ -79,6 +81,11 @@ impl FrameReader {
         }
     }
 
+    /// [`Self::frame`], for a task that serves many connections.
+    pub(crate) fn poll_frame(&mut self, context: &mut Context) -> Poll<io::Result<Bytes>> {
+        pin!(self.frame()).poll(context)
+    }
+
     /// The message at the head of the next frame.
     pub async fn message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         Ok(decode(&self.frame().await?)?.0)
@@ -140,6 +147,11 @@ impl FrameWriter {
         self.push_with(message, |_| io::Result::Ok(()))?
     }
 
+    /// Queues a frame that holds `message` and then `bytes`.
+    pub fn push_bytes<T: Serialize>(&mut self, message: &T, bytes: &[u8]) -> io::Result<()> {
+        self.push_with(message, |out| io::Write::write_all(out, bytes))?
+    }
+
     /// Queues a frame that holds `message` and whatever `body` appends. If `body` fails, nothing is
     /// queued and its error is the inner result.
     pub fn push_with<T: Serialize, E>(
@@ -186,6 +198,14 @@ impl FrameWriter {
         let (own, spare) = (std::mem::take(&mut self.buffer), SPARE_BUFFER.take());
         SPARE_BUFFER.set(if own.capacity() >= spare.capacity() { own } else { spare });
         Ok(())
+    }
+
+    /// Hands over as much as the network takes now, and has the task woken when it takes more.
+    pub(crate) fn try_flush(&mut self, context: &mut Context) -> io::Result<()> {
+        match (self.pending() > 0).then(|| pin!(self.flush()).poll(context)) {
+            Some(Poll::Ready(flushed)) => flushed,
+            _ => Ok(()),
+        }
     }
 
     /// Queues `message` and flushes.

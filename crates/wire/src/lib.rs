@@ -3,6 +3,7 @@
 //! Everything above this crate sees only [`Network`], so another transport or a simulation can take
 //! the place of [`Tls`].
 
+mod cipher;
 mod frame;
 mod group;
 mod hints;
@@ -14,6 +15,7 @@ mod throttle;
 mod tls;
 
 pub use async_trait::async_trait;
+pub use cipher::Cipher;
 pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, GroupStore, RefillEvent, RefillLink};
 pub use home::Home;

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::stream::{BoxStream, Stream, StreamExt};
+use tokio::runtime::Handle;
 
 use crate::Connection;
 
@@ -27,6 +28,12 @@ pub trait Network: Send + Sync + 'static {
 
     /// Listens on `address`, where port 0 picks a free one.
     async fn listen(&self, address: &str) -> io::Result<Listener>;
+
+    /// The same, but the runtime `refills` watches the sockets of callers of [`Rank::Peer`], so that
+    /// a merger hears its members at once however busy this runtime is.
+    async fn listen_with(&self, address: &str, _refills: Handle) -> io::Result<Listener> {
+        self.listen(address).await
+    }
 
     /// A random number. A simulation draws it from its seed.
     fn random(&self) -> u64 {

@@ -148,7 +148,7 @@ fn a_peer_that_stops_cleanly_as_its_leader_falls_forfeits_nothing() {
         let mut cluster = enrolled();
         // The second answer tells the peer that its line is settled.
         for _ in 0..reconnections {
-            cluster.runs[0].budget.resynchronise(cluster.now);
+            cluster.runs[0].budget.resynchronise(cluster.now, None);
             cluster.exchange();
         }
         cluster.runs[0].budget.close(cluster.now, Refusal::NoPeer);

@@ -99,7 +99,7 @@ impl History {
                 self.cluster.now += time * MS;
             }
             384 => self.cluster.now += 11_000 * MS,
-            385..388 => self.cluster.runs[run].budget.resynchronise(self.cluster.now),
+            385..388 => self.cluster.runs[run].budget.resynchronise(self.cluster.now, None),
             388..391 => self.cluster.restart(run % PEERS, flag || self.cluster.runs.len() > 5),
             391..393 => {
                 self.cluster.grantor.appoint((run % PEERS) as u8, false);
@@ -127,7 +127,7 @@ impl History {
             20..40 => drop(grantor.commit_one()),
             40..55 => grantor.commit(),
             55..57 => grantor.elect(),
-            57..62 => runs[run].budget.resynchronise(*now),
+            57..62 => runs[run].budget.resynchronise(*now, None),
             62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
             _ => {}
         }
@@ -149,7 +149,7 @@ impl History {
     fn heal(&mut self) {
         let cluster = &mut self.cluster;
         cluster.lagging = false;
-        cluster.runs.iter_mut().for_each(|run| run.budget.resynchronise(cluster.now));
+        cluster.runs.iter_mut().for_each(|run| run.budget.resynchronise(cluster.now, None));
         cluster.pass(50 * MS);
         for leaf in (0..cluster.leaves.len()).filter(|leaf| cluster.leaves[*leaf].bound.is_some()) {
             assert_eq!(cluster.units(leaf).outstanding, 0, "a revoked leaf has units out");

@@ -117,7 +117,7 @@ fn a_lost_grant_is_found_again_and_replayed_grants_add_nothing() {
     world.pass(10 * MS);
     assert!(world.served() == 0 && world.units().outstanding >= 10);
     world.peers[0].deaf = false;
-    world.peers[0].budget.resynchronise(world.now);
+    world.peers[0].budget.resynchronise(world.now, None);
     world.stream(0, 800, 50);
     for notice in world.peers[0].history.clone() {
         world.peers[0].budget.handle_notice(world.now, notice);
@@ -206,7 +206,7 @@ fn a_peer_that_stays_cut_off_says_so_quickly_and_serves_again_once_it_is_back() 
     world.pass(60 * MS);
     assert_eq!(world.results, [Err(Refusal::NoMajority), Err(Refusal::NoMajority)]);
     world.peers[0].mute = false;
-    world.peers[0].budget.resynchronise(world.now);
+    world.peers[0].budget.resynchronise(world.now, None);
     world.read(0);
     world.pass(10 * MS);
     assert_eq!(world.served(), 1);

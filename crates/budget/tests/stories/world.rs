@@ -74,7 +74,7 @@ impl World {
         let Peer { budget, up, down, .. } = &mut self.peers[peer];
         up.clear();
         down.clear();
-        budget.resynchronise(self.now);
+        budget.resynchronise(self.now, None);
     }
 
     pub fn read(&mut self, peer: usize) {

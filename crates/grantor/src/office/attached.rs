@@ -1,84 +1,21 @@
 //! Which connection gets each run's notices.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::future::poll_fn;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
 
 use countdown_model::group::FromGrantor;
 use countdown_model::refill::{Epoch, Notice};
-use countdown_model::{DeviceId, Position, RunId};
+use countdown_model::{DeviceId, RunId};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
-/// A peer that is this far behind has stopped reading.
-const UNSENT_NOTICES: usize = 2_048;
+use super::outbox::{self, Wakeups};
+
+type Outbox = outbox::Outbox<FromGrantor>;
 
 /// The runs that are connected to this replica. The key names the device, so that no other can
 /// claim a run's notices.
 #[derive(Default)]
 pub struct Attached(Mutex<BTreeMap<(RunId, DeviceId), Arc<Outbox>>>);
-
-/// The way to one connection.
-pub struct Outbox {
-    /// Rises with each connection.
-    serial: u64,
-    unsent: Mutex<Unsent>,
-    /// The connection has missed a notice. It must close, so that its peer reports every line anew.
-    pub broken: Notify,
-}
-
-#[derive(Default)]
-struct Unsent {
-    notices: VecDeque<FromGrantor>,
-    waker: Option<Waker>,
-}
-
-/// Wakes its tasks when it is dropped. A thread that is woken under a lock may take the core from
-/// the lock's holder, only to wait for that lock.
-#[derive(Default)]
-pub struct Wakeups(Vec<Waker>);
-
-impl Drop for Wakeups {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(Waker::wake);
-    }
-}
-
-impl Outbox {
-    pub fn new(serial: u64) -> Arc<Self> {
-        Arc::new(Self { serial, unsent: Mutex::default(), broken: Notify::new() })
-    }
-
-    /// Waits for the next notice. Cancel-safe.
-    pub async fn next(&self) -> FromGrantor {
-        poll_fn(|context| {
-            let mut unsent = self.unsent.lock();
-            unsent.notices.pop_front().map(Poll::Ready).unwrap_or_else(|| {
-                unsent.waker.get_or_insert_with(|| context.waker().clone());
-                Poll::Pending
-            })
-        })
-        .await
-    }
-
-    /// The connection's task is about to cause a notice, and will then call [`Self::next`]. A task
-    /// that wakes itself would be run once more, and would rouse another thread to do that.
-    pub fn expect_notice(&self) {
-        self.unsent.lock().waker = None;
-    }
-
-    /// Returns whether there was room.
-    fn push(&self, notice: FromGrantor, wakeups: &mut Wakeups) -> bool {
-        let mut unsent = self.unsent.lock();
-        if unsent.notices.len() >= UNSENT_NOTICES {
-            return false;
-        }
-        unsent.notices.push_back(notice);
-        wakeups.0.extend(unsent.waker.take());
-        true
-    }
-}
 
 impl Attached {
     /// Of two connections that claim a run, the newer keeps it.
@@ -99,18 +36,16 @@ impl Attached {
         }
     }
 
-    /// Passes a notice on, if its run is attached here.
+    /// Passes a message on, if its run is attached here.
     pub fn deliver(
         &self,
         device: DeviceId,
-        position: Position,
-        notice: Notice,
+        run: RunId,
+        message: FromGrantor,
         wakeups: &mut Wakeups,
     ) {
-        let (mut runs, key) = (self.0.lock(), (notice.run, device));
-        let Some(outbox) = runs.get(&key) else { return };
-        if !outbox.push(FromGrantor::Notice { position, notice }, wakeups) {
-            outbox.broken.notify_one();
+        let (mut runs, key) = (self.0.lock(), (run, device));
+        if runs.get(&key).is_some_and(|outbox| !outbox.push(message, wakeups)) {
             runs.remove(&key);
         }
     }
@@ -119,10 +54,11 @@ impl Attached {
     pub fn announce(&self, epoch: Epoch) {
         let runs: Vec<_> = self.0.lock().keys().copied().collect();
         for (run, device) in runs {
+            let notice = Notice { run, epoch, ..Notice::default() };
             self.deliver(
                 device,
-                epoch,
-                Notice { run, epoch, ..Notice::default() },
+                run,
+                FromGrantor::Notice { position: epoch, notice },
                 &mut Wakeups::default(),
             );
         }
@@ -151,14 +87,8 @@ mod tests {
     }
 
     fn deliver(attached: &Attached, count: usize) {
-        (0..count).for_each(|_| {
-            attached.deliver(
-                PEER,
-                1,
-                Notice { run: 5, ..Notice::default() },
-                &mut Wakeups::default(),
-            )
-        });
+        (0..count)
+            .for_each(|_| attached.deliver(PEER, 5, FromGrantor::Evicted, &mut Wakeups::default()));
     }
 
     #[test]
@@ -187,7 +117,7 @@ mod tests {
         let attached = Attached::default();
         let outbox = Outbox::new(1);
         attached.attach(PEER, 5, &outbox);
-        deliver(&attached, UNSENT_NOTICES);
+        deliver(&attached, outbox::UNSENT_MESSAGES);
         assert!(outbox.broken.notified().now_or_never().is_none());
         deliver(&attached, 1);
         assert!(outbox.broken.notified().now_or_never().is_some());

@@ -4,30 +4,39 @@
 //! of thread. The only queue is the allocator's open entry, which [`Office::next_entry`] empties.
 
 mod attached;
+mod gap;
+mod outbox;
 mod pace;
 mod relay;
+mod seating;
+mod traffic;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{DeviceId, Position, Refusal, RunId};
-use countdown_wire::decode;
+use countdown_wire::{Network, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::discard::discard;
 use crate::stats::Counters;
-pub use attached::Outbox;
-use attached::{Attached, Wakeups};
+use attached::Attached;
+pub use outbox::Outbox;
+use outbox::Wakeups;
 use pace::Pace;
 use relay::Relay;
 pub use relay::Relayed;
+pub use seating::{Merging, Peer};
+use traffic::Traffic;
+pub use traffic::{ForMerger, Via};
 
 /// Commands may have this much uncommitted, and so may batches. Neither can keep the other out, and
 /// a revocation never has more than both to wait for.
@@ -46,11 +55,13 @@ pub struct Office {
     due: Notify,
     /// An entry has committed, or the holder has changed.
     progress: Notify,
-    /// Batches have used up their room. Written under the lock, and read without it.
-    is_full: AtomicBool,
+    /// What batches have uncommitted. Written under the lock, and read without it.
+    batch_bytes: AtomicUsize,
     /// Its one permit goes in turn to the batches that wait for room.
     turns: Semaphore,
     clock: fn() -> u64,
+    network: Arc<dyn Network>,
+    merging: Merging,
     counters: Arc<Counters>,
 }
 
@@ -74,8 +85,7 @@ struct Term {
     /// Uncommitted commands, oldest first, and the sum of their bytes.
     commands: VecDeque<Uncommitted>,
     command_bytes: usize,
-    /// The follower that each run is connected to, unless it is connected here.
-    via: BTreeMap<(RunId, DeviceId), DeviceId>,
+    traffic: Traffic,
     out: Vec<(DeviceId, Notice)>,
 }
 
@@ -87,9 +97,21 @@ struct Uncommitted {
     reply: oneshot::Sender<Executed>,
 }
 
+/// A merger's place in the office, until it is dropped.
+pub struct MergerLink<'a> {
+    office: &'a Office,
+    run: RunId,
+    outbox: &'a Arc<Outbox<ForMerger>>,
+}
+
 impl Office {
-    pub fn new(clock: fn() -> u64, counters: Arc<Counters>) -> Self {
-        let (attached, batches, notices, holder, due, progress, is_full) = Default::default();
+    pub fn new(
+        clock: fn() -> u64,
+        network: Arc<dyn Network>,
+        merging: Merging,
+        counters: Arc<Counters>,
+    ) -> Self {
+        let (attached, batches, notices, holder, due, progress, batch_bytes) = Default::default();
         Self {
             attached,
             batches,
@@ -97,9 +119,11 @@ impl Office {
             holder,
             due,
             progress,
-            is_full,
+            batch_bytes,
             turns: Semaphore::new(1),
             clock,
+            network,
+            merging,
             counters,
         }
     }
@@ -122,8 +146,10 @@ impl Office {
         };
         if let Some(secret) = secret {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
-            let (pace, sent, commands, command_bytes, via, out) = Default::default();
-            let term = Term { allocator, position, pace, sent, commands, command_bytes, via, out };
+            let (pace, sent, commands, command_bytes, out) = Default::default();
+            let traffic = Traffic::new(self.network.clone(), self.merging);
+            let term =
+                Term { allocator, position, pace, sent, commands, command_bytes, traffic, out };
             self.hand_to(Holder::This(Box::new(term)));
         } else if matches!(*self.holder.lock(), Holder::This(_)) {
             self.resign();
@@ -146,38 +172,38 @@ impl Office {
         self.progress.notify_waiters();
     }
 
-    /// Whether a batch may be taken in now, without waiting for [`Self::turn`].
+    /// Whether a batch may be taken in now, without waiting for [`Self::turn`]. With most of the
+    /// room free it passes those that wait, or their queue would never empty.
     pub fn has_room(&self) -> bool {
-        self.turns.available_permits() > 0 && !self.is_full.load(Relaxed)
+        let share = if self.turns.available_permits() > 0 { 1 } else { 4 };
+        self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES / share
     }
 
     /// Waits until one more batch may be taken in, and holds back later ones until the drop.
     pub async fn turn(&self) -> impl Sized {
         let turn = self.turns.acquire().await;
-        self.until(|| !self.is_full.load(Relaxed)).await;
+        self.until(|| self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES).await;
         turn
     }
 
-    /// Answers a batch that came from the follower `via`, or directly. Returns whether this replica
-    /// holds office.
-    pub fn refill(&self, by: DeviceId, batch: &Batch, via: Option<DeviceId>) -> bool {
+    /// Answers a batch. Returns whether this replica holds office.
+    pub fn refill(&self, by: DeviceId, batch: &Batch, via: Via) -> bool {
         let refill = |term: &mut Term| {
             // A follower cannot be made to wait, so its peer has to repeat the batch.
-            if via.is_some() && !term.takes_batches() {
+            if matches!(via, Via::Follower(_)) && term.batch_bytes() >= UNCOMMITTED_BYTES {
                 return;
             }
             if term.allocator.refill(by, batch, &mut term.out) {
-                match via {
-                    Some(follower) => term.via.insert((batch.run, by), follower),
-                    None => term.via.remove(&(batch.run, by)),
-                };
+                let (now, ledger) = (Instant::now(), term.allocator.ledger());
+                term.traffic.on_batch(now, by, batch, via, ledger);
             } else if let Some((_, notice)) = term.out.pop() {
                 // A stale batch says nothing about where its run is now.
-                self.send(via, by, term.position, notice, &mut Wakeups::default());
+                self.send(term, via, by, notice, &mut Wakeups::default());
             }
             let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
             self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
             self.counters.batches.add(1);
+            self.counters.merged_batches.add(matches!(via, Via::Merger(_)).into());
             self.counters.reports.add(batch.reports.len() as u64);
         };
         self.with_term(refill).is_some()
@@ -213,24 +239,34 @@ impl Office {
     pub fn on_relayed_batches(&self, from: DeviceId, batches: &[Relayed]) {
         for Relayed { device, frame, .. } in batches {
             if let Ok((ToGrantor::Refill(batch), _)) = decode(frame) {
-                self.refill(*device, &batch, Some(from));
+                self.refill(*device, &batch, Via::Follower(from));
             }
         }
     }
 
     pub fn on_relayed_notices(&self, notices: &[Relayed]) {
-        for Relayed { device, frame, .. } in notices {
-            if let Ok((FromGrantor::Notice { position, notice }, _)) = decode(frame) {
-                self.attached.deliver(*device, position, notice, &mut Wakeups::default());
+        for Relayed { device, run, frame } in notices {
+            if let Ok((notice, _)) = decode(frame) {
+                self.attached.deliver(*device, *run, notice, &mut Wakeups::default());
             }
         }
     }
 
+    /// Sends a merger's messages to `outbox`. `None` unless this leader awaits that merger.
+    pub fn link_merger<'a>(
+        &'a self,
+        merger: Peer,
+        outbox: &'a Arc<Outbox<ForMerger>>,
+    ) -> Option<MergerLink<'a>> {
+        let is_awaited = self.with_term(|term| term.traffic.link(merger, outbox))?;
+        is_awaited.then(|| MergerLink { office: self, run: merger.run, outbox })
+    }
+
     /// See [`Allocator::release_idle`].
     pub fn release_idle(&self) {
-        self.with_term(|Term { allocator, via, out, .. }| {
+        self.with_term(|Term { allocator, traffic, out, .. }| {
             allocator.release_idle(out);
-            via.retain(|(run, device), _| allocator.knows(*device, *run));
+            traffic.forget_unless(|device, run| allocator.knows(device, run));
         });
     }
 
@@ -266,6 +302,11 @@ impl Office {
         self.with_term(|term| term.allocator.parked()).unwrap_or(0)
     }
 
+    /// The mergers that are connected, and the gap that other runs must keep.
+    pub fn traffic(&self) -> (usize, Duration) {
+        self.with_term(|term| (term.traffic.mergers(), term.traffic.gap())).unwrap_or_default()
+    }
+
     async fn until(&self, is_ready: impl Fn() -> bool) {
         while let progress = self.progress.notified()
             && !is_ready()
@@ -282,11 +323,13 @@ impl Office {
         let now = Instant::now();
         let was_due_at = term.due_at(now);
         let result = action(term);
-        for (device, notice) in term.out.drain(..) {
-            let via = term.via.get(&(notice.run, device)).copied();
-            self.send(via, device, term.position, notice, &mut wakeups);
+        let mut out = std::mem::take(&mut term.out);
+        for (device, notice) in out.drain(..) {
+            self.send(term, term.traffic.way(notice.run, device), device, notice, &mut wakeups);
         }
-        self.is_full.store(!term.takes_batches(), Relaxed);
+        term.out = out;
+        term.traffic.review(now, term.allocator.ledger(), &self.attached, &mut wakeups);
+        self.batch_bytes.store(term.batch_bytes(), Relaxed);
         // Timers are coarse, so an arrival also sends what has fallen due.
         let due_at = term.due_at(now);
         drop(holder);
@@ -296,26 +339,27 @@ impl Office {
         Some(result)
     }
 
-    fn send(
-        &self,
-        via: Option<DeviceId>,
-        to: DeviceId,
-        position: Position,
-        notice: Notice,
-        wakeups: &mut Wakeups,
-    ) {
-        let Some(follower) = via else {
-            return self.attached.deliver(to, position, notice, wakeups);
-        };
-        let (run, message) = (notice.run, FromGrantor::Notice { position, notice });
-        let frame = postcard::to_stdvec(&message).expect("a notice is plain data");
-        self.notices.push(follower, to, run, frame.into());
+    fn send(&self, term: &Term, via: Via, to: DeviceId, notice: Notice, wakeups: &mut Wakeups) {
+        let (run, position) = (notice.run, term.position);
+        let notice = Notice { pace: term.traffic.pace(via), ..notice };
+        match via {
+            Via::Direct => {
+                self.attached.deliver(to, run, FromGrantor::Notice { position, notice }, wakeups)
+            }
+            Via::Merger(merger) => {
+                term.traffic.tell(merger, ForMerger::Notice(position, notice), wakeups)
+            }
+            Via::Follower(follower) => {
+                let frame = postcard::to_stdvec(&FromGrantor::Notice { position, notice });
+                self.notices.push(follower, to, run, frame.expect("a notice is plain data").into());
+            }
+        }
     }
 
     fn hand_to(&self, holder: Holder) {
         let mut current = self.holder.lock();
         let last = std::mem::replace(&mut *current, holder);
-        self.is_full.store(false, Relaxed);
+        self.batch_bytes.store(0, Relaxed);
         drop(current);
         self.due.notify_one();
         self.progress.notify_waiters();
@@ -331,8 +375,14 @@ impl Term {
         self.allocator.has_entry().then(|| self.pace.next_at(now, command_waits))?
     }
 
-    fn takes_batches(&self) -> bool {
+    fn batch_bytes(&self) -> usize {
         // A command counts until its last entry commits, and its first may have committed already.
-        self.allocator.uncommitted_bytes().saturating_sub(self.command_bytes) < UNCOMMITTED_BYTES
+        self.allocator.uncommitted_bytes().saturating_sub(self.command_bytes)
+    }
+}
+
+impl Drop for MergerLink<'_> {
+    fn drop(&mut self) {
+        self.office.with_term(|term| term.traffic.unlink(Instant::now(), self.run, self.outbox));
     }
 }

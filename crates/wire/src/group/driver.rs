@@ -15,9 +15,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::calls::{Calls, Replier};
+use super::detour::Detour;
 use super::dial::{self, Welcomed};
 use super::grantors::{Event, Grantors, Want};
 use super::health::{HEARTBEAT, Health, Progress};
+use super::merger::Merger;
 use super::{RefillEvent, Shared};
 use crate::Rank;
 
@@ -46,6 +48,8 @@ pub struct Driver {
     refilling: bool,
     /// The latest batch, until it is answered.
     unanswered: Option<u64>,
+    /// The way to the current grantor, if as the leader it has seated this run at a merger.
+    detour: Detour,
     /// The position at which the roster was last given.
     roster_at: Position,
     /// The roster has changed since `grantors` was set from it.
@@ -69,6 +73,7 @@ impl Driver {
             subscriber: None,
             refilling: false,
             unanswered: None,
+            detour: Detour::default(),
             roster_is_new: true,
             seen_kept: Instant::now(),
             last_work: Instant::now(),
@@ -113,7 +118,9 @@ impl Driver {
                 let Some(open) = self.grantors.open(self.current) else { return };
                 self.unanswered = Some(batch.sequence);
                 self.progress.on_request(self.last_work);
-                open.send(&ToGrantor::Refill(batch));
+                if !self.detour.send(&batch) {
+                    open.send(&ToGrantor::Refill(batch));
+                }
             }
         }
     }
@@ -130,7 +137,31 @@ impl Driver {
             }
             handled = Poll::Ready(());
         }
+        while let Poll::Ready(heard) = self.detour.poll(context) {
+            let current =
+                self.grantors.all.iter().position(|it| Some(it.endpoint.device) == self.current);
+            match heard.ok().zip(current) {
+                Some(((position, notice), at)) => {
+                    self.on_message(at, FromGrantor::Notice { position, notice }, Instant::now());
+                }
+                None => self.change_detour(Detour::default()),
+            }
+            handled = Poll::Ready(());
+        }
         handled
+    }
+
+    fn change_detour(&mut self, detour: Detour) {
+        if std::mem::replace(&mut self.detour, detour).is_open() {
+            self.report_again();
+        }
+    }
+
+    /// Tells the run that what it has in flight may be lost.
+    fn report_again(&mut self) {
+        self.unanswered = None;
+        let path = self.grantors.open(self.current).map(|it| it.health.liveness.round_trip.min());
+        path.filter(|_| self.refilling).inspect(|path| self.tell(RefillEvent::Moved(*path)));
     }
 
     fn on_event(&mut self, at: usize, event: Event, now: Instant) {
@@ -178,7 +209,19 @@ impl Driver {
         }
         let Some(health) = grantor.open.as_mut().map(|open| &mut open.health) else { return };
         match message {
-            FromGrantor::Pong { in_majority, .. } => health.on_pong(now, in_majority),
+            FromGrantor::Pong { in_majority, .. } => {
+                health.on_pong(now, in_majority);
+                if is_current && self.unanswered.is_some() {
+                    self.detour.suspect(now);
+                }
+            }
+            FromGrantor::Merge { run } if is_current => {
+                let (network, leader) = (self.shared.network.clone(), grantor.endpoint.clone());
+                *self.shared.merger.lock() = Some(Merger::start(network, leader, run));
+            }
+            FromGrantor::Seat(seat) if is_current => {
+                self.change_detour(Detour::to(self.shared.network.clone(), seat));
+            }
             FromGrantor::Leader(leader) => {
                 health.leader = leader;
                 health.in_majority |= leader.is_some();
@@ -225,6 +268,9 @@ impl Driver {
         *cut_off.lock() = (!works).then_some(since);
 
         self.choose(now);
+        if self.detour.silent_at().is_some_and(|at| at <= now) {
+            self.change_detour(Detour::default());
+        }
         if let Some(open) = self.grantors.open(self.current)
             && self.calls.send_due(
                 now,
@@ -243,7 +289,8 @@ impl Driver {
         self.current.take_if(|_| want == Want::Only(None));
         let next_check = self.grantors.check(now, self.current.zip(self.progress.waiting_since));
         let next_call = self.calls.next_due(self.current.is_some());
-        [next_dial, next_check, next_call, self.progress.overdue_at()].into_iter().flatten().min()
+        let overdue = [self.progress.overdue_at(), self.detour.silent_at()];
+        [next_dial, next_check, next_call].into_iter().chain(overdue).flatten().min()
     }
 
     /// Moves to the best connection. All work starts over there, so nothing in flight is lost.
@@ -264,14 +311,13 @@ impl Driver {
             (self.current, start_over) = (best, true);
         }
         if start_over || best.is_none() {
-            self.unanswered = None;
+            (self.unanswered, self.detour) = (None, Detour::default());
+            *self.shared.merger.lock() = None;
             self.progress.on_idle();
         }
         if start_over && best.is_some() {
             self.calls.resend_all(now);
-            if self.refilling {
-                self.tell(RefillEvent::Moved);
-            }
+            self.report_again();
         }
     }
 

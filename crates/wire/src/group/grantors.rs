@@ -1,7 +1,6 @@
 //! A link's connections: one to each grantor at most, and the dials that make them.
 
 use std::io;
-use std::pin::pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -240,10 +239,9 @@ impl Grantor {
         }
         let Some(open) = &mut self.open else { return Poll::Pending };
         let Connection { reader, writer, .. } = &mut open.connection;
-        let flushed = (writer.pending() > 0).then(|| pin!(writer.flush()).poll(context));
-        let frame = match flushed {
-            Some(Poll::Ready(Err(error))) => Err(error),
-            _ => ready!(pin!(reader.frame()).poll(context)),
+        let frame = match writer.try_flush(context) {
+            Ok(()) => ready!(reader.poll_frame(context)),
+            Err(error) => Err(error),
         };
         Poll::Ready(self.on_frame(frame))
     }

@@ -5,10 +5,12 @@
 //! while its work is overdue. Calls are repeated across moves; request ids make that safe.
 
 mod calls;
+mod detour;
 mod dial;
 mod driver;
 mod grantors;
 mod health;
+mod merger;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -18,13 +20,14 @@ use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{GroupId, Position, Refusal};
+use countdown_model::{GroupId, Position, Refusal, RunId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-use crate::Network;
+use crate::{Connection, Network};
 use driver::{Driver, Work};
+use merger::Merger;
 
 /// Well below the number of results that the ledger remembers for each issuer.
 const CALLS_IN_FLIGHT: usize = 256;
@@ -56,8 +59,9 @@ pub struct RefillLink {
 #[derive(Debug)]
 pub enum RefillEvent {
     Notice(Notice),
-    /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
-    Moved,
+    /// The link has moved to another connection, whose quickest round trip is this. Earlier batches
+    /// and notices may be lost: report every line.
+    Moved(Duration),
 }
 
 struct Handle {
@@ -74,6 +78,8 @@ struct Shared {
     store: Option<Box<dyn GroupStore>>,
     /// Since when no grantor with a majority has answered.
     cut_off: Mutex<Option<Instant>>,
+    /// This device's work for the present leader, if it was appointed.
+    merger: Mutex<Option<Merger>>,
 }
 
 impl Group {
@@ -149,14 +155,27 @@ impl Group {
         RefillLink { group: self.clone(), events }
     }
 
+    /// Takes a connection that began with [`countdown_model::read::ToPeer::Merge`]. It is closed
+    /// unless this peer is a merger, and the leader has given that run a seat here.
+    pub fn adopt(&self, run: RunId, connection: Connection) {
+        if let Some(merger) = &*self.0.shared.merger.lock() {
+            merger.adopt(run, connection);
+        }
+    }
+
+    /// Whether this peer merges other peers' batches for the leader.
+    pub fn is_merging(&self) -> bool {
+        self.0.shared.merger.lock().as_ref().is_some_and(Merger::is_at_work)
+    }
+
     fn over(
         network: Arc<dyn Network>,
         roster: Roster,
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
     ) -> Self {
-        let (roster, cut_off) = (roster.into(), Mutex::default());
-        let shared = Shared { network, roster, seen_at_start, store, cut_off };
+        let (roster, (cut_off, merger)) = (roster.into(), Default::default());
+        let shared = Shared { network, roster, seen_at_start, store, cut_off, merger };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }

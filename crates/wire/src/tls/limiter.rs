@@ -53,7 +53,7 @@ impl HandshakeLimiter {
     /// The callers of `listener` that get through `handshake`.
     pub fn connections<F: Future<Output = io::Result<Connection>> + Send + 'static>(
         listener: TcpListener,
-        handshake: impl Fn(TcpStream) -> F + Clone + Send + 'static,
+        handshake: impl Fn(TcpStream, Rank) -> F + Clone + Send + 'static,
     ) -> impl Stream<Item = Connection> {
         let all = (Self::new(), listener, handshake, JoinSet::new());
         stream::unfold(all, |(limiter, listener, handshake, mut callers)| async move {
@@ -91,13 +91,13 @@ impl HandshakeLimiter {
     async fn admit<T, F: Future<Output = io::Result<T>>>(
         &self,
         tcp: TcpStream,
-        handshake: impl FnOnce(TcpStream) -> F,
+        handshake: impl FnOnce(TcpStream, Rank) -> F,
     ) -> io::Result<T> {
         let rank = rank_of(&tcp).await?;
         if rank == Rank::Grantor
             && let Ok(_place) = self.members.try_acquire()
         {
-            return handshake(tcp).await;
+            return handshake(tcp, rank).await;
         }
         let queue = if rank <= Rank::Peer { &self.peers } else { &self.devices };
         let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
@@ -109,7 +109,7 @@ impl HandshakeLimiter {
             return Err(ErrorKind::ResourceBusy.into());
         };
         let _slot = queue.handshakes.acquire().await;
-        queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp)).await
+        queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank)).await
     }
 }
 
@@ -190,7 +190,7 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         let (endpoint, mut outcomes) = (Endpoint { address, ..Endpoint::default() }, Vec::new());
         for rank in ranks {
-            let hang_up = async |_| Ok(());
+            let hang_up = async |_, _| Ok(());
             let admit = async { limiter.admit(listener.accept().await?.0, hang_up).await };
             let (admitted, dialed) = tokio::join!(admit, caller.dial_as(&endpoint, rank));
             assert_eq!(dialed.err().unwrap().kind() == ErrorKind::ResourceBusy, admitted.is_err());

@@ -17,6 +17,7 @@ use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -124,6 +125,10 @@ impl Network for Tls {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
+        self.listen_with(address, Handle::current()).await
+    }
+
+    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
         let address = lookup_host(address).await?.next().ok_or_else(|| no_address(address))?;
         let socket = socket_for(address)?;
         socket.set_reuseaddr(true)?;
@@ -131,13 +136,22 @@ impl Network for Tls {
         let listener = socket.listen(BACKLOG)?;
         let bound = listener.local_addr()?.to_string();
         let acceptor = TlsAcceptor::from(keys::accepting(self.credentials.clone()));
-        let connections =
-            HandshakeLimiter::connections(listener, move |tcp| greet(acceptor.clone(), tcp));
+        let connections = HandshakeLimiter::connections(listener, move |tcp, rank| {
+            greet(acceptor.clone(), tcp, (rank == Rank::Peer).then(|| refills.clone()))
+        });
         Ok(Listener::new(bound, connections))
     }
 }
 
-async fn greet(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Connection> {
+async fn greet(
+    acceptor: TlsAcceptor,
+    mut tcp: TcpStream,
+    watcher: Option<Handle>,
+) -> io::Result<Connection> {
+    if let Some(runtime) = watcher {
+        let _there = runtime.enter();
+        tcp = TcpStream::from_std(tcp.into_std()?)?;
+    }
     let stream = acceptor
         .accept_with(BufferedStream::new(tuned(tcp)?).0, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD))
         .await?;

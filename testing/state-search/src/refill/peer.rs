@@ -60,7 +60,7 @@ impl Peer {
                 Event::Reply => units.drain(..).for_each(|unit| budget.spend(now, unit)),
                 Event::Pause => now += PAUSE,
                 Event::Release => budget.release(now, leaf),
-                Event::Reconnect => budget.resynchronise(now),
+                Event::Reconnect => budget.resynchronise(now, None),
                 Event::Notice(notice) => budget.handle_notice(now, Notice::clone(notice)),
             }
             batch = budget.poll_batch(now);

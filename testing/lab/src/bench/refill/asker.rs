@@ -212,7 +212,8 @@ impl Asker {
                 Report { cap, line: index as u64, totals, need, want: need, reader: None }
             };
             let reports = self.queue.drain(..self.queue.len().min(BATCH_LINES)).map(report);
-            let batch = self.exchange.send(self.started.elapsed(), reports.collect(), confirm);
+            let batch =
+                self.exchange.send(self.started.elapsed(), reports.collect(), confirm, false);
             self.link.send(Batch { near: self.near, ..batch });
             self.urgent = !self.queue.is_empty();
         }
@@ -220,20 +221,20 @@ impl Asker {
 
     /// Takes in all that has arrived, waiting up to `limit` for the first. Cancel-safe.
     async fn listen(&mut self, limit: Instant) -> Result<()> {
-        let probe = self.exchange.probe_at(self.idle.len() < self.asking);
+        let probe = self.exchange.pacer.probe_at(self.idle.len() < self.asking);
         let wake = probe.map_or(limit, |at| limit.min(self.started + at));
         let mut event = tokio::time::timeout_at(wake.into(), self.link.next()).await.ok();
         if event.is_none() && wake < limit {
             // The answer to one more batch shows whether anything was lost.
-            self.exchange.on_probe();
+            self.exchange.pacer.on_probe();
             self.urgent = true;
         }
         while let Some(heard) = event {
             match heard {
                 RefillEvent::Notice(notice) => self.hear(&notice)?,
-                RefillEvent::Moved => {
+                RefillEvent::Moved(path) => {
                     self.outcome.moves += u64::from(self.counts(Instant::now()));
-                    self.exchange.on_new_connection();
+                    self.exchange.pacer.on_new_connection(Some(path));
                     self.report_again();
                 }
             }

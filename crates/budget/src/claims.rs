@@ -1,0 +1,60 @@
+//! The advances that a run has taken, and must show to a later leader. The promises rest on this.
+
+use std::collections::VecDeque;
+
+use countdown_model::limits;
+use countdown_model::refill::{Advance, Epoch};
+
+#[derive(Clone, Debug, Default)]
+pub struct Claims {
+    /// The run's last batch that is known to be committed.
+    logged: u64,
+    /// Advances that were taken and are not known to be logged, and the lines in them all.
+    advances: VecDeque<(Epoch, Advance)>,
+    lines: usize,
+    /// The last batch that renounced. Until it is logged, it may yet arrive at a later
+    /// leader, which would take its claims for complete.
+    renounced: u64,
+}
+
+impl Claims {
+    pub fn logged(&self) -> u64 {
+        self.logged
+    }
+
+    pub fn takes_advances(&self) -> bool {
+        self.renounced <= self.logged
+    }
+
+    /// Keeps `advance` for a later leader. Without room for that, or just after a renunciation,
+    /// none of it may be taken.
+    #[must_use]
+    pub fn keep(&mut self, epoch: Epoch, advance: &Advance) -> bool {
+        let fits = self.lines + advance.lines.len() <= limits::BATCH_LINES && self.takes_advances();
+        if fits {
+            self.lines += advance.lines.len();
+            self.advances.push_back((epoch, advance.clone()));
+        }
+        fits
+    }
+
+    /// What an ordinary batch claims from the leader of `epoch`.
+    pub fn before(&self, epoch: Epoch) -> Vec<Advance> {
+        self.advances.iter().filter(|it| it.0 < epoch).map(|it| it.1.clone()).collect()
+    }
+
+    /// What the batch `sequence` claims if it renounces: all, as any later leader may receive it.
+    pub fn renounce(&mut self, sequence: u64) -> Vec<Advance> {
+        self.renounced = sequence;
+        self.advances.iter().map(|it| it.1.clone()).collect()
+    }
+
+    /// The batches up to `logged` are committed, and their advances with them.
+    pub fn on_logged(&mut self, logged: u64) {
+        self.logged = self.logged.max(logged);
+        self.advances.retain(|(_, advance)| {
+            self.lines -= if advance.sequence <= logged { advance.lines.len() } else { 0 };
+            advance.sequence > logged
+        });
+    }
+}

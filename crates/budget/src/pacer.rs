@@ -1,0 +1,224 @@
+//! When a run's next batch may leave, and when the leader counts as silent. It can cost only time.
+//!
+//! A run has only a few batches in flight, so a slow leader gets larger batches and not more of
+//! them. Each batch says how late the last answer was. If most runs' answers are late, the leader
+//! names a gap, and every run leaves that much time between its batches.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use countdown_model::refill::Pace;
+use countdown_model::{Backoff, RoundTrip};
+
+use crate::Time;
+use crate::stock::Path;
+
+/// The leader never counts as silent sooner than this.
+const MIN_SILENCE: Duration = Duration::from_millis(75);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A path of up to this round trip is near, and gets advances. A longer one has a batch in flight
+/// for each this much of it, and one of twenty times as much is distant.
+const NEAR: Duration = Duration::from_millis(5);
+const MAX_STREAMS: u32 = 8;
+/// The way through a merger is longer, and a batch there costs the leader no packet.
+const MERGED_STREAMS: u32 = 3;
+/// On a near path, a routine batch leaves this many round trips after the last, so
+/// that it can often share a packet with the next request.
+const ROUND_TRIPS_HELD: u32 = 4;
+
+/// How soon the leader should hear of a line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    #[default]
+    None,
+    /// With the next batch, whenever that leaves.
+    Along,
+    /// Unless another batch leaves first, after a few round trips.
+    Routine,
+    /// As soon as the path is clear.
+    Soon,
+    /// A read waits, which is worth one more batch in flight.
+    Now,
+}
+
+#[derive(Clone, Debug)]
+pub struct Pacer {
+    /// Batches that await their answer, and answered ones that await word of their commit.
+    unanswered: VecDeque<(u64, Time)>,
+    unlogged: VecDeque<(u64, Time)>,
+    answer_time: RoundTrip,
+    commit_time: RoundTrip,
+    /// When the last silence ended. The other batches that sat it out say nothing of the path, and
+    /// each would double the time that the next silence takes to notice.
+    silence_ended: Time,
+    /// The quickest round trip on this connection. A queue that lasts does not raise it.
+    path: Option<Duration>,
+    /// How much longer than that the last answer took.
+    delay: Duration,
+    pace: Pace,
+    last_sent: Time,
+    /// Since when an answer has been owed by an earlier leader, or on an earlier connection.
+    owed_since: Option<Time>,
+    retry: Backoff,
+    /// When the first batch after the latest answer left, on whichever connection.
+    unanswered_since: Option<Time>,
+    is_silent: bool,
+}
+
+impl Pacer {
+    /// `commit` is how long the run took to register.
+    pub fn new(commit: Duration) -> Self {
+        Self {
+            unanswered: VecDeque::new(),
+            unlogged: VecDeque::new(),
+            answer_time: RoundTrip::new(commit, MIN_SILENCE),
+            commit_time: RoundTrip::new(commit, MIN_SILENCE),
+            silence_ended: Time::ZERO,
+            path: None,
+            delay: Duration::ZERO,
+            pace: Pace::default(),
+            last_sent: Time::ZERO,
+            owed_since: None,
+            retry: Backoff::new(MIN_SILENCE, MAX_RETRY_DELAY),
+            unanswered_since: None,
+            is_silent: false,
+        }
+    }
+
+    pub fn path(&self) -> Path {
+        let refill = self.commit_time.smoothed() + self.pace.gap();
+        Path { refill, distant: self.path > Some(20 * NEAR) }
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.path.is_some_and(|path| path <= NEAR)
+    }
+
+    /// How much longer the last answer took than the quickest.
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Since when the leader has owed an answer, or word of a commit.
+    pub fn owed_since(&self) -> Option<Time> {
+        let oldest = self.unlogged.front().or(self.unanswered.front()).map(|(_, sent)| *sent);
+        self.owed_since.into_iter().chain(oldest).min()
+    }
+
+    /// Whether the grantors have owed that for so long that something must be wrong.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.owed_since().is_some_and(|since| since + self.patience() <= now)
+    }
+
+    /// Whether the run waits for something that was lost, and learns only from a commit that the
+    /// group works again.
+    pub fn awaits_recovery(&self) -> bool {
+        self.owed_since.is_some()
+    }
+
+    /// The earliest time for a batch of this urgency, unless an answer has to come first.
+    pub fn ready_at(&self, urgency: Urgency) -> Option<Time> {
+        let (path, gap) = (self.path.unwrap_or_default(), self.pace.gap());
+        let by_distance = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
+        let streams = if self.pace == Pace::Merged { MERGED_STREAMS } else { by_distance };
+        let wait = match self.unanswered.len() as u32 {
+            _ if urgency < Urgency::Routine => return None,
+            count if count < streams && urgency == Urgency::Routine && path <= NEAR => {
+                ROUND_TRIPS_HELD * path
+            }
+            0 => Duration::ZERO,
+            count if count < by_distance => path / streams,
+            count if count < streams || (count == streams && urgency == Urgency::Now) => {
+                Duration::ZERO
+            }
+            _ => return None,
+        };
+        Some(self.last_sent + wait.max(gap))
+    }
+
+    /// When to probe the leader with one more batch, whose answer shows whether anything was lost.
+    /// A run that is owed nothing does so only while `reads_wait`.
+    pub fn probe_at(&self, reads_wait: bool) -> Option<Time> {
+        let waits = reads_wait || self.owed_since().is_some();
+        waits.then(|| self.last_sent + self.patience() + self.retry.current())
+    }
+
+    pub fn on_probe(&mut self) {
+        self.retry.next_delay();
+    }
+
+    /// Whether the leader has left a batch unanswered for too long. That holds until it answers. An
+    /// answer that was only late at least doubles the time that the next silence takes.
+    pub fn is_silent(&mut self, now: Time) -> bool {
+        let silence = self.answer_time.silent_after();
+        self.is_silent |= self.unanswered_since.is_some_and(|since| since + silence <= now);
+        self.is_silent
+    }
+
+    /// What was in flight may be lost. `path` is the new connection's quickest round trip.
+    pub fn on_new_connection(&mut self, path: Option<Duration>) {
+        self.path = path;
+        self.pace = if self.pace == Pace::Merged { Pace::default() } else { self.pace };
+        self.start_over();
+    }
+
+    /// What was in flight will never be answered.
+    pub fn start_over(&mut self) {
+        self.retry.reset();
+        self.owed_since = self.owed_since();
+        self.unanswered.clear();
+        self.unlogged.clear();
+    }
+
+    pub fn on_send(&mut self, now: Time, sequence: u64) {
+        self.last_sent = now;
+        self.unanswered.push_back((sequence, now));
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.pace = pace;
+    }
+
+    /// The leader has answered the batch `answered`, or has said that it is new. With `follows` it
+    /// owes word of that batch's commit. Returns whether it may lack some of the run's requests.
+    pub fn on_answer(&mut self, now: Time, answered: Option<u64>, follows: bool) -> bool {
+        let mut skipped = false;
+        while let Some((sequence, sent)) =
+            self.unanswered.pop_front_if(|(sequence, _)| Some(*sequence) <= answered)
+        {
+            if Some(sequence) < answered {
+                skipped = true;
+                continue;
+            }
+            let took = now.saturating_sub(sent);
+            if sent >= self.silence_ended {
+                self.answer_time.sample(took);
+            }
+            let path = self.path.map_or(took, |path| path.min(took));
+            (self.path, self.delay) = (Some(path), took - path);
+            self.unlogged.extend(follows.then_some((sequence, sent)));
+        }
+        self.unanswered_since = (!self.unanswered.is_empty()).then_some(now);
+        let was_silent = std::mem::take(&mut self.is_silent);
+        self.silence_ended = if was_silent { now } else { self.silence_ended };
+        skipped || was_silent
+    }
+
+    /// More batches are committed: those up to `logged`.
+    pub fn on_commit(&mut self, now: Time, logged: u64) {
+        self.owed_since = None;
+        self.retry.reset();
+        while let Some((_, sent)) = self.unlogged.pop_front_if(|(sequence, _)| *sequence <= logged)
+        {
+            if sent >= self.silence_ended {
+                self.commit_time.sample(now.saturating_sub(sent));
+            }
+        }
+    }
+
+    /// How long a commit may take before something counts as wrong.
+    fn patience(&self) -> Duration {
+        self.commit_time.silent_after().max(self.answer_time.silent_after()) + self.pace.gap()
+    }
+}

@@ -1,0 +1,305 @@
+//! Which runs merge, and which send through each. No I/O and no clock of its own.
+//!
+//! All of this is policy. The leader judges a merger only by how its members' batches arrive: one
+//! that they abandon, or that is much slower than the rest, is replaced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use countdown_model::{Backoff, DeviceId, RunId};
+use tokio::time::Instant;
+
+/// A merger has at most this many members, so that its own machine has packets to spare.
+const MEMBERS: usize = 16;
+/// With one merger there would be no other to compare it with, or to turn to.
+const MIN_MERGERS: usize = 2;
+/// A run that has sent no batch for this long gets no seat or post. After `FORGET` it loses them.
+const IDLE: Duration = Duration::from_millis(100);
+const FORGET: Duration = Duration::from_secs(10);
+/// Time enough to connect, and for a merger to show that it is slow.
+const GRACE: Duration = Duration::from_millis(500);
+/// Merging ends after `FORGET` with fewer batches a second than this, which any leader can take.
+const FEW_BATCHES: u32 = 8_000;
+/// A merger is slow if its members' delay is this much over twice that at the median merger.
+const SLOWER: Duration = Duration::from_millis(2);
+/// How long a run goes without a seat after it has left one, and without a post after it has failed.
+const AFTER_LEAVING: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(60));
+const AFTER_FAILING: Duration = Duration::from_secs(30);
+
+/// When a leader appoints mergers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Merging {
+    /// While it has more batches than it can take directly.
+    #[default]
+    WhenCrowded,
+    /// For tests and measurements, as is `Never`.
+    Always,
+    Never,
+}
+
+/// What the leader must tell its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    Appoint(Peer),
+    /// Hang up on this merger, whose members then send directly.
+    Retire(RunId),
+    Seat {
+        member: Peer,
+        merger: Peer,
+    },
+    Unseat {
+        member: RunId,
+        merger: RunId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub run: RunId,
+    pub device: DeviceId,
+}
+
+/// One batch from a near run.
+pub struct Arrival {
+    pub from: Peer,
+    pub is_merged: bool,
+    pub delay: Duration,
+    pub reports: usize,
+}
+
+pub struct Seating {
+    mode: Merging,
+    /// Since when batches have been counted, and how many. `None` while nobody merges.
+    merging: Option<(Instant, u32)>,
+    runs: BTreeMap<RunId, Run>,
+    mergers: BTreeMap<RunId, Merger>,
+}
+
+struct Run {
+    device: DeviceId,
+    heard: Instant,
+    /// It has sent a batch since the last review.
+    is_fresh: bool,
+    delay: Duration,
+    /// Its reports lately.
+    load: u32,
+    seat: Option<Seat>,
+    /// The merger that it last left, and when it may have another seat.
+    left: Option<(RunId, Instant)>,
+    backoff: Backoff,
+    failed_as_merger: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Seat {
+    merger: RunId,
+    since: Instant,
+    /// Some batch has come that way.
+    was_used: bool,
+    /// A later one has not.
+    is_left: bool,
+}
+
+struct Merger {
+    is_linked: bool,
+    /// When it was appointed, or last seen to be no slower than the rest.
+    sound_at: Instant,
+}
+
+/// What one review finds at one merger.
+#[derive(Default)]
+struct Table {
+    members: usize,
+    leavers: usize,
+    /// Of the members that are sending through it.
+    delays: Vec<Duration>,
+}
+
+impl Seating {
+    pub fn new(mode: Merging) -> Self {
+        Self { mode, merging: None, runs: BTreeMap::new(), mergers: BTreeMap::new() }
+    }
+
+    /// Returns whether this is the run's first batch since the last review.
+    pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
+        let Arrival { from, is_merged, delay, reports } = arrival;
+        let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
+        run.heard = now;
+        run.delay = (7 * run.delay + delay) / 8;
+        run.load = run.load.saturating_add(reports as u32 * 16);
+        if let Some(seat) = &mut run.seat {
+            seat.is_left |= !is_merged && (seat.was_used || now >= seat.since + GRACE);
+            seat.was_used |= is_merged;
+        }
+        if let Some((_, batches)) = &mut self.merging {
+            *batches = batches.saturating_add(1);
+        }
+        !std::mem::replace(&mut run.is_fresh, true)
+    }
+
+    /// An appointed merger has connected. Returns `false` if `peer` is not awaited.
+    pub fn on_linked(&mut self, peer: Peer) -> bool {
+        let is_own = self.runs.get(&peer.run).is_some_and(|run| run.device == peer.device);
+        let merger = self.mergers.get_mut(&peer.run).filter(|_| is_own);
+        merger.is_some_and(|merger| !std::mem::replace(&mut merger.is_linked, true))
+    }
+
+    /// A merger has failed, or its connection has ended.
+    pub fn on_failure(&mut self, now: Instant, merger: RunId) {
+        self.runs.entry(merger).and_modify(|run| run.failed_as_merger = Some(now));
+        self.retire(merger);
+    }
+
+    /// To be called every few milliseconds while batches arrive.
+    pub fn review(&mut self, now: Instant, is_crowded: bool) -> Vec<Order> {
+        let mut orders = Vec::new();
+        self.decide_whether_to_merge(now, is_crowded);
+        let mut tables = self.take_stock(now, &mut orders);
+        self.retire_unfit(now, &mut tables, &mut orders);
+        if self.merging.is_some() {
+            self.appoint(now, &mut orders);
+            self.seat(now, &mut tables, &mut orders);
+        }
+        orders
+    }
+
+    fn decide_whether_to_merge(&mut self, now: Instant, is_crowded: bool) {
+        let is_needed = match self.mode {
+            Merging::WhenCrowded => is_crowded,
+            mode => mode == Merging::Always,
+        };
+        self.merging = match self.merging {
+            _ if is_needed => Some((now, 0)),
+            Some((since, batches)) if now >= since + FORGET => (f64::from(batches)
+                >= f64::from(FEW_BATCHES) * (now - since).as_secs_f64())
+            .then_some((now, 0)),
+            merging => merging,
+        };
+    }
+
+    /// Frees the seats of runs that have left or fallen idle, and counts the rest.
+    fn take_stock(&mut self, now: Instant, orders: &mut Vec<Order>) -> BTreeMap<RunId, Table> {
+        let mut tables: BTreeMap<_, _> =
+            self.mergers.keys().map(|id| (*id, Table::default())).collect();
+        self.runs.retain(|&member, run| {
+            let is_known = now < run.heard + FORGET;
+            (run.is_fresh, run.load) = (false, run.load - run.load / 16);
+            if let Some(Seat { merger, since, .. }) = run.seat.take_if(|it| it.is_left || !is_known)
+            {
+                if now >= since + FORGET {
+                    run.backoff.reset();
+                }
+                run.left = Some((merger, now + run.backoff.next_delay()));
+                orders.push(Order::Unseat { member, merger });
+            }
+            if let Some(table) = run.left.and_then(|(merger, _)| tables.get_mut(&merger)) {
+                table.leavers += usize::from(is_known);
+            }
+            if let Some((seat, table)) =
+                run.seat.and_then(|it| Some((it, tables.get_mut(&it.merger)?)))
+            {
+                table.members += 1;
+                table
+                    .delays
+                    .extend((seat.was_used && now < run.heard + GRACE).then_some(run.delay));
+            }
+            is_known
+        });
+        tables
+    }
+
+    fn retire_unfit(
+        &mut self,
+        now: Instant,
+        tables: &mut BTreeMap<RunId, Table>,
+        orders: &mut Vec<Order>,
+    ) {
+        let mut delays: Vec<_> =
+            tables.values_mut().filter_map(|it| median(&mut it.delays)).collect();
+        let bearable = median(&mut delays).map(|usual| 2 * usual + SLOWER);
+        tables.retain(|&id, table| {
+            let merger = self.mergers.get_mut(&id).expect("each table is a merger's");
+            if merger.is_linked && median(&mut table.delays) <= bearable {
+                merger.sound_at = now;
+            }
+            if table.leavers > table.members || now >= merger.sound_at + GRACE {
+                self.on_failure(now, id);
+            } else if self.merging.is_none() || !self.runs.contains_key(&id) {
+                self.retire(id);
+            } else {
+                return true;
+            }
+            orders.push(Order::Retire(id));
+            false
+        });
+    }
+
+    /// Takes the runs that serve least, among those that the leader has just heard from.
+    fn appoint(&mut self, now: Instant, orders: &mut Vec<Order>) {
+        let needs_seat = |run: &&Run| run.seat.is_some() || now < run.heard + IDLE;
+        let wanted = (self.runs.values().filter(needs_seat).count() / MEMBERS + 1).max(MIN_MERGERS);
+        while self.mergers.len() < wanted {
+            let fit = self.runs.iter().filter(|(id, run)| {
+                now < run.heard + IDLE
+                    && run.failed_as_merger.is_none_or(|at| now >= at + AFTER_FAILING)
+                    && !self.mergers.contains_key(id)
+            });
+            let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| run.load) else {
+                return;
+            };
+            self.mergers.insert(run, Merger { is_linked: false, sound_at: now });
+            orders.push(Order::Appoint(Peer { run, device }));
+        }
+    }
+
+    fn seat(&mut self, now: Instant, tables: &mut BTreeMap<RunId, Table>, orders: &mut Vec<Order>) {
+        tables.retain(|id, _| self.mergers[id].is_linked);
+        let waits = |run: &Run| {
+            run.seat.is_none() && now < run.heard + IDLE && run.left.is_none_or(|(_, at)| now >= at)
+        };
+        let waiting = self.runs.iter().filter(|(_, run)| waits(run)).map(|(id, _)| *id);
+        for id in waiting.collect::<Vec<_>>() {
+            let left = self.runs[&id].left.map(|(merger, _)| merger);
+            let open =
+                tables.iter_mut().filter(|(id, it)| it.members < MEMBERS && Some(**id) != left);
+            let Some((&merger, table)) = open.min_by_key(|(_, table)| table.members) else {
+                continue;
+            };
+            table.members += 1;
+            let seat = Seat { merger, since: now, was_used: false, is_left: false };
+            self.runs.entry(id).and_modify(|run| run.seat = Some(seat));
+            let [member, merger] =
+                [id, merger].map(|run| Peer { run, device: self.runs[&run].device });
+            orders.push(Order::Seat { member, merger });
+        }
+    }
+
+    fn retire(&mut self, merger: RunId) {
+        self.mergers.remove(&merger);
+        for run in self.runs.values_mut() {
+            run.seat.take_if(|seat| seat.merger == merger);
+        }
+    }
+}
+
+impl Run {
+    fn new(device: DeviceId, now: Instant) -> Self {
+        Self {
+            device,
+            heard: now,
+            is_fresh: false,
+            delay: Duration::ZERO,
+            load: 0,
+            seat: None,
+            left: None,
+            backoff: AFTER_LEAVING,
+            failed_as_merger: None,
+        }
+    }
+}
+
+/// The lower of the middle two, if there are two.
+fn median(delays: &mut [Duration]) -> Option<Duration> {
+    let middle = delays.len().checked_sub(1)? / 2;
+    Some(*delays.select_nth_unstable(middle).1)
+}

@@ -1,0 +1,174 @@
+//! The leader's control of its incoming batches: the gap, the mergers, and each run's way back.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_ledger::Ledger;
+use countdown_model::group::{Endpoint, FromGrantor};
+use countdown_model::merge::Seat;
+use countdown_model::refill::{Batch, Notice, Pace};
+use countdown_model::{DeviceId, Position, RunId};
+use countdown_wire::Network;
+use foldhash::fast::FixedState;
+use tokio::time::Instant;
+
+use super::attached::Attached;
+use super::gap::{Gap, ROUND};
+use super::outbox::{Outbox, Wakeups};
+use super::seating::{Arrival, Merging, Order, Peer, Seating};
+
+/// The way that a batch came, which its run's notices then take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Via {
+    #[default]
+    Direct,
+    Follower(DeviceId),
+    Merger(RunId),
+}
+
+/// What a merger's connection is to do next.
+pub enum ForMerger {
+    Admit(Peer, [u8; 32]),
+    Dismiss(RunId),
+    Notice(Position, Notice),
+}
+
+pub struct Traffic {
+    network: Arc<dyn Network>,
+    gap: Gap,
+    seating: Seating,
+    round_began: Instant,
+    /// Leaves out the runs that send directly.
+    ways: HashMap<(RunId, DeviceId), Via, FixedState>,
+    mergers: BTreeMap<RunId, Link>,
+}
+
+/// The way to one merger. Dropping it hangs up.
+struct Link(Arc<Outbox<ForMerger>>);
+
+impl Traffic {
+    pub fn new(network: Arc<dyn Network>, merging: Merging) -> Self {
+        let (gap, ways, mergers) = Default::default();
+        Self {
+            network,
+            gap,
+            seating: Seating::new(merging),
+            round_began: Instant::now(),
+            ways,
+            mergers,
+        }
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap.get()
+    }
+
+    pub fn mergers(&self) -> usize {
+        self.mergers.len()
+    }
+
+    /// The way back to a run.
+    pub fn way(&self, run: RunId, device: DeviceId) -> Via {
+        self.ways.get(&(run, device)).copied().unwrap_or_default()
+    }
+
+    pub fn pace(&self, via: Via) -> Pace {
+        match via {
+            Via::Merger(_) => Pace::Merged,
+            _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
+        }
+    }
+
+    /// The leader has taken in `batch`, which is its run's latest.
+    pub fn on_batch(
+        &mut self,
+        now: Instant,
+        device: DeviceId,
+        batch: &Batch,
+        via: Via,
+        ledger: &Ledger,
+    ) {
+        match via {
+            Via::Direct => self.ways.remove(&(batch.run, device)),
+            via => self.ways.insert((batch.run, device), via),
+        };
+        if batch.near
+            && !matches!(via, Via::Follower(_))
+            && ledger.address_of(device, batch.run).is_some()
+        {
+            let (from, is_merged) = (Peer { run: batch.run, device }, via != Via::Direct);
+            let (delay, reports) =
+                (Duration::from_micros(batch.delay_us.into()), batch.reports.len());
+            if self.seating.on_batch(now, Arrival { from, is_merged, delay, reports }) && !is_merged
+            {
+                self.gap.sample(delay);
+            }
+        }
+    }
+
+    /// Ends the round if it is due, and carries out what follows from it.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        attached: &Attached,
+        wakeups: &mut Wakeups,
+    ) {
+        if now < self.round_began + ROUND {
+            return;
+        }
+        self.round_began = now;
+        self.gap.end_round();
+        for order in self.seating.review(now, self.gap.is_crowded()) {
+            match order {
+                Order::Appoint(Peer { run, device }) => {
+                    attached.deliver(device, run, FromGrantor::Merge { run }, wakeups);
+                }
+                Order::Retire(merger) => drop(self.mergers.remove(&merger)),
+                Order::Seat { member, merger } => {
+                    let Some(address) = ledger.address_of(merger.device, merger.run) else {
+                        continue;
+                    };
+                    let key = std::array::from_fn(|_| self.network.random() as u8);
+                    self.tell(merger.run, ForMerger::Admit(member, key), wakeups);
+                    let merger = Endpoint { device: merger.device, address: address.into() };
+                    let seat = FromGrantor::Seat(Seat { run: member.run, merger, key });
+                    attached.deliver(member.device, member.run, seat, wakeups);
+                }
+                Order::Unseat { member, merger } => {
+                    self.tell(merger, ForMerger::Dismiss(member), wakeups)
+                }
+            }
+        }
+    }
+
+    /// Returns whether `peer` was awaited as a merger.
+    pub fn link(&mut self, peer: Peer, outbox: &Arc<Outbox<ForMerger>>) -> bool {
+        let is_awaited = self.seating.on_linked(peer);
+        self.mergers.extend(is_awaited.then(|| (peer.run, Link(outbox.clone()))));
+        is_awaited
+    }
+
+    pub fn unlink(&mut self, now: Instant, merger: RunId, outbox: &Arc<Outbox<ForMerger>>) {
+        if self.mergers.get(&merger).is_some_and(|link| Arc::ptr_eq(&link.0, outbox)) {
+            self.mergers.remove(&merger);
+            self.seating.on_failure(now, merger);
+        }
+    }
+
+    /// What is lost here, a member finds out when its merger hangs up.
+    pub fn tell(&self, merger: RunId, message: ForMerger, wakeups: &mut Wakeups) {
+        self.mergers.get(&merger).inspect(|link| _ = link.0.push(message, wakeups));
+    }
+
+    pub fn forget_unless(&mut self, exists: impl Fn(DeviceId, RunId) -> bool) {
+        self.ways.retain(|(run, device), _| exists(*device, *run));
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.0.broken.notify_one();
+    }
+}
