@@ -70,8 +70,7 @@ def address_of(index: int) -> str:
 
 def open_tun(name: str) -> int:
     device = os.open("/dev/net/tun", os.O_RDWR)
-    fcntl.ioctl(device, LISTENING_PORTS = "1-16383"
-TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
     return device
 
 
