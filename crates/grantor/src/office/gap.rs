@@ -50,6 +50,7 @@ impl Gap {
             ..MIN_RUNS => Duration::ZERO,
             count => *self.delays.select_nth_unstable(count / 4).1,
         };
+        tracing::trace!(runs = self.delays.len(), ?delay, gap = ?self.gap, "a round has ended");
         self.delays.clear();
         let standing = delay.min(std::mem::replace(&mut self.last_delay, delay));
         let target = (GAIN * standing.saturating_sub(HARMLESS)).min(MAX_GAP);

@@ -121,6 +121,7 @@ impl Traffic {
         self.round_began = now;
         self.gap.end_round();
         for order in self.seating.review(now, self.gap.is_crowded()) {
+            tracing::debug!(?order, "arranging mergers");
             match order {
                 Order::Appoint(Peer { run, device }) => {
                     attached.deliver(device, run, FromGrantor::Merge { run }, wakeups);

@@ -11,6 +11,7 @@ use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use countdown_wire::{Connection, Listener, Network, Rank, Tls, async_trait};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
 
@@ -68,6 +69,10 @@ impl Network for Shaped {
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
         self.tls.listen(address).await
+    }
+
+    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
+        self.tls.listen_with(address, refills).await
     }
 }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use countdown_check::Micros;
 use countdown_check::record::FaultKind;
 use countdown_content::{Source, Unserved, Wait};
+use countdown_host::OwnThread;
 use countdown_model::command::RunLocation;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
@@ -20,6 +21,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -301,7 +303,7 @@ impl Part {
         };
         let start = async {
             vacated(listening_for(place.address)).await;
-            Peer::start(config).await
+            Peer::start_on(config, refill_thread(node)).await
         };
         let peer = match tokio::select! { biased; _ = &mut killed => return, it = start => it } {
             Ok(peer) => peer,
@@ -325,6 +327,13 @@ impl Part {
             }
         }
     }
+}
+
+/// Each peer inside the lab has a thread for its refills, as `serve` has, unless there are too many.
+fn refill_thread(node: usize) -> Handle {
+    static THREADS: [OnceLock<OwnThread>; 32] = [const { OnceLock::new() }; 32];
+    let start = || OwnThread::start("refills").expect("a thread can be started");
+    THREADS[node % THREADS.len()].get_or_init(start).handle()
 }
 
 impl Source for Fickle {
