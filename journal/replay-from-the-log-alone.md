@@ -27,6 +27,10 @@ A changed rule keeps one branch for older entries. Ten random histories recorded
 their snapshots to every later one. Two limits remain, both only while a log of format 3 is replayed: look-alikes are judged by the pinned
 tables, and a reworded refusal shifts the point at which 32 MiB of results begin to be forgotten.
 
+A restore and the upgrade from format 2 write audit rows outside the log. The upgrade's took the last row's date and an administrator's
+name. No replica may read its own clock, and a restore must give the same bytes when it is repeated, so such rows now get the date in the
+next leader's first entry. Rows that format 3 has already converted cannot be told from real ones, and stay as they are.
+
 ## Names in right-to-left scripts
 
 `שרת-1` and `1-שרת` are shown alike. Banning names that start with a digit, as domain names do, would miss a pair whose first half is

@@ -56,11 +56,16 @@ fn reads(served: u64, forfeited: u64, outstanding: u64) -> String {
     format!("{served}, and up to {} more ({})", number(forfeited + outstanding), unknown.join(", "))
 }
 
+/// No device's name has brackets.
+fn author(record: &AuditRecord) -> &str {
+    record.by.as_ref().map_or("(upgrade)", Name::as_str)
+}
+
 fn described(record: &AuditRecord) -> Value {
     json!({
         "position": record.position,
         "time": time(record.at_unix_ms),
-        "by": record.by,
+        "by": author(record),
         "action": record.action,
         "device": record.device,
         "share": record.share,
@@ -93,7 +98,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
     ];
     vec![
         time(record.at_unix_ms),
-        record.by.to_string(),
+        author(record).into(),
         word(record.action),
         record.device.as_ref().map_or("-".into(), Name::to_string),
         record.cap.map_or("-".into(), |cap| cap.to_string()),

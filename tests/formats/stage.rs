@@ -133,7 +133,7 @@ impl Stage {
             }
         }
         for row in admin.audit(None, None).await? {
-            let names = [Some(row.by), row.device, row.share].map(|n| n.map(|n| n.to_string()));
+            let names = [row.by, row.device, row.share].map(|n| n.map(|n| n.to_string()));
             let facts = (row.position, row.at_unix_ms, row.units, row.served);
             let scope = row.scope.as_ref().map(items);
             writeln!(text, "audit {:?} {names:?} {facts:?} {scope:?}", row.action)?;

@@ -51,9 +51,13 @@ impl Ledger {
         let search = Search { ledger: self, by, cap, device, joined, looked_at: Cell::new(0) };
         let mut rows = self.audit.rows_from(cursor).peekable();
         let searched = std::iter::from_fn(|| rows.next_if(|_| search.may_go_on()));
-        let found = searched.filter(|(_, row)| search.shows(row)).map(|(number, row)| {
-            (number, (self.audit_record(number, row), search.revocation_from_above(number, row)))
-        });
+        let found =
+            searched.filter(|(number, row)| search.shows(*number, row)).map(|(number, row)| {
+                (
+                    number,
+                    (self.audit_record(number, row), search.revocation_from_above(number, row)),
+                )
+            });
         let Page { rows: found, next } = page(found);
         Page {
             rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
@@ -64,7 +68,8 @@ impl Ledger {
     /// The members that still have a role which `device` gave them.
     pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
         let mut rows = self.audit.rows_from(cursor);
-        let own = rows.by_ref().take(MOST_LOOKED_AT).filter(|(_, row)| row.by == device);
+        let own = rows.by_ref().take(MOST_LOOKED_AT);
+        let own = own.filter(|(number, row)| self.author(*number, row) == Some(device));
         let mut page = page(own.filter_map(|(number, row)| Some((number, self.appointee(row)?))));
         page.next = page.next.or_else(|| rows.next().map(|(number, _)| number));
         page
@@ -83,6 +88,10 @@ impl Ledger {
         };
         let (device, share) = (&self.devices[device], share.map(|share| share.name.clone()));
         (lasts && !device.removed).then(|| Appointee { device: device.name.clone(), role, share })
+    }
+
+    fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
+        (!self.added.unlogged.of_upgrade.contains(&number)).then_some(row.by)
     }
 
     fn link(&self, id: CapId) -> Option<Link> {
@@ -106,7 +115,7 @@ impl Ledger {
             number,
             position: row.position,
             at_unix_ms: row.at_unix_ms,
-            by: name(row.by),
+            by: self.author(number, row).map(name),
             action: row.action,
             device: row.device.map(name).or_else(|| row.invitee.clone()),
             share: row.share.map(|share| self.shares[share].name.clone()),
@@ -142,22 +151,22 @@ impl Search<'_> {
         })
     }
 
-    fn shows(&self, row: &Row) -> bool {
+    fn shows(&self, number: u64, row: &Row) -> bool {
         let is_under =
             |top| self.lineage(row).any(|link| link.id == top || link.parent == Some(top));
         self.cap.is_none_or(is_under)
             && (self.device.is_none()
                 || self.device == row.invitee.as_ref()
-                || self.joined.is_some_and(|device| self.involves(device, row)))
+                || self.joined.is_some_and(|device| self.involves(device, number, row)))
             && self.may_see(row)
     }
 
-    fn involves(&self, device: DeviceRef, row: &Row) -> bool {
+    fn involves(&self, device: DeviceRef, number: u64, row: &Row) -> bool {
         let granted = |link: Link| {
             link.parent.is_none()
                 && self.ledger.audit.row(link.issue).is_some_and(|issue| issue.by == device)
         };
-        row.by == device
+        self.ledger.author(number, row) == Some(device)
             || row.device == Some(device)
             || self.lineage(row).any(|link| link.holder == Some(device) || granted(link))
     }
@@ -179,7 +188,7 @@ impl Search<'_> {
         row.cap.filter(|(_, issue)| *issue == number)?;
         let revocation = |link: Link| Some((link.id, ledger.added.fates.of(link.id)?.revocation?));
         let (top, number) = self.lineage(row).find_map(revocation)?;
-        let above = ledger.audit.row(number).filter(|above| !self.shows(above))?;
+        let above = ledger.audit.row(number).filter(|above| !self.shows(number, above))?;
         let Row { position, at_unix_ms, by, .. } = *above;
         let action = AuditAction::Revoked;
         let own = Row { position, at_unix_ms, by, action, units: 0, ..row.clone() };

@@ -35,6 +35,30 @@ fn upgraded(mut ledger: Ledger) -> Vec<u8> {
     bytes
 }
 
+/// Grantors compare such digests, so two builds of one format must get the same from one log.
+#[test]
+fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
+    let mut digest = blake3::Hasher::new();
+    for history in histories() {
+        let Recorded::Snapshot(first) = &history[0] else { panic!("a history has a start") };
+        let mut ledger = Ledger::read_from(&first[..]).unwrap();
+        for recorded in &history {
+            match recorded {
+                Recorded::Epoch(position, _) => ledger.begin_epoch(*position),
+                Recorded::Steps(steps) => ledger.replay(steps).unwrap(),
+                Recorded::Snapshot(_) => ledger.write_to(&mut digest).unwrap(),
+            }
+        }
+        ledger.check().unwrap();
+    }
+    assert_eq!(
+        digest.finalize().to_hex().as_str(),
+        "2546292ded5886650f572310e0c21bc2ee9674f68fd8bc229c737ddf4cbd325b",
+        "the state or a replayed rule has changed. While format 4 is unreleased, pin the new \
+         digest. After that, the change needs a new format"
+    );
+}
+
 #[test]
 fn replay_from_any_snapshot_reaches_each_later_one() {
     for (number, history) in histories().iter().enumerate() {
@@ -92,8 +116,8 @@ fn an_upgraded_ledger_knows_who_granted_what_and_who_forfeited_what() {
             for row in trail.iter().filter(|row| row.action == AuditAction::Granted) {
                 let view = ledger.query(admin, &Query::Capability(row.cap.unwrap()));
                 let Ok(Answer::Capability(view)) = view else { panic!("{view:?}") };
-                assert!(row.by != leaver.name || view.state == CapState::Revoked);
-                grants += u64::from(row.by == leaver.name);
+                assert!(row.by.as_ref() != Some(&leaver.name) || view.state == CapState::Revoked);
+                grants += u64::from(row.by.as_ref() == Some(&leaver.name));
             }
         }
     }

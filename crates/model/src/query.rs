@@ -253,7 +253,8 @@ pub struct AuditRecord {
     pub position: Position,
     /// By the clock of the grantor that took the request. For people only.
     pub at_unix_ms: u64,
-    pub by: Name,
+    /// `None` for what the upgrade from format 2 did.
+    pub by: Option<Name>,
     pub action: AuditAction,
     /// The holder, or the device that was admitted, removed, appointed, dismissed, or made or
     /// unmade an owner.

@@ -88,8 +88,9 @@ fn a_flood_of_audit_rows_pushes_out_only_the_flooders_oldest() {
     world.ledger.check().unwrap();
     assert_eq!(audit(&world, "ann"), of_ann);
     let kept = audit(&world, "bob");
-    let (by_bob, about_bob): (Vec<_>, Vec<_>) = kept.iter().partition(|row| row.by == name("bob"));
-    assert!(about_bob.into_iter().eq(of_bob.iter().filter(|row| row.by != name("bob"))));
+    let (by_bob, about_bob): (Vec<_>, Vec<_>) =
+        kept.iter().partition(|row| row.by == Some(name("bob")));
+    assert!(about_bob.into_iter().eq(of_bob.iter().filter(|row| row.by != Some(name("bob")))));
     assert!(Some(by_bob[0].position) > first_of_flood.map(|position| position + 2));
 }
 

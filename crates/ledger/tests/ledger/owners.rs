@@ -46,7 +46,7 @@ fn rows(world: &World, action: AuditAction) -> Vec<(String, Option<CapId>)> {
     let query = Query::Audit { cap: None, device: None, cursor: 0 };
     let Ok(Answer::Audit(page)) = world.query("admin", query) else { panic!("no trail") };
     let found = page.rows.into_iter().filter(|row| row.action == action);
-    found.map(|row| (format!("{} {}", row.by, row.device.unwrap()), row.cap)).collect()
+    found.map(|row| (format!("{} {}", row.by.unwrap(), row.device.unwrap()), row.cap)).collect()
 }
 
 #[test]
@@ -293,4 +293,23 @@ fn an_upgrade_ends_the_access_that_format_2_left_alive_and_keeps_its_names() {
     world.ok("\u{430}dmin", publish("r\u{435}el"));
     world.ok("admin", grant(issue(&["\u{430}dmin"], 1)));
     assert!(world.ask("admin", invite("b\u{43e}b")).is_err());
+}
+
+#[test]
+fn the_upgrades_audit_rows_have_its_own_date_and_no_author() {
+    let mut stored =
+        Upgradable::read_from(&include_bytes!("stored/removed-owner.ledger")[..]).unwrap();
+    let ledger = stored.upgrade_here();
+    ledger.begin_epoch(900);
+    ledger.date_unlogged_rows(900, 77_000);
+    // Only the first leader dates them, and a restore keeps them as they are.
+    ledger.date_unlogged_rows(901, 78_000);
+    for ledger in [&ledger.restored_as(GroupId([8; 16]), |_| true), ledger] {
+        let query = Query::Audit { cap: None, device: None, cursor: 0 };
+        let Ok(Answer::Audit(page)) = ledger.query(key("admin"), &query) else { panic!() };
+        let (own, earlier): (Vec<_>, Vec<_>) = page.rows.iter().partition(|row| row.by.is_none());
+        assert!(own.iter().all(|row| (row.position, row.at_unix_ms) == (900, 77_000)));
+        assert_eq!(own.iter().filter(|row| row.action == AuditAction::Revoked).count(), 2);
+        assert!(earlier.iter().all(|row| row.position < 900 && row.action != AuditAction::Revoked));
+    }
 }

@@ -65,6 +65,9 @@ fn assert_whole(world: &World, root: CapId, leaf: CapId) {
         let mut ends = trail(world, by, cap, device);
         ends.retain(|record| record.action == AuditAction::Revoked);
         let [end] = &ends[..] else { panic!("{ends:?}") };
-        assert_eq!((end.cap, end.revoked_with, &end.by), (Some(leaf), Some(root), &name("owner")));
+        assert_eq!(
+            (end.cap, end.revoked_with, &end.by),
+            (Some(leaf), Some(root), &Some(name("owner")))
+        );
     }
 }
