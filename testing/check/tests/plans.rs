@@ -65,6 +65,29 @@ fn every_scenario_of_the_repository_can_be_planned_at_both_sizes() {
 }
 
 #[test]
+fn the_ladder_fits_its_machines_at_every_step() {
+    let failures = include_str!("../../../scenarios/machines/failures.faults.toml");
+    for (text, faults) in [
+        (include_str!("../../../scenarios/machines/cooperative.toml"), "faults = []"),
+        (include_str!("../../../scenarios/machines/failures.toml"), failures),
+    ] {
+        let at = |scale| Scenario::parse_with(text, Size::Full, Some(scale), &[]).unwrap();
+        let machines = |scale| -> u32 {
+            3 + at(scale).devices.iter().map(|it| it.count.div_ceil(it.per_machine)).sum::<u32>()
+        };
+        assert_eq!([0.05, 0.25, 1.0].map(|scale| machines(scale) / 10), [5, 20, 78]);
+        assert_eq!(at(1.0).devices.iter().map(|it| it.count).sum::<u32>(), 30_000);
+        assert!(at(1.0).caps.iter().map(|it| it.count).sum::<u32>() >= 1_000_000);
+        let plan = Plan::draw(at(0.01)).unwrap();
+        assert_eq!(plan.gaps, [""; 0]);
+        Fault::parse_list(&plan, faults).unwrap();
+    }
+    let typo =
+        include_str!("../../../scenarios/machines/cooperative.toml").replace("least", "lest");
+    assert!(Scenario::parse(&typo, Size::Full).unwrap_err().to_string().contains("lest"));
+}
+
+#[test]
 fn a_mistake_is_an_error_that_names_its_place() {
     for (old, new, expected) in [
         ("skew", "skwe", "files[0].skwe: unknown field"),
@@ -112,8 +135,9 @@ fn a_setting_changes_one_key_of_pass_and_keeps_the_rest() {
     let text = format!(
         "{BASE}pass = {{ settle_s = {{ small = 2, full = 3 }}, targets = {{ wait_p99_ms = 9 }} }}"
     );
-    let parse =
-        |settings: [&str; 2]| Scenario::parse_with(&text, Size::Small, &settings.map(Into::into));
+    let parse = |settings: [&str; 2]| {
+        Scenario::parse_with(&text, Size::Small, None, &settings.map(Into::into))
+    };
     let pass = parse(["settle_s=0", "targets.stall_ms=250"]).unwrap().pass;
     assert_eq!(pass.settle_s, 0.0);
     assert_eq!((pass.targets.wait_p99_ms, pass.targets.stall_ms), (Some(9.0), Some(250.0)));

@@ -18,6 +18,9 @@ pub struct Story {
     /// `small` or `full`
     #[arg(long, default_value = "small")]
     size: Size,
+    /// In place of the file's own `scale`: the factor on every number that it writes as `scaled`
+    #[arg(long, value_name = "FACTOR")]
+    scale: Option<f64>,
     /// In place of the file's own seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -59,8 +62,12 @@ pub struct MergeArgs {
 impl Story {
     pub fn plan(&self) -> Result<Plan> {
         let draw = || {
-            let mut scenario =
-                Scenario::parse_with(&fs::read_to_string(&self.file)?, self.size, &self.pass)?;
+            let mut scenario = Scenario::parse_with(
+                &fs::read_to_string(&self.file)?,
+                self.size,
+                self.scale,
+                &self.pass,
+            )?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);
             scenario.grantors.fsync_ms = self.fsync_ms.unwrap_or(scenario.grantors.fsync_ms);
             anyhow::Ok(Plan::draw(scenario)?)
@@ -81,6 +88,7 @@ impl Story {
         let fsync = self.fsync_ms.map(|ms| format!("--fsync-ms={ms}").into());
         seed.into_iter()
             .chain(fsync)
+            .chain(self.scale.map(|scale| format!("--scale={scale}").into()))
             .chain([size.into(), "--".into(), self.file.clone().into()])
             .collect()
     }

@@ -22,6 +22,8 @@ pub struct Figures {
     pub bytes_per_s: f64,
     /// Entitled reads that were refused, failed or late, with no settling time excused.
     pub misses: u64,
+    /// The same in the warm-up, which for a cold start is worth knowing.
+    pub warmup_misses: u64,
     pub misses_by_cause: BTreeMap<String, u64>,
     /// The first miss of each cause.
     pub miss_examples: Vec<String>,
@@ -189,6 +191,7 @@ impl Figures {
             reads_per_s: reads / steady,
             bytes_per_s: bytes / steady,
             misses: entitled.misses(),
+            warmup_misses: totals.count(Count::WarmupMisses),
             misses_by_cause: misses_by_cause(run),
             miss_examples: totals
                 .examples

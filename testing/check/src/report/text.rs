@@ -25,6 +25,9 @@ impl fmt::Display for Report {
             detail.wrongs.iter().try_for_each(|wrong| writeln!(f, "      ! {}", escape(wrong)))?;
         }
         self.caveats().try_for_each(|(label, text)| writeln!(f, "{label}: {}", escape(text)))?;
+        if self.figures.warmup_misses > 0 {
+            writeln!(f, "missed in the warm-up: {}", self.figures.warmup_misses)?;
+        }
         write_waits(f, &self.figures)?;
         write_stalls(f, &self.figures)?;
         let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub warmup_s: f64,
     #[serde(default = "one")]
     pub stretch: f64,
+    #[serde(default = "one")]
+    pub scale: f64,
     #[serde(default = "two_seconds")]
     pub give_up_ms: f64,
     pub sites: Vec<Site>,

@@ -1,4 +1,4 @@
-//! From text to a [`Scenario`]: choose the size, stretch, decode, validate.
+//! From text to a [`Scenario`]: choose the size, scale, stretch, decode, validate.
 
 use std::str::FromStr;
 
@@ -12,18 +12,27 @@ use crate::Error;
 impl Scenario {
     /// Reads a scenario file. An unknown key, name or impossible value is an error with its place.
     pub fn parse(text: &str, size: Size) -> Result<Self, Error> {
-        Self::parse_with(text, size, &[])
+        Self::parse_with(text, size, None, &[])
     }
 
-    /// The same, with some keys of `[pass]` given other values. Each setting is a line of TOML.
-    pub fn parse_with(text: &str, size: Size, pass: &[String]) -> Result<Self, Error> {
-        let mut table = toml::from_str(text).map_err(|error| Error::at("the scenario", error))?;
+    /// The same, at another `scale`, and with some keys of `[pass]` given other values. Each setting is a line of TOML.
+    pub fn parse_with(
+        text: &str,
+        size: Size,
+        scale: Option<f64>,
+        pass: &[String],
+    ) -> Result<Self, Error> {
+        let mut table: Table =
+            toml::from_str(text).map_err(|error| Error::at("the scenario", error))?;
         for setting in pass {
             let changes = toml::from_str(&format!("pass.{setting}"));
             overlay(&mut table, changes.map_err(|error| Error::at("--pass", error))?);
         }
+        table.extend(scale.map(|scale| ("scale".into(), scale.into())));
         let mut value = Value::Table(table);
         choose_size(&mut value, size, "")?;
+        let scale = value.get("scale").and_then(number).unwrap_or(1.0);
+        apply_scale(&mut value, scale)?;
         let factor = value.get("stretch").and_then(number).unwrap_or(1.0);
         stretch(&mut value, factor);
         let mut scenario: Self = serde_path_to_error::deserialize(value)
@@ -71,6 +80,31 @@ fn choose_size(value: &mut Value, size: Size, place: &str) -> Result<(), Error> 
             }
             _ => Ok(()),
         },
+    }
+}
+
+/// Replaces each `{ scaled, least }`. A whole number stays one, and is rounded up.
+fn apply_scale(value: &mut Value, scale: f64) -> Result<(), Error> {
+    match value {
+        Value::Table(table) if table.contains_key("scaled") => {
+            let written = table.to_string().trim().replace('\n', ", ");
+            let (full, least) = (table.remove("scaled"), table.remove("least").unwrap_or(0.into()));
+            let numbers = full.as_ref().and_then(number).zip(number(&least));
+            let Some((number, least)) = numbers.filter(|_| table.is_empty()) else {
+                return Err(Error::at(
+                    written,
+                    "write `{ scaled = NUMBER }`, with or without `least`",
+                ));
+            };
+            let scaled = least.max(number * scale);
+            // A product that is whole but for its last bits is not rounded up.
+            let whole = full.filter(Value::is_integer).map(|_| (scaled - 1e-9).ceil() as i64);
+            *value = whole.map_or(scaled.into(), Value::from);
+            Ok(())
+        }
+        Value::Table(table) => table.iter_mut().try_for_each(|(_, it)| apply_scale(it, scale)),
+        Value::Array(items) => items.iter_mut().try_for_each(|it| apply_scale(it, scale)),
+        _ => Ok(()),
     }
 }
 

@@ -137,6 +137,7 @@ pub(crate) enum Count {
     CrashAfterServing,
     CorruptAsked,
     Probes,
+    WarmupMisses,
     /// These and the rest leave out the warm-up.
     SteadyReads,
     SteadyBytes,

@@ -144,7 +144,7 @@ impl<'a> Reducer<'a> {
             add(self.totals.wait_mut(Wait::FirstSecond), read.scheduled);
         }
         if read.scheduled < self.plan.warmup {
-            return;
+            return self.totals.add(Count::WarmupMisses, miss.is_some().into());
         }
         let mut touched = self.choices(read).iter().chain([&reader]);
         let settling = touched.any(|device| self.world.settling(*device, span));

@@ -75,6 +75,14 @@ fn a_new_jobs_first_burst_is_timed_from_when_its_capability_was_made() {
 }
 
 #[test]
+fn misses_in_the_warm_up_are_counted_apart() {
+    let mut run = Run::perfect();
+    run.reads(KEPT, 0).take(3).for_each(|read| read.answer = Answer::NoMajority);
+    let figures = run.fails(&[]).figures;
+    assert_eq!((figures.warmup_misses, figures.misses), (3, 0));
+}
+
+#[test]
 fn the_first_second_in_step_counts_though_it_is_warm_up() {
     assert!(Run::perfect().report().figures.first_second_ms.is_none());
     let in_step = SCENARIO.replace("peer = ", "in_step_ms = 0, peer = ");

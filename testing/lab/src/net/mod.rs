@@ -3,4 +3,6 @@
 pub mod addresses;
 pub mod fabric;
 pub mod probe;
+pub mod roll;
 pub mod shaped;
+pub mod warming;

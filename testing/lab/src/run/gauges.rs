@@ -12,14 +12,15 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use countdown_check::Micros;
-use countdown_model::group::{Endpoint, FromGrantor, Hello, ToGrantor};
+use countdown_check::{Micros, SECOND};
+use countdown_model::group::{FromGrantor, Hello, ToGrantor};
 use countdown_wire::{Connection, Network};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::layout::Duty;
 use super::part::Part;
+use crate::net::roll::{Tally, Teller};
 
 /// The pause between one gauge's measurements.
 const PAUSE: Duration = Duration::from_millis(40);
@@ -55,6 +56,18 @@ impl Part {
         Ok(())
     }
 
+    /// Tells the roll's keeper of each second of the load.
+    pub async fn report_progress(&self) -> Result<()> {
+        let teller = Teller::new(self.layout.roll)?;
+        for second in 1..=self.plan.duration.div_ceil(SECOND) {
+            self.clock().sleep_until(second * SECOND).await;
+            let mut tally = Tally { leader: self.leader.lock().take(), ..Tally::default() };
+            self.readers.lock().iter().for_each(|reader| tally.merge(&reader.take_tally()));
+            teller.tell(second, tally);
+        }
+        Ok(())
+    }
+
     /// Overwrites a page beside the grantor's folder, as its log overwrites a prepared segment.
     fn time_syncs(&self, grantor: usize) -> io::Result<()> {
         let file = File::create(self.cast.folder(&format!("gauge.{grantor}")))?;
@@ -73,10 +86,10 @@ impl Part {
     async fn ping_leader(&self, peer: usize) {
         // With the owner's key, so that the grantors cannot take it for the peer's own link.
         let network = self.network(peer, self.layout.owner());
-        let members = self.roster.members.iter().cycle();
-        for member in members.take_while(|_| self.now() < self.plan.duration) {
+        let members = (0..self.layout.grantors).cycle();
+        for grantor in members.take_while(|_| self.now() < self.plan.duration) {
             // A grantor that is down or cut off is one more that does not lead.
-            let _ = self.ping_while_it_leads(peer, &*network, member).await;
+            let _ = self.ping_while_it_leads(peer, &*network, grantor).await;
             sleep(PAUSE).await;
         }
     }
@@ -85,15 +98,17 @@ impl Part {
         &self,
         peer: usize,
         network: &dyn Network,
-        member: &Endpoint,
+        grantor: usize,
     ) -> io::Result<()> {
-        let mut connection = timeout(ANSWER_LIMIT, network.dial(member)).await??;
+        let mut connection =
+            timeout(ANSWER_LIMIT, network.dial(&self.roster.members[grantor])).await??;
         connection.writer.push(&Hello::Device { group: self.roster.group, seen: 0 })?;
         // The first answer also waits for the welcome.
         let mut began = None;
         while self.now() < self.plan.duration
             && timeout(ANSWER_LIMIT, leads(&mut connection)).await??
         {
+            *self.leader.lock() = Some(grantor);
             if let Some(took) = self.calm_since(peer, began) {
                 self.record.lock().round_trips.add(took, 1);
             }

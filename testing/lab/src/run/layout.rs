@@ -28,6 +28,8 @@ const PROCESSES_PER_HOST: usize = 512;
 const PROCESSES_PER_MACHINE: u32 = 16;
 /// The first host answers clock probes here. Devices take the ports after it.
 pub const PROBE_PORT: u16 = 4_000;
+/// The last host keeps the roll on this UDP port.
+pub const ROLL_PORT: u16 = 4_001;
 const PORT_LIMIT: u16 = 16_384;
 
 /// The machines of a run.
@@ -74,6 +76,18 @@ pub struct Layout {
     pub grantors: usize,
     /// How many parts each host runs.
     pub parts: Vec<usize>,
+    /// Where progress is reported.
+    pub roll: SocketAddr,
+}
+
+impl Hosts {
+    pub fn roll(&self) -> SocketAddr {
+        let last = match self {
+            Self::One(block) => block.address(0).ip(),
+            Self::Many(hosts) => hosts[hosts.len() - 1],
+        };
+        (last, ROLL_PORT).into()
+    }
 }
 
 impl Layout {
@@ -91,7 +105,12 @@ impl Layout {
         let devices = devices.map(|(it, duty)| place(it.name.to_string(), it.machine, duty));
         let places =
             grantors.chain([place(ADMIN.into(), 0, Duty::Holder)]).chain(devices).collect();
-        let mut layout = Self { places, grantors: plan.grantors.len(), parts: vec![1; count] };
+        let mut layout = Self {
+            places,
+            grantors: plan.grantors.len(),
+            parts: vec![1; count],
+            roll: hosts.roll(),
+        };
         layout.divide_into_parts(plan);
         layout.give_addresses(hosts)?;
         Ok(layout)

@@ -1,7 +1,7 @@
 //! `run`: plays a scenario on this machine, alone or as one of many.
 //!
 //! The command itself only supervises. It starts the machine's parts, gives them one start time, and
-//! reduces what they recorded. Machines take nothing from each other but the time.
+//! reduces what they recorded. Machines take nothing from each other but the time, and whether all are set up.
 
 mod agent;
 mod caps;
@@ -34,14 +34,15 @@ use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
-use self::layout::{Hosts, Layout, PROBE_PORT, PartId, listening_for};
+use self::layout::{Hosts, Layout, PROBE_PORT, PartId, ROLL_PORT, listening_for};
 use self::part::{Findings, LAST_ANSWER, result_file};
 use crate::cast::{Cast, LOGS};
 use crate::host::clock::{Clock, uptime_us};
 use crate::host::process::{Launch, Process};
 use crate::host::scratch::{self, Folders, Scratch};
 use crate::net::addresses::{Block, Loopback};
-use crate::net::probe;
+use crate::net::roll::{Keeper, Member};
+use crate::net::{probe, warming};
 use crate::verdict::{self, Story};
 
 /// More threads in one part mostly wake each other.
@@ -82,6 +83,9 @@ pub struct Args {
     /// When the load begins, by the first machine's clock. Set-up must be over by then
     #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts")]
     start: Option<u32>,
+    /// Send every other machine a datagram each 15 s, for networks that set paths up on demand
+    #[arg(long, requires = "hosts")]
+    warm_paths: bool,
 }
 
 /// The arguments of one part, which only `run` starts.
@@ -119,11 +123,6 @@ struct Machine<'a> {
 
 /// Returns whether the run passed.
 pub async fn run(args: &Args) -> Result<bool> {
-    let plan = args.story.plan()?;
-    // It is read again after the load, but a mistake in it should not cost the run.
-    args.story.outside_faults(&plan)?;
-    std::fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot make {}", args.out.display()))?;
     let (index, loopback) =
         (args.index.unwrap_or(0), args.hosts.is_empty().then(Loopback::claim).transpose()?);
     let hosts = match &loopback {
@@ -132,7 +131,39 @@ pub async fn run(args: &Args) -> Result<bool> {
     };
     ensure!(index < args.hosts.len().max(1), "--index must be less than the number of --hosts");
     let agreed = args.start.map(uptime_at).transpose()?;
-    let rejoin = agreed.is_some_and(|origin| origin < uptime_us());
+    if let (true, Hosts::Many(hosts)) = (args.warm_paths, &hosts) {
+        warming::keep_warm(hosts.clone(), index, ROLL_PORT)?;
+    }
+    // With no start ahead, nobody is waited for.
+    let ahead = agreed.filter(|origin| *origin >= uptime_us());
+    let keep = || {
+        let machines = if ahead.is_some() { args.hosts.len() } else { 0 };
+        Keeper::start(listening_for(hosts.roll()), machines, ahead.unwrap_or(0))
+    };
+    let keeper = (index + 1 >= args.hosts.len()).then(keep).transpose();
+    let keeper = keeper.with_context(|| format!("cannot listen on {}", hosts.roll()))?;
+    let member = ahead.map(|origin| Member::join(hosts.roll(), index, origin)).transpose()?;
+    let outcome = take_part(args, hosts, agreed, member.as_ref()).await;
+    if let (Err(error), Some(member)) = (&outcome, member) {
+        member.fail(error);
+    }
+    keeper.inspect(|(keeper, _)| keeper.linger());
+    outcome
+}
+
+/// On many machines, only one that comes back during the load is no `member` of the roll.
+async fn take_part(
+    args: &Args,
+    hosts: Hosts,
+    agreed: Option<i64>,
+    member: Option<&Member>,
+) -> Result<bool> {
+    let plan = args.story.plan()?;
+    // It is read again after the load, but a mistake in it should not cost the run.
+    args.story.outside_faults(&plan)?;
+    std::fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot make {}", args.out.display()))?;
+    let (index, rejoin) = (args.index.unwrap_or(0), agreed.is_some() && member.is_none());
     let named = args.start.map(|start| Folders::named(&args.scratch, &format!("{start}-{index}")));
     let scratch = match named.transpose()? {
         None => Scratch::under(&args.scratch)?,
@@ -144,7 +175,14 @@ pub async fn run(args: &Args) -> Result<bool> {
     };
     let parts = Vec::new();
     let mut machine = Machine { args, plan: &plan, hosts, index, agreed, rejoin, parts, scratch };
-    let outcome = machine.play().await;
+    let outcome = match member {
+        None => machine.play(|| ()).await,
+        Some(member) => tokio::select! {
+            biased;
+            why = member.called_off() => Err(why),
+            outcome = machine.play(|| member.ready()) => outcome,
+        },
+    };
     let logs = machine.scratch.folders.disk.join(LOGS);
     if logs.exists() && !matches!(outcome, Ok(true)) {
         scratch::copy(&logs, &args.out.join(LOGS))?;
@@ -172,7 +210,7 @@ pub fn scheduled_faults(plan: &Plan) -> Vec<Fault> {
 
 impl Machine<'_> {
     /// Returns whether all went well.
-    async fn play(&mut self) -> Result<bool> {
+    async fn play(&mut self, on_ready: impl FnOnce()) -> Result<bool> {
         let layout = Layout::new(self.plan, &self.hosts)?;
         let first = SocketAddr::new(layout.places[0].address.ip(), PROBE_PORT);
         let agreed = self.agreed;
@@ -203,6 +241,7 @@ impl Machine<'_> {
             "set-up ended {late:.1} s after --start; give a later one"
         );
         self.tell_all(&origin.to_string()).await?;
+        on_ready();
         self.all_print("done").await?;
 
         let (mut record, casualties) = self.gather(&layout)?;

@@ -28,6 +28,7 @@ use super::control;
 use super::daemon::Daemon;
 use super::layout::{Duty, Layout, PartId};
 use super::reader::Reader;
+use super::revoke::Kin;
 use crate::cast::{ADMIN, Cast};
 use crate::host::clock::Clock;
 use crate::host::process;
@@ -64,11 +65,14 @@ pub struct Part {
     pub acknowledged: Vec<SetOnce<Micros>>,
     /// For each capability: the node whose part acts for it during the load.
     pub stewards: Vec<usize>,
+    pub kin: Kin,
     pub nodes: Vec<NodeState>,
     /// This part's grantors and serving peers.
     pub daemons: BTreeMap<usize, Daemon>,
     pub record: Mutex<Record>,
     pub readers: Mutex<Vec<Arc<Reader>>>,
+    /// The grantor that has told a gauge that it leads, since progress was last reported.
+    pub leader: Mutex<Option<usize>>,
     /// Reads, revocations and probes that the end of the run waits for.
     pub open: TaskTracker,
     clock: OnceLock<Clock>,
@@ -208,6 +212,7 @@ impl Part {
         let serving = layout.nodes_of(id).filter(|node| layout.places[*node].duty != Duty::Holder);
         Ok(Self {
             stewards: super::revoke::stewards(&plan, &layout),
+            kin: Kin::of(&plan),
             admin: cast.link(ADMIN, &roster),
             manifest: OnceLock::new(),
             map: Arc::new(Map { fabric, nodes: numbers.collect(), behind_relay }),
@@ -217,6 +222,7 @@ impl Part {
             daemons: serving.map(|node| (node, Daemon::default())).collect(),
             record: Mutex::default(),
             readers: Mutex::default(),
+            leader: Mutex::default(),
             open: TaskTracker::new(),
             share: OnceLock::new(),
             clock: OnceLock::new(),
@@ -250,6 +256,7 @@ impl Part {
             self.play_events();
             self.start_gauges()?;
             self.start_agents()?;
+            self.spawn(self.report_progress());
         }
         let findings = self.load().await?;
         self.store("findings", &findings)?;

@@ -18,6 +18,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::part::Part;
+use crate::net::roll::Tally;
 
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -43,6 +44,8 @@ struct Log {
     /// Each is entered as unanswered before it is sent. Its position is its tag.
     reads: Vec<Read>,
     replies: Vec<Reply>,
+    /// Since it was last taken.
+    tally: Tally,
 }
 
 /// What one peer answered to one request of a read.
@@ -99,7 +102,16 @@ impl Reader {
         };
         // Any reply that the observer saw will set `reached`.
         let reached = matches!(answer, Answer::Unanswered | Answer::Served { .. });
-        self.amend(tag, |read| (read.ended, read.answer, read.reached) = (ended, answer, reached));
+        let (wait, mut log) = (ended.saturating_sub(read.at), self.log.lock());
+        let entry = &mut log.reads[tag];
+        (entry.ended, entry.answer, entry.reached) = (ended, answer, reached);
+        match answer {
+            Answer::Revoked | Answer::Exhausted => {}
+            Answer::Served { intact: true, .. } if wait < part.plan.give_up => {
+                log.tally.waits.add(wait, 1);
+            }
+            _ => log.tally.missed += 1,
+        }
         answer
     }
 
@@ -135,7 +147,8 @@ impl Reader {
     pub fn enter(&self, agent: Option<u32>, read: &PlannedRead, lease: Option<Lease>) -> usize {
         let PlannedRead { at, cap, file, offset, length, peer, .. } = *read;
         let (told, sent) = (self.part.is_told(cap), self.part.now());
-        let reads = &mut self.log.lock().reads;
+        let Log { reads, tally, .. } = &mut *self.log.lock();
+        tally.sent += 1;
         reads.push(Read {
             agent,
             cap: lease.map_or(cap, |lease| lease.cap),
@@ -164,6 +177,10 @@ impl Reader {
     /// The next read starts with no connections and no caches.
     pub fn forget_client(&self) {
         *self.client.lock() = None;
+    }
+
+    pub fn take_tally(&self) -> Tally {
+        std::mem::take(&mut self.log.lock().tally)
     }
 
     pub fn hand_over(&self, record: &mut Record) {

@@ -24,18 +24,18 @@ const RETRY: Duration = Duration::from_millis(20);
 const OVERDRAWN_READS: usize = 200;
 
 /// The relatives of a capability that are worth a probe.
-pub struct Kin<'a> {
-    plan: &'a Plan,
+pub struct Kin {
+    parents: Vec<Option<CapIndex>>,
     children: BTreeMap<Option<CapIndex>, Vec<CapIndex>>,
 }
 
-impl<'a> Kin<'a> {
-    pub fn of(plan: &'a Plan) -> Self {
+impl Kin {
+    pub fn of(plan: &Plan) -> Self {
         let mut children = BTreeMap::<_, Vec<CapIndex>>::new();
         for (index, cap) in (0..).zip(&plan.caps).filter(|(_, cap)| cap.job.is_none()) {
             children.entry(cap.parent).or_default().push(index);
         }
-        Self { plan, children }
+        Self { parents: plan.caps.iter().map(|cap| cap.parent).collect(), children }
     }
 
     /// Itself, and a line of descendants down to a leaf.
@@ -45,7 +45,7 @@ impl<'a> Kin<'a> {
 
     /// Also its parent and a sibling.
     pub fn around(&self, cap: CapIndex) -> impl Iterator<Item = CapIndex> {
-        let parent = self.plan.caps[cap as usize].parent;
+        let parent = self.parents[cap as usize];
         let siblings = self.children.get(&parent).map_or(&[][..], Vec::as_slice);
         let next = siblings.get(siblings.partition_point(|other| *other <= cap));
         self.below(cap).chain(parent).chain(next.or(siblings.first()).copied())
@@ -70,11 +70,9 @@ impl Part {
     /// Revokes those of `caps` that are this part's to revoke, and watches any other that matters
     /// here.
     pub async fn play_revocation(&'static self, index: usize, caps: &[CapIndex]) -> Result<()> {
-        let follows = |event: &Event| event.after.is_some_and(|(cause, _)| cause == index);
-        let followed = self.plan.events.iter().any(follows);
+        let followed = self.is_followed(index);
         let read = self.agents().flat_map(|agent| &self.plan.agents[agent as usize].caps);
         let read: BTreeSet<_> = read.flat_map(|it| self.plan.lineage(*it)).collect();
-        let kin = Kin::of(&self.plan);
         self.wait_for(&self.plan.events[index], 0).await;
         let steps = caps.iter().map(|&cap| {
             let is_job = self.plan.caps[cap as usize].job.is_some();
@@ -91,7 +89,7 @@ impl Part {
         try_join_all(steps.collect::<Vec<_>>()).await?;
         self.acknowledged[index].set(self.now()).expect("each event is played once");
         let own = caps.iter().filter(|cap| self.owns(self.steward(**cap)));
-        self.probe_all(own.flat_map(|cap| kin.below(*cap)).collect()).await;
+        self.probe_all(own.flat_map(|cap| self.kin.below(*cap)).collect()).await;
         Ok(())
     }
 
@@ -160,17 +158,21 @@ impl Part {
 
     /// Asks again about everything that this part has revoked.
     pub async fn probe_revoked(&self) {
-        let kin = Kin::of(&self.plan);
-        self.probe_all(self.own_revoked().into_iter().flat_map(|it| kin.below(it)).collect()).await;
-    }
-
-    pub async fn probe_at_end(&self) {
-        let kin = Kin::of(&self.plan);
-        self.probe_all(self.own_revoked().into_iter().flat_map(|it| kin.around(it)).collect())
+        self.probe_all(self.own_revoked().into_iter().flat_map(|it| self.kin.below(it)).collect())
             .await;
     }
 
-    fn steward(&self, cap: CapIndex) -> usize {
+    pub async fn probe_at_end(&self) {
+        self.probe_all(self.own_revoked().into_iter().flat_map(|it| self.kin.around(it)).collect())
+            .await;
+    }
+
+    /// Whether another event is timed from the acknowledgment of this one.
+    pub fn is_followed(&self, event: usize) -> bool {
+        self.plan.events.iter().any(|other| other.after.is_some_and(|(cause, _)| cause == event))
+    }
+
+    pub fn steward(&self, cap: CapIndex) -> usize {
         self.stewards[cap as usize]
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use countdown_check::plan::{Action, CapIndex, DeviceIndex};
@@ -14,7 +15,6 @@ use tokio::task::spawn_blocking;
 use super::caps::SHARE;
 use super::layout::{Duty, listening_for};
 use super::part::Part;
-use super::revoke::Kin;
 use super::stock;
 use crate::cast::{eventually, in_bulk, patiently};
 use crate::host::scratch;
@@ -23,6 +23,7 @@ use crate::net::shaped::relay;
 impl Part {
     /// Returns once this part's devices have joined, its peers serve, and it knows its capabilities.
     pub async fn set_up(&'static self) -> Result<()> {
+        let began = Instant::now();
         let (grantors, peers): (Vec<usize>, Vec<usize>) =
             self.daemons.keys().partition(|node| **node < self.layout.grantors);
         for &grantor in &grantors {
@@ -31,9 +32,13 @@ impl Part {
             self.start_first(grantor).await?;
         }
         let share: Name = SHARE.parse()?;
+        // While the first part does the same, and not after it.
+        if self.is_first() || !peers.is_empty() {
+            spawn_blocking(|| stock::manifest(self)).await??;
+        }
         if self.is_first() {
             self.cast.found(&self.admin).await?;
-            let version = spawn_blocking(|| stock::manifest(self)).await??.version();
+            let version = stock::manifest(self)?.version();
             self.admin.command(Command::Publish { share: share.clone(), version }).await?;
         }
         self.find_share().await?;
@@ -42,11 +47,17 @@ impl Part {
         in_bulk(devices.map(|device| self.enrol(device, &share))).await?;
         stocked.await??;
         in_bulk(peers.iter().map(|&peer| self.start_first(peer))).await?;
-        if self.is_first() {
-            self.make_caps().await
-        } else {
-            self.find_caps(self.caps_used()).await
+        if !self.is_first() {
+            return self.find_caps(self.caps_used()).await;
         }
+        let published = began.elapsed();
+        self.make_caps().await?;
+        let (published, making) =
+            (published.as_secs_f64(), (began.elapsed() - published).as_secs_f64());
+        eprintln!(
+            "published the files in {published:.1} s, and made the capabilities in {making:.1}"
+        );
+        Ok(())
     }
 
     /// After a power loss. It waits for nothing that needs a majority, which may be what is missing.
@@ -108,13 +119,15 @@ impl Part {
     /// The capabilities that this part reads under, delegates from, revokes or watches.
     fn caps_used(&self) -> impl Iterator<Item = CapIndex> {
         let read = self.agents().flat_map(|agent| self.plan.agents[agent as usize].caps.clone());
-        let targets = self.plan.events.iter().flat_map(|event| match &event.action {
-            Action::Revoke(caps) | Action::Overdraw(caps) => caps.clone(),
-            Action::Fault { .. } => Vec::new(),
-        });
-        let targets: Vec<CapIndex> = targets.collect();
-        let kin = Kin::of(&self.plan);
-        let probed: Vec<CapIndex> = targets.iter().flat_map(|cap| kin.around(*cap)).collect();
-        read.chain(targets).chain(probed)
+        let mut used: Vec<CapIndex> = read.collect();
+        for (index, event) in self.plan.events.iter().enumerate() {
+            let (Action::Revoke(caps) | Action::Overdraw(caps)) = &event.action else { continue };
+            let own = caps.iter().filter(|cap| self.owns(self.steward(**cap)));
+            used.extend(own.flat_map(|cap| self.kin.around(*cap)));
+            if self.is_followed(index) {
+                used.extend(caps);
+            }
+        }
+        used.into_iter()
     }
 }
