@@ -1,5 +1,7 @@
 # Two round trips through a follower
 
+**Replaced.** It went with the followers' intake: see [amounts in the log](amounts-in-the-log.md).
+
 ## The problem
 
 A read that misses waits for a refill, and two peers in three are attached to a follower. There a refill took three round trips: the

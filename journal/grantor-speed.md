@@ -1,5 +1,7 @@
 # The grantor under load: what helped, and what is still slow
 
+**Partly replaced.** The consensus thread remains. The followers' intake that these figures include went with [amounts in the log](amounts-in-the-log.md).
+
 Figures are from `countdown-lab bench refill` on a 32-core virtual machine, over loopback. Those marked *busy* were
 taken at a load average of 30 to 110, and are single runs.
 

@@ -1,5 +1,7 @@
 # Intake: keeping batches in order through a change of leader
 
+**Replaced.** Followers no longer merge batches: see [amounts in the log](amounts-in-the-log.md).
+
 ## The problem
 
 A replica merges its peers' frames into bundles, undecoded, and forwards them to the leader. Several are

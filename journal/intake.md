@@ -1,5 +1,7 @@
 # Intake: any replica, or only the leader
 
+**Replaced.** The leader now takes every batch: see [amounts in the log](amounts-in-the-log.md).
+
 ## The problem
 
 Through a follower a refill takes three round trips: to the follower and back, the forward and the word

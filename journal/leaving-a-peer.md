@@ -1,6 +1,6 @@
 # When a reader leaves a peer
 
-This is the first design. [One read path](one-read-path.md) keeps its pings, and replaces `patient()` and most of its timers.
+**Partly replaced.** This is the first design. [One read path](one-read-path.md) keeps its pings, and replaces `patient()` and most of its timers.
 
 Readers of a dead peer should be on a mirror within 100 ms. But a request sent to two peers can cost
 two units, and a reader with a count of 10 must get 10 reads. The usual cure for a tail, a hedged

@@ -1,5 +1,7 @@
 # Searching the production code, not a description of it
 
+**Partly replaced.** [Checking advances](checking-advances.md) has the searches of today's refills.
+
 ## The problem
 
 Random histories can miss a race that needs ten steps in one order. A model written apart from the code finds it, but

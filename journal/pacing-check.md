@@ -1,5 +1,7 @@
 # A check of the new pacing
 
+**Replaced.** It checks [a pacer](pacing.md) that has gone. See [advances](advances.md).
+
 db527fd was checked against the code before the change ("before"), on one virtual machine with 32 cores.
 **No safety check failed in any run, and a stall's backlog now drains far sooner. It found one regression: after a minute of slow
 commits, near peers took themselves for distant, and reads waited up to twice as long at p99.** Each run was played once, with its checks fixed beforehand.

@@ -1,5 +1,7 @@
 # Pacing: let the answers clock the batches
 
+**Replaced.** This pacer served peers that took turns among the grantors. See [advances](advances.md) and [the link to the leader](link-to-the-leader.md).
+
 ## The problem
 
 At full load on 200 machines the median refill took 14 ms, against 3 at light load, and the reads' p99 was 37 ([scale.md](scale.md), section 15). The grantors'
@@ -74,7 +76,7 @@ was overloaded. Telling a slow commit from a full network, perhaps by a ping's t
 
 ## On real machines
 
-[docs/scale.md](../docs/scale.md#the-present-pacing) has three alternate runs of two loads on 18 machines. The storm's refill p99 fell by 30%, as in the model (23 to 16), but the packets by only
+[Scale before advances](scale-before-advances.md#the-pacing-of-batches) has three alternate runs of two loads on 18 machines. The storm's refill p99 fell by 30%, as in the model (23 to 16), but the packets by only
 a fifth: with 180 peers and 15 ms for a refill, most already sent little more than one batch for each. On a lightly loaded group the median refill is up to 1.3 ms *longer*, and the tail no longer.
 An earlier series there, with the wait of 32 ms, lost its readers' summaries through my mistake. Only its segments remain: 197, 162 and 206 thousand a second before, and 143, 128 and 148 after.
 The gain from top-ups at full load has been seen only in the model.

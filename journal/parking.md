@@ -1,5 +1,7 @@
 # Who waits for what, and who is recalled
 
+**Partly replaced.** The order and the recalls remain, but parked lines are no longer replicated: see [amounts in the log](amounts-in-the-log.md).
+
 ## The problem
 
 A line's need can go unmet for two reasons: its leaf's window is full, or a count that it draws on is dry. Five

@@ -1,9 +1,11 @@
 # Performance before advances
 
+**Replaced.** The current figures are in [docs/performance.md](../docs/performance.md).
+
 This was the performance page of release 8d05549.
 
 All figures are from `cargo build --release` at `238ee08`, over loopback, on 32-core AMD EPYC virtual machines with shared hosts. For many
-machines, see [Scale](../docs/scale.md). The hosts are of two kinds, about twofold apart, and several verdicts depend on the kind:
+machines, see [Scale](scale-before-advances.md). The hosts are of two kinds, about twofold apart, and several verdicts depend on the kind:
 
 | Kind | `CPU family` in `lscpu` | AVX-512 |
 |---|---|---|
@@ -179,7 +181,7 @@ The suite `library` times every call of the [Rust library](../docs/library.md#sp
 Scenario checks judge what clients sent and got back. The figures are from 14 runs of seven [scenarios](../docs/scenarios.md):
 `scripts/fault-scenarios.py SEED` with seeds 1 and 4, at eb2686a, on one virtual machine with 32 AMD EPYC cores, two of them busy with other work. All 14 pass.
 All seven also pass on seeds 1 and 2 [at 76d0546](pacing-check.md), the present code, on a noisy host. The table names that commit where it did worse.
-But `refill_wait` leaves out far peers and the seconds around faults, and **with those, home links miss promise 4's 200 ms**. [Scale](../docs/scale.md) has the runs on many
+But `refill_wait` leaves out far peers and the seconds around faults, and **with those, home links miss promise 4's 200 ms**. [Scale](scale-before-advances.md) has the runs on many
 machines. The [simulation](../docs/simulation.md) checks all five promises at every step. [The audit](second-audit.md) has each
 run, and what a pass does not show.
 
@@ -190,7 +192,7 @@ run, and what a pass does not show.
 | 2. At most 64 more, and no more than the receipt says | `leak_bound` | `crates/budget/tests/stories`, `crates/ledger/tests/ledger/histories.rs`, the refill model | At most 24, over 20,223 revoked leaves (32 at 76d0546); 63 in the simulation |
 | 3. Never over the count, and no reuse after a crash | `count_bound`, `no_reuse`, `not_stranded` | `tests/cli/capabilities.rs`, `crates/ledger/tests/ledger/{histories,runs}.rs`, the refill model | None of 31,128 counts was passed, and 76 were met exactly. Faults cost 1,910 units |
 | 4. Refused without a majority | `refuse_without_majority` | `tests/cli/faults.rs`, `crates/grantor/tests/group/serving.rs` | 1.2 million reads refused, none unanswered, and at most 46 served to a leaf |
-| 4. Refills within 200 ms at p99 | `refill_wait`, `entitled_served` | `crates/grantor/tests/group/paused.rs` | 3.0 to 5.5 ms on one network (up to 18 at 76d0546), and 12 and 22 in the storms (36 at 76d0546, with a late generator). On home links 121 and 129, but **missed** counting the seconds around faults (352 and 287; 401 at 76d0546), and at peers 140 ms away (1,868 and 2,425; 3,080 at 76d0546). For many machines, see [Scale](../docs/scale.md) |
+| 4. Refills within 200 ms at p99 | `refill_wait`, `entitled_served` | `crates/grantor/tests/group/paused.rs` | 3.0 to 5.5 ms on one network (up to 18 at 76d0546), and 12 and 22 in the storms (36 at 76d0546, with a late generator). On home links 121 and 129, but **missed** counting the seconds around faults (352 and 287; 401 at 76d0546), and at peers 140 ms away (1,868 and 2,425; 3,080 at 76d0546). For many machines, see [Scale](scale-before-advances.md) |
 | 5. Every byte matches | `bytes_match` | `crates/content/tests/content/{reads,damage}.rs`, `tests/cli/mirrors.rs`, the proofs' fuzz targets | No wrong byte in 9.3 million ranges, though 21,485 reads asked a rotten or lying peer |
 | Only the holder, within its paths and its limit on leaves | `scope_holds` | `tests/cli/capabilities.rs`, `crates/ledger/tests/ledger/capabilities.rs` | None of 2,140 reads out of scope was served |
 | No clock takes part | None: the lab does not jump clocks | The simulation's clock jumps; the refill model's timers, which fire at any moment | 12,000 simulated seeds with 1,103,790 faults, 55,482 of them clock jumps: no failure |

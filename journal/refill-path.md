@@ -1,5 +1,7 @@
 # The refill path: every refill in the log
 
+**Replaced.** Most refills are now [advances](advances.md), which are logged afterwards.
+
 ## The problem
 
 A refill waits for a write on two disks. Most refills of a steady reader only renew a line that the

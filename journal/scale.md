@@ -1,6 +1,8 @@
 # Climbing to the whole cooperative
 
-The bottlenecks, in the order in which they appeared. Figures and machines are in [docs/scale.md](../docs/scale.md).
+**Partly replaced.** The grantors' bottlenecks are those of a refill path that went with [amounts in the log](amounts-in-the-log.md).
+
+The bottlenecks, in the order in which they appeared. Figures and machines are in [Scale before advances](scale-before-advances.md).
 Every figure is from one run. The reports behind sections 3 to 8 are under `docs/scale/` at `582f176`.
 
 ## 1. Drawing the plan (before any machine)

@@ -1,5 +1,7 @@
 # The second audit
 
+**Partly replaced.** It audited vouchers, which [were deleted](why-vouchers-went.md).
+
 It covers what came after 582f176. It was checked in five passes. The first found a
 missed refill bound. The second played 21 runs, which all pass, and found two faults by reading and one in a run's record. The third
 played 14 at 0ec9f82: 13 pass, and `laptops` missed the refill bound again on seed 1. The fourth played the same 14 at eb2686a,

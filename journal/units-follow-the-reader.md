@@ -1,5 +1,7 @@
 # Units that follow their reader
 
+**Replaced.** Vouchers [were deleted](why-vouchers-went.md), and [advances](advances.md) took their place.
+
 ## The problem
 
 [The window policy](window-policy.md) ended on a dead end: no policy that guesses can keep a refill out of the p99, because one

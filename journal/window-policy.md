@@ -1,5 +1,7 @@
 # Window policy: how many units a peer keeps
 
+**Partly replaced.** A peer still keeps spare units only while its reader stays. The pacing and the sizes of grants changed with [advances](advances.md).
+
 ## The problem
 
 A leaf has 64 units for all its peers. At 800 reads a second that is 80 ms of reading. Units cached on one

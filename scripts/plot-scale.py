@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/scale.md from the reports in docs/scale/."""
+"""Draws the rates and the waits of a lab's report.json, as small plots for the docs."""
 
+import argparse
+import html
 import json
 import math
 from collections.abc import Callable
 from pathlib import Path
 
-FOLDER = Path(__file__).resolve().parent.parent / "docs" / "scale"
 COLOURS = ["#0072b2", "#e69f00", "#cc3311"]
 LEFT, RIGHT, TOP, BOTTOM = 50, 700, 30, 160
 # A miss is an infinite wait, and is drawn along the top.
@@ -23,10 +24,9 @@ def thousands(key: str) -> Callable[[dict], float]:
     return lambda step: step[key] / 1000
 
 
-def plot(name: str, run: str, title: str, ticks: list[int], lines: list[Line]) -> None:
+def plot(report: dict, title: str, ticks: list[int], lines: list[Line]) -> str:
     """Ticks that do not start at 0 make the scale logarithmic."""
-    report = json.loads((FOLDER / f"{run}.json").read_text())
-    seconds = int(report["duration_s"])
+    run, seconds = html.escape(report["name"]), int(report["duration_s"])
     scale = math.log if ticks[0] else float
 
     def x(at: float) -> int:
@@ -53,16 +53,26 @@ def plot(name: str, run: str, title: str, ticks: list[int], lines: list[Line]) -
         points = " ".join(f"{x(step['from_s'])},{y(value(step))}" for step in report["timeline"])
         svg.append(f'<polyline points="{points}" fill="none" stroke="{colour}"/>')
         svg.append(f'<text x="{400 + 105 * number}" y="16" fill="{colour}">{label}</text>')
-    (FOLDER / f"{name}.svg").write_text("\n".join([*svg, "</svg>\n"]))
+    return "\n".join([*svg, "</svg>\n"])
 
 
 def main() -> None:
-    for name, run in [("rate", "group-200"), ("stall", "stall-200")]:
-        keys = ["scheduled", "served", "refills"]
-        rates = [(key, thousands(f"{key}_per_s")) for key in keys]
-        plot(name, run, "thousands a second", [0, 800, 1600, 2400, 3200], rates)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path)
+    parser.add_argument("folder", type=Path, help="gets NAME-rate.svg and NAME-wait.svg")
+    args = parser.parse_args()
+    report = json.loads(args.report.read_text())
+    rates = [(key, thousands(f"{key}_per_s")) for key in ["scheduled", "served", "refills"]]
+    peak = max(value(step) for _, value in rates for step in report["timeline"])
+    unit = 10 ** max(0, math.floor(math.log10(max(peak / 4, 1))))
+    tick = unit * max(1, math.ceil(peak / 4 / unit))
     waits = [("reads", p99("wait_ms")), ("refills", p99("refill_wait_ms"))]
-    plot("wait", "group-200", "wait at p99, ms", [1, 10, 100, 1000, LONGEST_MS], waits)
+    plots = {
+        "rate": plot(report, "thousands a second", [tick * at for at in range(5)], rates),
+        "wait": plot(report, "wait at p99, ms", [1, 10, 100, 1000, LONGEST_MS], waits),
+    }
+    for kind, svg in plots.items():
+        (args.folder / f"{Path(report['name']).name}-{kind}.svg").write_text(svg)
 
 
 if __name__ == "__main__":
