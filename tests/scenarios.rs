@@ -167,6 +167,24 @@ fn the_summaries_of_three_hosts_merge_into_one_report() {
 }
 
 #[test]
+fn a_host_that_fails_its_set_up_ends_the_others_with_its_reason() {
+    let bench = Bench::new();
+    let start = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 300).to_string();
+    let id = std::process::id();
+    let hosts = [4, 5, 6].map(|host| format!("127.{}.{}.{host}", 1 + id / 256 % 60, id % 256));
+    let files = [short("studio"), bench.path("missing.toml"), short("studio")];
+    let runs = [0, 1, 2].map(|index| {
+        let mut run = bench.lab("run", &files[index]);
+        run.args(["--size=full", "--hosts", &hosts.join(","), "--start", &start]);
+        run.arg(format!("--index={index}")).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    for output in runs.map(|run| run.wait_with_output().unwrap()) {
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("missing.toml"), "{output:?}");
+    }
+}
+
+#[test]
 fn a_killed_lab_leaves_no_process_and_no_file() {
     let bench = Bench::new();
     let mut run = bench.lab("run", &short("studio")).stderr(Stdio::piped()).spawn().unwrap();

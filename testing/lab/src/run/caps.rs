@@ -14,7 +14,7 @@ use countdown_client::Client;
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::CapView;
 use countdown_model::{CapId, Hash, Name, Refusal, limits};
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 
 use super::part::Part;
 use crate::cast::{eventually, in_bulk, issued, patiently, when_known};
@@ -23,6 +23,8 @@ use crate::cast::{eventually, in_bulk, issued, patiently, when_known};
 pub const SHARE: &str = "lab";
 /// An empty share whose appearance says that the capabilities are made.
 const MARKER: &str = "lab-ready";
+/// Room for the commands of all issuers. With many more in the leader's queue, some are refused.
+static UNDER_WAY: Semaphore = Semaphore::const_new(2_048);
 
 /// One place for each capability of the plan.
 pub type Ids = Vec<SetOnce<CapId>>;
@@ -153,6 +155,7 @@ impl Part {
         caps.sort_by_key(holder);
         let mut ids = Vec::new();
         for call in caps.chunks(limits::HOLDERS_PER_CALL) {
+            let _room = UNDER_WAY.acquire().await?;
             let command = self.command_for(call)?;
             // A holder on another host may not have joined yet.
             let made = when_known(|| issued(issuer, command.clone())).await;
