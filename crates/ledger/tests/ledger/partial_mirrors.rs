@@ -8,7 +8,7 @@ use crate::peer::Peer;
 use crate::world::*;
 
 impl World {
-    fn appoint(&mut self, peer: &str, paths: &[&str]) {
+    pub fn appoint(&mut self, peer: &str, paths: &[&str]) {
         let (share, peer, scope) = (name("reel"), name(peer), scope(paths));
         self.ok("owner", Command::Appoint { share, peer, scope });
     }

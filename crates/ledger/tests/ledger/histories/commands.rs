@@ -1,8 +1,8 @@
 //! The commands of a history, and what their issuers learn once those have committed.
 
 use countdown_ledger::unfinished;
+use countdown_model::CapId;
 use countdown_model::command::{Command, Done, Issue};
-use countdown_model::{CapId, Scope};
 
 use super::History;
 use super::events::Order;
@@ -43,16 +43,19 @@ impl History {
                 ("owner", grant(Issue { leaves: Some(6), ..issue(&["ann"], reads) }))
             }
             Order::Delegate { reads, pooled, .. } => {
-                ("ann", Command::Delegate { parent: cap, issue: issue(&["ann"], reads), pooled })
+                let issue = Issue { scope: Some(scope(&["a"])), ..issue(&["ann"], reads) };
+                ("ann", Command::Delegate { parent: cap, issue, pooled })
             }
             Order::TopUp { reads, .. } => ("owner", Command::TopUp { cap, reads }),
             Order::Renew { .. } => ("owner", Command::Renew { cap }),
             Order::Revoke { .. } => ("owner", Command::Revoke { cap }),
-            Order::Reappoint { peer } => {
+            Order::Reappoint { peer, folder } => {
                 let (share, peer) = (name("reel"), name(PEERS[peer.index(PEERS.len())]));
                 let dismiss = Command::Dismiss { share: share.clone(), peer: peer.clone() };
-                self.world.submit("owner", self.world.next_request(), dismiss).1.ok();
-                ("owner", Command::Appoint { share, peer, scope: Scope::everything() })
+                if folder.is_empty() {
+                    self.world.submit("owner", self.world.next_request(), dismiss).1.ok();
+                }
+                ("owner", Command::Appoint { share, peer, scope: scope(&[folder]) })
             }
         };
         let leak = (at < self.caps.len()).then(|| view(self.world.leader.ledger(), cap).worst_leak);

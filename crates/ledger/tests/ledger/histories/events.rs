@@ -51,7 +51,7 @@ pub enum Order {
     TopUp { cap: usize, reads: u64 },
     Renew { cap: usize },
     Revoke { cap: usize },
-    Reappoint { peer: Index },
+    Reappoint { peer: Index, folder: &'static str },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +115,7 @@ fn order() -> impl Strategy<Value = Order> {
         2 => (cap(), reads()).prop_map(|(cap, reads)| Order::TopUp { cap, reads }),
         1 => any::<usize>().prop_map(|cap| Order::Renew { cap }),
         1 => any::<usize>().prop_map(|cap| Order::Revoke { cap }),
-        1 => any::<Index>().prop_map(|peer| Order::Reappoint { peer }),
+        1 => (any::<Index>(), select(vec!["", "a", "b"])).prop_map(|(peer, folder)| Order::Reappoint { peer, folder }),
     ]
 }
 

@@ -70,6 +70,8 @@ impl History {
         let mut world = World::new();
         world.set_slice(slice);
         world.add_peer(LIAR, Scope::everything());
+        // Delegated capabilities are for the folder `a`, which p3 does not mirror.
+        [("p2", "a"), ("p3", "b")].into_iter().for_each(|(peer, it)| world.appoint(peer, &[it]));
         let runs = PEERS.map(|name| (Peer::new(name, world.runs[name]), 0)).into();
         let liar = Peer::new(LIAR, world.runs[LIAR]);
         let (deposed, caps, pending, overheard, network) = Default::default();
