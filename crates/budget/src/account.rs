@@ -81,3 +81,17 @@ impl Account {
         self.totals.returned += self.free();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_taken_unit_is_neither_free_nor_given_back() {
+        let mut account = Account::default();
+        account.credit(5);
+        assert!(account.take() && account.take());
+        account.give_back();
+        assert_eq!((account.taken(), account.free(), account.totals().returned), (2, 0, 3));
+    }
+}

@@ -58,3 +58,33 @@ impl Claims {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::refill::LineAdvance;
+
+    use super::*;
+
+    fn advance(sequence: u64, lines: usize) -> Advance {
+        let (cap, before) = Default::default();
+        let lines = vec![LineAdvance { cap, line: 1, before, units: 1 }; lines];
+        Advance { sequence, part: 0, lines, seal: [0; 16] }
+    }
+
+    #[test]
+    fn a_run_keeps_no_more_advances_than_one_batch_can_claim() {
+        let mut claims = Claims::default();
+        assert!(claims.keep(1, &advance(1, 3)));
+        assert!(claims.keep(1, &advance(2, limits::BATCH_LINES - 3)));
+        assert!(!claims.keep(1, &advance(3, 1)));
+        claims.on_logged(1);
+        assert!(!claims.keep(1, &advance(3, 4)) && claims.keep(1, &advance(3, 3)));
+    }
+
+    #[test]
+    fn an_ordinary_batch_claims_only_from_earlier_leaders() {
+        let mut claims = Claims::default();
+        assert!(claims.keep(1, &advance(1, 1)) && claims.keep(2, &advance(2, 1)));
+        assert_eq!(claims.before(2), [advance(1, 1)]);
+    }
+}

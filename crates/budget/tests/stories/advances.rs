@@ -133,7 +133,7 @@ fn a_receipt_covers_the_advances_of_a_fallen_leader() {
 }
 
 /// A leaf that has credit, and a first peer that is enrolled and has served 4 reads.
-fn enrolled() -> Cluster {
+pub fn enrolled() -> Cluster {
     let mut cluster = Cluster::new(COUNT, &[]);
     for _ in 0..4 {
         cluster.read(0, 0, 1);

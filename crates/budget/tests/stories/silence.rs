@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use countdown_model::refill::Batch;
 
+use crate::advances::enrolled;
 use crate::cluster::{Cluster, Message};
 use crate::nearby;
 use crate::world::{IDLE, MS, World};
@@ -88,6 +89,30 @@ fn a_renunciation_shows_a_later_leader_the_claims_and_frees_the_old_credit() {
         let units = cluster.units(0);
         assert_eq!((units.served, units.outstanding, units.free), (9, 0, 991));
     }
+}
+
+#[test]
+fn an_advance_that_arrives_after_a_renunciation_is_not_taken() {
+    let mut cluster = enrolled();
+    cluster.lagging = true;
+    // A reply that has not left keeps the line's totals as they are, so the advance continues them.
+    cluster.read(0, 0, 1);
+    cluster.exchange();
+    cluster.read(0, 0, 5);
+    let request = cut_off(&mut cluster, 0);
+    cluster.deliver(Message::Up(0, request));
+    let late: Vec<_> = cluster.network.drain(..).collect();
+    assert!(late.iter().any(|it| matches!(it, Message::Down(notice) if notice.advance.is_some())));
+    cluster.now += 300 * MS;
+    let renunciation = cut_off(&mut cluster, 0);
+    assert!(renunciation.renounces);
+    late.into_iter().for_each(|message| cluster.deliver(message));
+
+    // The next leader takes the renunciation's claims for all that the run has.
+    cluster.grantor.elect();
+    cluster.lagging = false;
+    cluster.deliver(Message::Up(0, renunciation));
+    assert_eq!((cluster.runs[0].taken.len(), cluster.units(0).outstanding), (1, 1));
 }
 
 #[test]

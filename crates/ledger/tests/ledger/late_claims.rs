@@ -1,8 +1,10 @@
 //! Claims whose order matters: several advances of one batch, and one that follows a renunciation.
 
 use countdown_model::limits::WINDOW;
+use countdown_model::refill::Batch;
 
 use crate::advances::busy;
+use crate::world::key;
 
 #[test]
 fn an_advance_that_waited_for_a_top_up_is_claimed_like_the_rest_of_its_batch() {
@@ -49,4 +51,18 @@ fn a_claim_is_booked_although_the_renunciation_before_it_was_lost() {
     world.claim(&mut peer, cap);
     world.claim(&mut other, cap);
     assert_eq!(world.units(cap), [993, 4, 3, 0]);
+}
+
+#[test]
+fn a_leader_takes_no_batch_of_a_later_epoch_and_only_renunciations_of_an_earlier() {
+    let (mut world, cap, [mut peer, _]) = busy();
+    assert_eq!(world.ask_for(&mut peer, cap, 5), 5);
+    let mut deposed = world.elect();
+    // It has no claims, since the run takes its leader to be still in office.
+    let old = peer.batch(Vec::new());
+    assert!(!world.leader.refill(key("p0"), &old, &mut world.out) && !world.leader.has_entry());
+    world.announce(&mut peer);
+    let new = Batch { renounces: true, ..peer.batch(Vec::new()) };
+    assert!(!deposed.refill(key("p0"), &new, &mut world.out));
+    assert!(world.leader.refill(key("p0"), &Batch { epoch: old.epoch, ..new }, &mut world.out));
 }

@@ -14,6 +14,8 @@ use crate::world::*;
 /// The slots of a leaf and a run, and a line's id.
 type Line = (u32, u32, u64);
 
+const LINE: Line = (0, 0, 1);
+
 /// The stored form of a step. The ledger keeps its own type private.
 #[derive(Clone, Debug, Serialize)]
 enum Step {
@@ -52,8 +54,7 @@ proptest! {
         let root = world.grant("ann", 2 * count);
         let [reserved, pooled] = [false, true].map(|pooled| world.delegate(root, "ann", count, pooled));
         let caps = [root, reserved, pooled, world.delegate(pooled, "ann", count, true)];
-        let mut replica = Replica { ledger: world.ledger, position: world.position, serial: 0 };
-        replica.elect();
+        let mut replica = Replica::of(world);
         for event in events {
             match event {
                 Event::Log(step) => replica.log(step),
@@ -83,14 +84,109 @@ fn a_step_that_asks_for_too_much_is_clamped_to_the_window_and_the_count() {
     for (count, window) in [(1_000, 64), (9, 9)] {
         let mut world = World::new();
         let cap = world.grant("ann", count);
-        let mut replica = Replica { ledger: world.ledger, position: world.position, serial: 0 };
-        replica.elect();
+        let mut replica = Replica::of(world);
         replica.log(Step::AddCredit { leaf: 0, units: 5 });
         let (line, reported) = ((0, 0, 1), LineTotals::default());
         replica.log(Step::Grant { line, reported, from_credit: 255, from_count: 255 });
         let view = view(&replica.ledger, cap);
         assert_eq!((view.units.outstanding, view.held_by[0].units), (window, window));
     }
+}
+
+#[test]
+fn a_second_grant_only_fills_the_window() {
+    let (mut replica, cap) = Replica::with_leaf();
+    (0..2).for_each(|_| replica.log(grant_step(0, 40)));
+    assert_eq!((replica.units(cap), replica.ledger.totals().refills), ([936, 64, 0], 2));
+}
+
+#[test]
+fn totals_that_go_back_or_pass_the_grant_settle_nothing() {
+    for (served, returned) in [(1, 4), (4, 1), (6, 5)] {
+        let (mut replica, cap) = Replica::with_leaf();
+        replica.log(grant_step(0, 10));
+        replica.log(Step::Settle { line: LINE, served: 2, returned: 2 });
+        replica.log(Step::Settle { line: LINE, served, returned });
+        assert_eq!(replica.units(cap), [992, 6, 2]);
+    }
+}
+
+#[test]
+fn a_leader_can_neither_grant_add_to_nor_return_an_earlier_leaders_credit() {
+    let (mut replica, cap) = Replica::with_orphaned_credit();
+    replica.log(Step::AddCredit { leaf: 0, units: 5 });
+    replica.log(Step::ReturnCredit { leaf: 0 });
+    replica.log(grant_step(5, 0));
+    replica.log(Step::Unenrol { run: 0 });
+    assert_eq!((replica.units(cap), replica.ledger.totals().lines), ([980, 20, 0], 0));
+}
+
+#[test]
+fn a_claim_must_continue_its_line_and_come_from_a_run_that_owes_one() {
+    let claim = |run, granted| {
+        let before = LineTotals { granted, ..LineTotals::default() };
+        Step::Claim { line: (0, run, 1), before, units: 3 }
+    };
+    let cases = [
+        (vec![claim(1, 0)], 0),
+        (vec![claim(0, 1)], 0),
+        (vec![claim(0, 0), claim(0, 0)], 3),
+        (vec![claim(0, 0), claim(0, 3)], 6),
+    ];
+    for (claims, booked) in cases {
+        let (mut replica, cap) = Replica::with_orphaned_credit();
+        claims.into_iter().for_each(|claim| replica.log(claim));
+        replica.log(Step::Batch { run: 0, sequence: 1 });
+        assert_eq!(replica.units(cap), [1_000 - booked, booked, 0]);
+    }
+
+    let (mut replica, _) = Replica::with_leaf();
+    replica.log(Step::AddCredit { leaf: 0, units: 20 });
+    replica.log(Step::Enrol { run: 0, share: 0 });
+    replica.log(claim(0, 0));
+    assert_eq!(replica.ledger.totals().lines, 0, "the present leader's credit was claimed");
+}
+
+#[test]
+fn a_leader_keeps_its_credit_when_its_last_enrolment_ends() {
+    let (mut replica, cap) = Replica::with_leaf();
+    replica.log(Step::AddCredit { leaf: 0, units: 20 });
+    replica.log(Step::Enrol { run: 0, share: 0 });
+    replica.log(Step::Unenrol { run: 0 });
+    assert_eq!(replica.units(cap), [980, 20, 0]);
+    replica.elect();
+    assert_eq!(replica.units(cap), [1_000, 0, 0]);
+}
+
+#[test]
+fn steps_that_name_nothing_do_nothing() {
+    let (mut replica, cap) = Replica::with_leaf();
+    replica.log(Step::Batch { run: 9, sequence: 1 });
+    replica.log(Step::Enrol { run: 9, share: 0 });
+    replica.log(Step::Enrol { run: 0, share: 1 });
+    replica.log(Step::Unenrol { run: 9 });
+    replica.log(Step::AddCredit { leaf: 9, units: 1 });
+    replica.log(Step::AddCredit { leaf: 0, units: 0 });
+    replica.log(grant_step(0, 0));
+    assert_eq!((replica.units(cap), replica.ledger.totals().refills), ([1_000, 0, 0], 0));
+}
+
+#[test]
+fn no_step_draws_on_a_revoked_leaf_that_the_sweep_has_yet_to_reach() {
+    let mut world = World::new();
+    world.set_slice(1);
+    let root = world.grant("ann", 1_000);
+    (0..4).for_each(|_| _ = world.delegate(root, "ann", 10, false));
+    let mut replica = Replica::of(world);
+    replica.log(Step::Command(Box::new(replica.request("owner", Command::Revoke { cap: root }))));
+    assert_eq!(replica.ledger.sweeps(), 1);
+    replica.log(grant_step(0, 5));
+    replica.log(Step::AddCredit { leaf: 0, units: 5 });
+    assert_eq!(replica.ledger.totals().outstanding, 0);
+}
+
+fn grant_step(from_credit: u8, from_count: u8) -> Step {
+    Step::Grant { line: LINE, reported: LineTotals::default(), from_credit, from_count }
 }
 
 fn event() -> impl Strategy<Value = Event> {
@@ -133,6 +229,35 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 impl Replica {
+    fn of(world: World) -> Self {
+        let mut replica = Self { ledger: world.ledger, position: world.position, serial: 0 };
+        replica.elect();
+        replica
+    }
+
+    /// The leaf has 1,000 units, and is in slot 0.
+    fn with_leaf() -> (Self, CapId) {
+        let mut world = World::new();
+        let cap = world.grant("ann", 1_000);
+        (Self::of(world), cap)
+    }
+
+    /// The run in slot 0 may claim 20 of its units.
+    fn with_orphaned_credit() -> (Self, CapId) {
+        let (mut replica, cap) = Self::with_leaf();
+        replica.log(Step::AddCredit { leaf: 0, units: 20 });
+        replica.log(Step::Enrol { run: 0, share: 0 });
+        replica.elect();
+        (replica, cap)
+    }
+
+    /// The free, outstanding and served units, if all adds up.
+    fn units(&self, cap: CapId) -> [u64; 3] {
+        self.ledger.check().unwrap();
+        let units = view(&self.ledger, cap).units;
+        [units.free, units.outstanding, units.served]
+    }
+
     fn elect(&mut self) {
         (self.position, self.serial) = (self.position + 1, 0);
         self.ledger.begin_epoch(self.position);
