@@ -48,9 +48,29 @@ fn a_claim_is_booked_although_the_renunciation_before_it_was_lost() {
     peer.serve(cap, 3);
 
     world.elect();
-    world.claim(&mut peer, cap);
+    // With no report, since a request for the same units would make up for a claim that failed.
+    world.announce(&mut peer);
+    let claims = peer.batch(Vec::new());
+    world.apply(peer.name, &claims);
     world.claim(&mut other, cap);
+    assert_eq!(world.units(cap), [993, 7, 0, 0]);
+    world.refill_near(&mut peer, cap, 0);
     assert_eq!(world.units(cap), [993, 4, 3, 0]);
+}
+
+#[test]
+fn a_renunciation_closes_its_line_and_ends_the_enrolment() {
+    let (mut world, cap, [mut peer, mut other]) = busy();
+    let report = peer.report(cap, 5, 0);
+    let unheard = peer.batch(vec![report]);
+    world.apply(peer.name, &unheard);
+    let line = peer.lines.get_mut(&cap).unwrap();
+    (line.granted, line.returned) = (line.granted + WINDOW, line.returned + WINDOW);
+    let report = peer.report(cap, 0, 0);
+    world.apply(peer.name, &Batch { renounces: true, ..peer.batch(vec![report]) });
+    world.elect();
+    world.claim(&mut other, cap);
+    assert_eq!(world.units(cap), [1_000, 0, 0, 0]);
 }
 
 #[test]
@@ -61,7 +81,8 @@ fn a_leader_takes_no_batch_of_a_later_epoch_and_only_renunciations_of_an_earlier
     // It has no claims, since the run takes its leader to be still in office.
     let old = peer.batch(Vec::new());
     assert!(!world.leader.refill(key("p0"), &old, &mut world.out) && !world.leader.has_entry());
-    world.announce(&mut peer);
+    world.pass_on(&mut peer);
+    assert_eq!(peer.epoch, world.leader.epoch());
     let new = Batch { renounces: true, ..peer.batch(Vec::new()) };
     assert!(!deposed.refill(key("p0"), &new, &mut world.out));
     assert!(world.leader.refill(key("p0"), &Batch { epoch: old.epoch, ..new }, &mut world.out));
