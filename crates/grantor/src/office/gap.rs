@@ -4,10 +4,14 @@
 //! The leader cannot see that queue, but every run can. So the gap follows the delay that three
 //! quarters of the runs report: no busy peer, hiccup or small band of liars can raise it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Each run's delay counts once in a round of this long.
-pub const ROUND: Duration = Duration::from_millis(20);
+use countdown_model::RunId;
+
+/// Each run's delay counts once in a round. That lasts one tick, or at most this many.
+pub const TICK: Duration = Duration::from_millis(20);
+const LONGEST_ROUND: u32 = 10;
 /// Fewer runs cannot form a long queue, as each has only a few batches in flight.
 const MIN_RUNS: usize = 8;
 /// A healthy leader's answers are up to this late.
@@ -24,7 +28,8 @@ const CROWDED_ROUNDS: u32 = 12;
 #[derive(Default)]
 pub struct Gap {
     gap: Duration,
-    delays: Vec<Duration>,
+    delays: BTreeMap<RunId, Duration>,
+    ticks: u32,
     /// The last round's delay. Only a queue that stands for two rounds counts.
     last_delay: Duration,
     costly_rounds: u32,
@@ -40,18 +45,23 @@ impl Gap {
         self.costly_rounds >= CROWDED_ROUNDS
     }
 
-    /// One run's delay in this round.
-    pub fn sample(&mut self, delay: Duration) {
-        self.delays.push(delay);
+    pub fn sample(&mut self, run: RunId, delay: Duration) {
+        self.delays.insert(run, delay);
     }
 
-    pub fn end_round(&mut self) {
-        let delay = match self.delays.len() {
+    /// Ends the round once enough runs have been heard, which takes longer when the leader is slow.
+    pub fn on_tick(&mut self) {
+        self.ticks += 1;
+        if self.delays.len() < MIN_RUNS && self.ticks < LONGEST_ROUND {
+            return;
+        }
+        self.ticks = 0;
+        let mut delays = Vec::from_iter(std::mem::take(&mut self.delays).into_values());
+        let delay = match delays.len() {
             ..MIN_RUNS => Duration::ZERO,
-            count => *self.delays.select_nth_unstable(count / 4).1,
+            count => *delays.select_nth_unstable(count / 4).1,
         };
-        tracing::trace!(runs = self.delays.len(), ?delay, gap = ?self.gap, "a round has ended");
-        self.delays.clear();
+        tracing::trace!(runs = delays.len(), ?delay, gap = ?self.gap, "a round has ended");
         let standing = delay.min(std::mem::replace(&mut self.last_delay, delay));
         let target = (GAIN * standing.saturating_sub(HARMLESS)).min(MAX_GAP);
         self.gap = (3 * self.gap + target) / 4;
@@ -66,11 +76,11 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     /// Plays rounds in which `late` runs report 100 ms, and `prompt` ones nothing.
-    fn play(gap: &mut Gap, rounds: u32, late: usize, prompt: usize) {
+    fn play(gap: &mut Gap, rounds: u32, late: u64, prompt: u64) {
         for _ in 0..rounds {
-            (0..late).for_each(|_| gap.sample(100 * MS));
-            (0..prompt).for_each(|_| gap.sample(Duration::ZERO));
-            gap.end_round();
+            (0..late).for_each(|run| gap.sample(run, 100 * MS));
+            (0..prompt).for_each(|run| gap.sample(late + run, Duration::ZERO));
+            gap.on_tick();
         }
     }
 
@@ -86,7 +96,7 @@ mod tests {
     #[test]
     fn neither_a_few_runs_nor_a_minority_nor_one_bad_round_opens_it() {
         let mut gap = Gap::default();
-        play(&mut gap, 20, MIN_RUNS - 1, 0);
+        play(&mut gap, 20, MIN_RUNS as u64 - 1, 0);
         play(&mut gap, 20, 29, 11);
         play(&mut gap, 1, 40, 0);
         play(&mut gap, 1, 0, 40);

@@ -78,8 +78,6 @@ pub struct Seating {
 struct Run {
     device: DeviceId,
     heard: Instant,
-    /// It has sent a batch since the last review.
-    is_fresh: bool,
     delay: Duration,
     /// Its reports lately.
     load: u32,
@@ -120,8 +118,7 @@ impl Seating {
         Self { mode, merging: None, runs: BTreeMap::new(), mergers: BTreeMap::new() }
     }
 
-    /// Returns whether this is the run's first batch since the last review.
-    pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
+    pub fn on_batch(&mut self, now: Instant, arrival: Arrival) {
         let Arrival { from, is_merged, delay, reports } = arrival;
         let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
         run.heard = now;
@@ -134,7 +131,6 @@ impl Seating {
         if let Some((_, batches)) = &mut self.merging {
             *batches = batches.saturating_add(1);
         }
-        !std::mem::replace(&mut run.is_fresh, true)
     }
 
     /// An appointed merger has connected. Returns `false` if `peer` is not awaited.
@@ -183,7 +179,7 @@ impl Seating {
             self.mergers.keys().map(|id| (*id, Table::default())).collect();
         self.runs.retain(|&member, run| {
             let is_known = now < run.heard + FORGET;
-            (run.is_fresh, run.load) = (false, run.load - run.load / 16);
+            run.load -= run.load / 16;
             if let Some(Seat { merger, since, .. }) = run.seat.take_if(|it| it.is_left || !is_known)
             {
                 if now >= since + FORGET {
@@ -287,7 +283,6 @@ impl Run {
         Self {
             device,
             heard: now,
-            is_fresh: false,
             delay: Duration::ZERO,
             load: 0,
             seat: None,

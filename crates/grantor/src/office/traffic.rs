@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use tokio::time::Instant;
 
 use super::attached::Attached;
-use super::gap::{Gap, ROUND};
+use super::gap::{Gap, TICK};
 use super::outbox::{Outbox, Wakeups};
 use super::seating::{Arrival, Merging, Order, Peer, Seating};
 
@@ -38,7 +38,7 @@ pub struct Traffic {
     network: Arc<dyn Network>,
     gap: Gap,
     seating: Seating,
-    round_began: Instant,
+    reviewed: Instant,
     /// Leaves out the runs that send directly.
     ways: HashMap<(RunId, DeviceId), Via, FixedState>,
     mergers: BTreeMap<RunId, Link>,
@@ -54,7 +54,7 @@ impl Traffic {
             network,
             gap,
             seating: Seating::new(merging),
-            round_began: Instant::now(),
+            reviewed: Instant::now(),
             ways,
             mergers,
         }
@@ -93,21 +93,20 @@ impl Traffic {
             Via::Direct => self.ways.remove(&(batch.run, device)),
             via => self.ways.insert((batch.run, device), via),
         };
-        if batch.near
+        if let Some(delay_us) = batch.delay_us
             && !matches!(via, Via::Follower(_))
             && ledger.address_of(device, batch.run).is_some()
         {
             let (from, is_merged) = (Peer { run: batch.run, device }, via != Via::Direct);
-            let (delay, reports) =
-                (Duration::from_micros(batch.delay_us.into()), batch.reports.len());
-            if self.seating.on_batch(now, Arrival { from, is_merged, delay, reports }) && !is_merged
-            {
-                self.gap.sample(delay);
+            let (delay, reports) = (Duration::from_micros(delay_us.into()), batch.reports.len());
+            self.seating.on_batch(now, Arrival { from, is_merged, delay, reports });
+            if !is_merged {
+                self.gap.sample(batch.run, delay);
             }
         }
     }
 
-    /// Ends the round if it is due, and carries out what follows from it.
+    /// Once in each tick, adjusts the gap and rearranges the mergers.
     pub fn review(
         &mut self,
         now: Instant,
@@ -115,11 +114,11 @@ impl Traffic {
         attached: &Attached,
         wakeups: &mut Wakeups,
     ) {
-        if now < self.round_began + ROUND {
+        if now < self.reviewed + TICK {
             return;
         }
-        self.round_began = now;
-        self.gap.end_round();
+        self.reviewed = now;
+        self.gap.on_tick();
         for order in self.seating.review(now, self.gap.is_crowded()) {
             tracing::debug!(?order, "arranging mergers");
             match order {

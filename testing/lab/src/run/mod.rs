@@ -184,7 +184,9 @@ async fn take_part(
         },
     };
     let logs = machine.scratch.folders.disk.join(LOGS);
-    if logs.exists() && !matches!(outcome, Ok(true)) {
+    if logs.exists()
+        && (!matches!(outcome, Ok(true)) || std::env::var_os("COUNTDOWN_LOG").is_some())
+    {
         scratch::copy(&logs, &args.out.join(LOGS))?;
     }
     outcome
