@@ -14,35 +14,38 @@ pub const TICK: Duration = Duration::from_millis(20);
 const LONGEST_ROUND: u32 = 10;
 /// Fewer runs cannot form a long queue, as each has only a few batches in flight.
 const MIN_RUNS: usize = 8;
-/// A healthy leader's answers are up to this late.
+/// A healthy leader's answers are up to this late. The rest of a delay is a queue.
 const HARMLESS: Duration = Duration::from_millis(1);
-/// The gap tends to this many times the rest of the delay.
-const GAIN: u32 = 8;
 /// A leaf can still read a window in each gap, and no run takes it for silence.
 const MAX_GAP: Duration = Duration::from_millis(50);
 /// A gap of this much costs a read more than a merger would.
 const COSTLY: Duration = Duration::from_millis(2);
-/// More rounds than the widest gap takes to fall to that, so that one stall is not a crowd.
-const CROWDED_ROUNDS: u32 = 12;
+/// More rounds with a queue than one stall causes.
+const CROWDED_ROUNDS: u32 = 5;
 
 #[derive(Default)]
 pub struct Gap {
-    gap: Duration,
+    /// The gap at which no queue is thought to form.
+    base: Duration,
+    /// What stood in both of the last two rounds.
+    queue: Duration,
+    last_delay: Duration,
     delays: BTreeMap<RunId, Duration>,
     ticks: u32,
-    /// The last round's delay. Only a queue that stands for two rounds counts.
-    last_delay: Duration,
-    costly_rounds: u32,
+    rounds_without_queue: u32,
+    /// Rounds with a queue, since the gap became costly.
+    rounds_with_queue: u32,
 }
 
 impl Gap {
+    /// While a queue stands, the gap is wider by enough to drain it.
     pub fn get(&self) -> Duration {
-        self.gap
+        (self.base + self.queue / 2).min(MAX_GAP)
     }
 
     /// Whether the leader has for some time had more batches than it can take.
     pub fn is_crowded(&self) -> bool {
-        self.costly_rounds >= CROWDED_ROUNDS
+        self.rounds_with_queue >= CROWDED_ROUNDS
     }
 
     pub fn sample(&mut self, run: RunId, delay: Duration) {
@@ -55,17 +58,30 @@ impl Gap {
         if self.delays.len() < MIN_RUNS && self.ticks < LONGEST_ROUND {
             return;
         }
-        self.ticks = 0;
         let mut delays = Vec::from_iter(std::mem::take(&mut self.delays).into_values());
         let delay = match delays.len() {
             ..MIN_RUNS => Duration::ZERO,
             count => *delays.select_nth_unstable(count / 4).1,
         };
-        tracing::trace!(runs = delays.len(), ?delay, gap = ?self.gap, "a round has ended");
-        let standing = delay.min(std::mem::replace(&mut self.last_delay, delay));
-        let target = (GAIN * standing.saturating_sub(HARMLESS)).min(MAX_GAP);
-        self.gap = (3 * self.gap + target) / 4;
-        self.costly_rounds = if self.gap >= COSTLY { self.costly_rounds + 1 } else { 0 };
+        self.queue = delay.min(self.last_delay).saturating_sub(HARMLESS);
+        self.last_delay = delay;
+        for _ in 0..std::mem::take(&mut self.ticks) {
+            self.adjust();
+        }
+        let queued = self.rounds_with_queue + u32::from(!self.queue.is_zero());
+        self.rounds_with_queue = if self.get() >= COSTLY { queued } else { 0 };
+        tracing::trace!(runs = delays.len(), ?delay, gap = ?self.get(), "a round has ended");
+    }
+
+    /// The gap narrows slowly at first, so that it stays near the limit that it has found, and then
+    /// ever faster.
+    fn adjust(&mut self) {
+        if self.queue.is_zero() {
+            self.rounds_without_queue = (self.rounds_without_queue + 1).min(32);
+            self.base = self.base * (64 - self.rounds_without_queue) / 64;
+        } else {
+            (self.rounds_without_queue, self.base) = (0, (self.base + self.queue / 8).min(MAX_GAP));
+        }
     }
 }
 
@@ -75,9 +91,9 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// Plays rounds in which `late` runs report 100 ms, and `prompt` ones nothing.
-    fn play(gap: &mut Gap, rounds: u32, late: u64, prompt: u64) {
-        for _ in 0..rounds {
+    /// Plays ticks in which `late` runs report 100 ms, and `prompt` ones nothing.
+    fn play(gap: &mut Gap, ticks: u32, late: u64, prompt: u64) {
+        for _ in 0..ticks {
             (0..late).for_each(|run| gap.sample(run, 100 * MS));
             (0..prompt).for_each(|run| gap.sample(late + run, Duration::ZERO));
             gap.on_tick();
@@ -88,15 +104,25 @@ mod tests {
     fn a_standing_queue_widens_the_gap_and_its_end_closes_it() {
         let mut gap = Gap::default();
         play(&mut gap, 20, 40, 0);
-        assert!((45 * MS..=MAX_GAP).contains(&gap.get()) && gap.is_crowded());
+        assert!(gap.get() == MAX_GAP && gap.is_crowded());
         play(&mut gap, 30, 0, 40);
         assert!(gap.get() < MS / 50 && !gap.is_crowded());
     }
 
     #[test]
+    fn it_widens_even_if_the_leader_is_so_slow_that_it_hears_two_runs_in_a_tick() {
+        let mut gap = Gap::default();
+        for tick in 0..40 {
+            (0..2).for_each(|run| gap.sample(2 * tick + run, 100 * MS));
+            gap.on_tick();
+        }
+        assert!(gap.get() == MAX_GAP && gap.is_crowded());
+    }
+
+    #[test]
     fn neither_a_few_runs_nor_a_minority_nor_one_bad_round_opens_it() {
         let mut gap = Gap::default();
-        play(&mut gap, 20, MIN_RUNS as u64 - 1, 0);
+        play(&mut gap, 2 * LONGEST_ROUND, MIN_RUNS as u64 - 1, 0);
         play(&mut gap, 20, 29, 11);
         play(&mut gap, 1, 40, 0);
         play(&mut gap, 1, 0, 40);
