@@ -67,10 +67,7 @@ impl Exchange {
             epoch: self.epoch,
             sequence: self.sequence,
             near: self.pacer.is_near() && takes_advances,
-            delay_us: self
-                .pacer
-                .is_near()
-                .then(|| self.pacer.delay().as_micros().try_into().unwrap_or(u32::MAX)),
+            delay_us: self.pacer.delay().as_micros().try_into().unwrap_or(u32::MAX),
             closed: false,
             renounces,
             confirm: confirm || self.pacer.awaits_recovery() || !takes_advances,

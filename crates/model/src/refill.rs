@@ -31,9 +31,8 @@ pub struct Batch {
     pub sequence: u64,
     /// The run is close enough to the leader to gain from advances.
     pub near: bool,
-    /// How much longer the last answer took than the run's quickest round trip. `None` from a run
-    /// that is far away, where that would say little about the leader.
-    pub delay_us: Option<u32>,
+    /// How much longer the last answer took than the run's path explains.
+    pub delay_us: u32,
     /// The run has stopped serving, and needs its enrolment no more.
     pub closed: bool,
     /// The run has had no answer, and asks for nothing. It takes no advance until this batch is

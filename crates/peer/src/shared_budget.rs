@@ -86,7 +86,8 @@ impl SharedBudget {
     /// Feeds the budget its notices and its time, and sends its batches.
     pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
         let mut timer = pin!(sleep_until(self.epoch));
-        let mut event = None;
+        // The budget has yet to learn the path.
+        let mut event = Some(RefillEvent::Moved);
         loop {
             let wake = self.turn(event, &mut link, removals).map(|at| self.epoch + at);
             if let Some(wake) = wake.filter(|wake| *wake != timer.deadline()) {
@@ -103,19 +104,19 @@ impl SharedBudget {
 
     fn turn(
         &self,
-        first: Option<RefillEvent>,
+        mut first: Option<RefillEvent>,
         link: &mut RefillLink,
         removals: &Removals,
     ) -> Option<Time> {
         let Locked { budget, pump_at } = &mut *self.locked.lock();
         let now = self.epoch.elapsed();
-        for event in first.into_iter().chain(std::iter::from_fn(|| link.try_next())) {
+        while let Some(event) = first.take().or_else(|| link.try_next()) {
             match event {
                 RefillEvent::Notice(notice) => {
                     removals.on_count(notice.removals);
                     budget.handle_notice(now, notice);
                 }
-                RefillEvent::Moved(path) => budget.resynchronise(now, Some(path)),
+                RefillEvent::Moved => budget.resynchronise(now, link.path()),
             }
         }
         deliver(budget, now);

@@ -93,16 +93,16 @@ impl Traffic {
             Via::Direct => self.ways.remove(&(batch.run, device)),
             via => self.ways.insert((batch.run, device), via),
         };
-        if let Some(delay_us) = batch.delay_us
-            && !matches!(via, Via::Follower(_))
-            && ledger.address_of(device, batch.run).is_some()
-        {
-            let (from, is_merged) = (Peer { run: batch.run, device }, via != Via::Direct);
-            let (delay, reports) = (Duration::from_micros(delay_us.into()), batch.reports.len());
+        if matches!(via, Via::Follower(_)) || ledger.address_of(device, batch.run).is_none() {
+            return;
+        }
+        let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
+        if !is_merged {
+            self.gap.sample(batch.run, delay);
+        }
+        if batch.near || is_merged {
+            let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
             self.seating.on_batch(now, Arrival { from, is_merged, delay, reports });
-            if !is_merged {
-                self.gap.sample(batch.run, delay);
-            }
         }
     }
 

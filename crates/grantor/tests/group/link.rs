@@ -63,7 +63,7 @@ impl Peer {
             }
             ask = match self.link.next().await {
                 RefillEvent::Notice(notice) => self.asker.hear(&notice),
-                RefillEvent::Moved(_) => {
+                RefillEvent::Moved => {
                     self.moves += 1;
                     true
                 }

@@ -161,7 +161,10 @@ impl Driver {
     fn report_again(&mut self) {
         self.unanswered = None;
         let path = self.grantors.open(self.current).map(|it| it.health.liveness.round_trip.min());
-        path.filter(|_| self.refilling).inspect(|path| self.tell(RefillEvent::Moved(*path)));
+        *self.shared.path.lock() = path;
+        if self.refilling {
+            self.tell(RefillEvent::Moved);
+        }
     }
 
     fn on_event(&mut self, at: usize, event: Event, now: Instant) {

@@ -59,9 +59,8 @@ pub struct RefillLink {
 #[derive(Debug)]
 pub enum RefillEvent {
     Notice(Notice),
-    /// The link has moved to another connection, whose quickest round trip is this. Earlier batches
-    /// and notices may be lost: report every line.
-    Moved(Duration),
+    /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
+    Moved,
 }
 
 struct Handle {
@@ -78,6 +77,8 @@ struct Shared {
     store: Option<Box<dyn GroupStore>>,
     /// Since when no grantor with a majority has answered.
     cut_off: Mutex<Option<Instant>>,
+    /// The quickest round trip to the grantor that gets the work.
+    path: Mutex<Option<Duration>>,
     /// This device's work for the present leader, if it was appointed.
     merger: Mutex<Option<Merger>>,
 }
@@ -174,8 +175,8 @@ impl Group {
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
     ) -> Self {
-        let (roster, (cut_off, merger)) = (roster.into(), Default::default());
-        let shared = Shared { network, roster, seen_at_start, store, cut_off, merger };
+        let (roster, (cut_off, path, merger)) = (roster.into(), Default::default());
+        let shared = Shared { network, roster, seen_at_start, store, cut_off, path, merger };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }
@@ -196,6 +197,11 @@ impl RefillLink {
     /// once there is one. The caller bounds how many batches it leaves unanswered.
     pub fn send(&self, batch: Batch) {
         self.group.submit(Work::Refill(batch));
+    }
+
+    /// The quickest round trip to the grantor that gets the batches, if there is one.
+    pub fn path(&self) -> Option<Duration> {
+        *self.group.0.shared.path.lock()
     }
 
     /// The next event. Cancel-safe.

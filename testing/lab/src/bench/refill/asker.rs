@@ -232,9 +232,9 @@ impl Asker {
         while let Some(heard) = event {
             match heard {
                 RefillEvent::Notice(notice) => self.hear(&notice)?,
-                RefillEvent::Moved(path) => {
+                RefillEvent::Moved => {
                     self.outcome.moves += u64::from(self.counts(Instant::now()));
-                    self.exchange.pacer.on_new_connection(Some(path));
+                    self.exchange.pacer.on_new_connection(self.link.path());
                     self.report_again();
                 }
             }
