@@ -2,22 +2,21 @@
 //! `cargo run --release -p countdown-ledger --example large-ledger -- CASE`.
 //!
 //! The cases are `subtree`, `renew`, `holder`, `remove`, `grant` and `churn`. Each capability has a
-//! scope of its own. The memory is that of a leader: its allocator and its replica.
+//! scope of its own. The memory is that of a leader: its allocator and its replica. Times are the
+//! thread's CPU time, so that a busy machine changes them little.
 
 #[allow(dead_code)]
 #[path = "../tests/ledger/world.rs"]
 mod world;
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use countdown_ledger::unfinished;
 use countdown_model::CapId;
 use countdown_model::command::{Command, Issue};
+use rustix::time::{ClockId, clock_gettime};
 use world::*;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const CAPABILITIES: usize = 1_000_000;
 /// One in this many has a line open.
@@ -31,14 +30,14 @@ fn main() {
     if case == "churn" {
         return churn(&mut world, root);
     }
-    let start = Instant::now();
+    let start = cpu_time();
     for number in 0..CAPABILITIES {
         let cap = delegate(&mut world, root, number);
         if number % BUSY_EVERY == 0 {
             world.refill("p0", report(cap, 0, 0, 8));
         }
     }
-    println!("issued one by one in {:.1?}; {}", start.elapsed(), memory());
+    println!("issued one by one in {:.1?}; {}", cpu_time() - start, memory());
     let (by, command) = match &*case {
         "subtree" => ("owner", Command::Revoke { cap: root }),
         "renew" => ("owner", Command::Renew { cap: root }),
@@ -54,27 +53,32 @@ fn delegate(world: &mut World, parent: CapId, number: usize) -> CapId {
     let scope = Some(scope(&[&format!("shots/{number}/plates")]));
     let issue = Issue { scope, ..issue(&["bob"], 1_000) };
     let cap = world.issued("ann", Command::Delegate { parent, issue, pooled: true })[0];
-    world.replaced = None;
+    discard(world);
     cap
+}
+
+/// As a grantor does.
+fn discard(world: &mut World) {
+    world.replaced.take().map(|ledger| std::thread::spawn(move || drop(ledger)));
 }
 
 /// A hold is the leader's decision on the command, or one commit: its replay and the next slice.
 fn time_holds(world: &mut World, by: &str, command: &Command) {
-    let (id, start, mut holds) = (world.next_request(), Instant::now(), Vec::new());
+    let (id, start, mut holds) = (world.next_request(), cpu_time(), Vec::new());
     let mut answered = None;
     while answered.is_none() || world.leader.has_entry() {
         if answered.is_none() {
-            let began = Instant::now();
+            let began = cpu_time();
             let result = world.submit(by, id, command.clone()).1;
-            holds.push(began.elapsed());
-            answered = (result != Err(unfinished())).then(|| (result.unwrap(), start.elapsed()));
+            holds.push(cpu_time() - began);
+            answered = (result != Err(unfinished())).then(|| (result.unwrap(), cpu_time() - start));
         }
-        let began = Instant::now();
+        let began = cpu_time();
         world.propose();
         world.commit_one();
-        holds.push(began.elapsed());
-        // A grantor frees this on another thread.
-        (world.replaced, world.out) = Default::default();
+        holds.push(cpu_time() - began);
+        world.out.clear();
+        discard(world);
     }
     let (first, all) = (holds[0], holds.iter().sum::<Duration>());
     holds.sort();
@@ -94,7 +98,7 @@ fn time_holds(world: &mut World, by: &str, command: &Command) {
 /// 2,000 jobs at a time. Each is delegated, serves a read and is revoked.
 fn churn(world: &mut World, root: CapId) {
     let mut running = VecDeque::new();
-    for job in 1..=5 * CAPABILITIES {
+    for job in 1..=3 * CAPABILITIES {
         let cap = delegate(world, root, job);
         world.refill("p0", report(cap, 0, 0, 1));
         world.refill("p0", report(cap, 1, 0, 0));
@@ -107,6 +111,10 @@ fn churn(world: &mut World, root: CapId) {
             println!("{job} jobs: {}", memory());
         }
     }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn memory() -> String {

@@ -17,6 +17,7 @@ use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::{Answer, Query};
 use countdown_model::{CapId, Hash, Name, Scope};
 use countdown_wire::Group;
+use futures::future::try_join_all;
 
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span};
 use crate::cast::{in_bulk, issue, issued};
@@ -31,6 +32,8 @@ const HOLDERS: usize = 5_000;
 const SPREAD: usize = 4;
 /// Capabilities derived from each one that `--revocations` revokes.
 const DERIVED: usize = 10_000;
+/// Links that `--own-scopes` sends its commands over. Each has only so many in flight.
+const LINKS: usize = 8;
 
 /// Committed refills a second, from 200 peers, for 5,000 leaves of one pooled capability
 #[derive(Debug, clap::Args)]
@@ -192,15 +195,9 @@ impl Lender {
         let all = issue(vec![self.name.clone()], PLENTY, count as u32 + 1);
         let grant = Command::Grant { share: SHARE.parse()?, issue: all, for_mirror: false };
         let mut tree = Tree { top: issued(&bed.admin, grant).await?[0], leaves: Vec::new() };
-        let parent = tree.top;
-        while own_scopes && tree.leaves.len() < count {
-            let numbers = (tree.leaves.len()..count).zip(self.holders.iter().cycle()).take(100_000);
-            let made = in_bulk(numbers.map(async |(number, holder)| {
-                let scope = Some(Scope::parse([format!("shots/{number}/plates")])?);
-                let issue = Issue { scope, ..issue(vec![holder.clone()], PLENTY, 1) };
-                Ok(issued(&self.link, Command::Delegate { parent, issue, pooled: true }).await?[0])
-            }));
-            tree.leaves.extend(made.await?);
+        if own_scopes {
+            let parts = (0..LINKS).map(|part| self.delegate_each(bed, tree.top, part, count));
+            tree.leaves = try_join_all(parts).await?.concat();
         }
         while tree.leaves.len() < count {
             let to = self.holders.iter().take(count - tree.leaves.len()).cloned().collect();
@@ -209,5 +206,23 @@ impl Lender {
             tree.leaves.extend(issued(&self.link, each).await?);
         }
         Ok(tree)
+    }
+
+    /// Makes its `part` of `count` leaves over a link of its own, each with a scope of its own.
+    async fn delegate_each(
+        &self,
+        bed: &Bed,
+        parent: CapId,
+        part: usize,
+        count: usize,
+    ) -> Result<Vec<CapId>> {
+        let link = bed.cast.link(self.name.as_str(), &bed.roster);
+        in_bulk((part..count).step_by(LINKS).map(async |number| {
+            let scope = Some(Scope::parse([format!("shots/{number}/plates")])?);
+            let to = vec![self.holders[number % HOLDERS].clone()];
+            let issue = Issue { scope, ..issue(to, PLENTY, 1) };
+            Ok(issued(&link, Command::Delegate { parent, issue, pooled: true }).await?[0])
+        }))
+        .await
     }
 }
