@@ -107,15 +107,18 @@ impl Replica {
             }
         };
         let mut retry = RETRY;
-        let (position, result) = loop {
-            match self.ask_leader(execute).await {
-                (_, Err(refusal)) if refusal == unfinished() => sleep(retry.next_delay()).await,
-                executed => break executed,
+        loop {
+            let (position, result) = self.ask_leader(execute).await;
+            // The device's next request here must see this one.
+            let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+            if result != Err(unfinished()) {
+                return result;
             }
-        };
-        // The device's next request here must see this one.
-        let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
-        result
+            sleep(retry.next_delay()).await;
+            while self.core.state.read().ledger.is_under_way(by, id) {
+                sleep(retry.next_delay()).await;
+            }
+        }
     }
 
     async fn query(&self, by: DeviceId, query: &Query) -> Result<Answer, Refusal> {

@@ -67,9 +67,9 @@ fn time_holds(world: &mut World, by: &str, command: &Command) {
     let (id, start, mut holds) = (world.next_request(), cpu_time(), Vec::new());
     let mut answered = None;
     while answered.is_none() || world.leader.has_entry() {
-        if answered.is_none() {
-            let began = cpu_time();
-            let result = world.submit(by, id, command.clone()).1;
+        if answered.is_none() && !world.ledger.is_under_way(key(by), id) {
+            let (command, began) = (command.clone(), cpu_time());
+            let result = world.submit(by, id, command).1;
             holds.push(cpu_time() - began);
             answered = (result != Err(unfinished())).then(|| (result.unwrap(), cpu_time() - start));
         }

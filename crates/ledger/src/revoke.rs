@@ -10,6 +10,7 @@ use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::selection::{Authority, Selection, Source};
 use crate::steps::Effects;
+use crate::sweep::RECORDS_PER_ROW;
 use crate::table::{Found, Slot};
 
 /// Revoked records that are kept, so that their figures can still be shown.
@@ -79,10 +80,12 @@ impl Ledger {
     }
 
     pub(crate) fn fits_one_entry(&self, selection: &Selection) -> bool {
-        let slots = self.candidates(selection, Default::default()).map(|(_, slot)| slot);
+        let slots = || self.candidates(selection, Default::default()).map(|(_, slot)| slot);
         let is_live = |cap: &Cap| !cap.is_revoked();
         let start = |slot| selection.names(&self.caps, slot) && !self.caps.is_revoked(slot);
-        self.caps.search(slots, start, is_live, self.slice()).is_some()
+        // Each top gets an audit row.
+        slots().nth(self.slice().div_ceil(RECORDS_PER_ROW)).is_none()
+            && self.caps.search(slots(), start, is_live, self.slice()).is_some()
     }
 
     /// Does at once all that the promises and the receipt need, and leaves the rest to a sweep.

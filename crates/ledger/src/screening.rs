@@ -18,7 +18,7 @@ impl Ledger {
         }
         // A repeat gets its first result, and a caller without the right learns of no name.
         let Some(by) = self.first_sent_by(request.by, request.id) else {
-            let waits = self.member(request.by).is_ok_and(|by| self.owes_answer(by, request.id));
+            let waits = self.is_under_way(request.by, request.id);
             return if waits { Err(unfinished()) } else { Ok(()) };
         };
         if self.has_too_much_under_way(by, &request.command) {

@@ -10,7 +10,7 @@
 
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::query::AuditAction;
-use countdown_model::{Position, Refusal};
+use countdown_model::{DeviceId, Position, Refusal};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
@@ -26,7 +26,7 @@ const SLICE: u32 = 2_048;
 /// A slice counts this many records in place of revoking one.
 const COUNTED_PER_RECORD: usize = 8;
 /// An audit row takes as long as this many records.
-const RECORDS_PER_ROW: usize = 2;
+pub const RECORDS_PER_ROW: usize = 6;
 /// Every refill is checked against every fence, so one device may not have more under way.
 const LARGE_COMMANDS_PER_DEVICE: usize = 8;
 const UNFINISHED: &str = "a large command is being finished; try again";
@@ -168,6 +168,11 @@ impl Ledger {
         }
         sweep.owed = Some((id.nonce, done));
         Err(unfinished())
+    }
+
+    /// Whether the command `id` of this device has begun, and has no result yet.
+    pub fn is_under_way(&self, key: DeviceId, id: RequestId) -> bool {
+        self.devices.by_key(key).is_some_and(|by| self.owes_answer(by, id))
     }
 
     /// Whether the result that is remembered for this request is not yet complete.

@@ -14,7 +14,7 @@ use crate::query::page;
 
 /// About the most rows and ancestors that one question looks at, so that a narrow filter does not
 /// hold up the group.
-const MOST_LOOKED_AT: usize = 100_000;
+const MOST_LOOKED_AT: usize = 20_000;
 
 /// One question.
 struct Search<'a> {
