@@ -234,7 +234,7 @@ fn bench_refills(options: &str) -> (u64, u64) {
 
 #[test]
 fn the_refill_benchmark_ends_with_its_figure() {
-    let (refills, advances) = bench_refills("");
+    let (refills, advances) = bench_refills("--logged");
     assert!(refills > 0 && advances == 0);
 }
 

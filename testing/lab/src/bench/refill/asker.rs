@@ -1,20 +1,23 @@
 //! One peer's side of the refill protocol, with no reads behind it.
 //!
-//! The accounts and the conversation are the product's own. Only the demand and the pace are not.
+//! The accounts, the conversation, the pace and the work as a merger are the product's own.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use countdown_budget::{Account, Exchange, Heard};
+use countdown_budget::{Account, Exchange, Heard, Urgency};
 use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::limits::BATCH_LINES;
-use countdown_model::refill::{Advance, Batch, Notice, Report, RunStatus, Update, Verdict};
+use countdown_model::read::ToPeer;
+use countdown_model::refill::{Advance, Batch, Notice, Pace, Report, RunStatus, Update, Verdict};
 use countdown_model::{CapId, Hash, RunId};
-use countdown_wire::{Group, RefillEvent, RefillLink};
+use countdown_wire::{Group, Listener, RefillEvent, RefillLink};
+use tokio::task::JoinSet;
 
-use crate::bench::{Span, Tally};
+use super::plan::{Demand, Figures, Plan};
+use crate::bench::Tally;
 use crate::host::clock::Alarm;
 
 /// Units asked for in one refill. A leaf's lines together stay well inside its window.
@@ -28,10 +31,10 @@ pub struct Asker {
     link: RefillLink,
     exchange: Exchange,
     started: Instant,
-    /// It takes advances, and a batch is in flight until it is answered. Otherwise until it is logged.
-    near: bool,
-    /// The batches up to this one are no longer in flight.
-    landed: u64,
+    /// It takes advances if the leader is near. Otherwise it never says so.
+    takes_advances: bool,
+    /// The batches up to this one are answered, and the most that may not be, if the pacer allows as many.
+    answered: u64,
     max_in_flight: u64,
     /// The first `asking` lines ask for refills. The rest hold a unit each until it is revoked.
     lines: Vec<Line>,
@@ -39,28 +42,20 @@ pub struct Asker {
     idle: VecDeque<usize>,
     /// Lines for the next batch.
     queue: VecDeque<usize>,
-    /// That batch must leave now, even if it is empty.
-    urgent: bool,
-    /// When refills count.
-    span: Option<Span>,
+    /// How soon that batch should leave, even if it is empty.
+    urgency: Urgency,
     /// When the group had a leader again after an outage.
     elected: Arc<OnceLock<Instant>>,
     outcome: Outcome,
+    _listener: JoinSet<()>,
 }
 
 /// What one or more peers saw.
 pub struct Outcome {
-    pub waits: Tally,
+    /// For each stage that has begun.
+    pub stages: Vec<Figures>,
     /// Of the refills that were due before the [`RUSH`] ended, timed from the election at the earliest.
     pub after_election: Tally,
-    /// Those of the refills that advances met in full.
-    pub advances: u64,
-    /// Batches answered inside the span.
-    pub batches: u64,
-    /// Answers that granted nothing.
-    pub empty: u64,
-    /// New connections inside the span.
-    pub moves: u64,
     /// What the ledger was told has been served.
     pub served: u64,
 }
@@ -80,17 +75,13 @@ struct Line {
 
 impl Outcome {
     pub fn new() -> Self {
-        let (waits, after_election) = (Tally::new(), Tally::new());
-        Self { waits, after_election, advances: 0, batches: 0, empty: 0, moves: 0, served: 0 }
+        Self { stages: Vec::new(), after_election: Tally::new(), served: 0 }
     }
 
     pub fn absorb(&mut self, other: &Self) {
-        self.waits.absorb(&other.waits);
+        self.stages.resize_with(other.stages.len(), Figures::new);
+        self.stages.iter_mut().zip(&other.stages).for_each(|(own, other)| own.absorb(other));
         self.after_election.absorb(&other.after_election);
-        self.advances += other.advances;
-        self.batches += other.batches;
-        self.empty += other.empty;
-        self.moves += other.moves;
         self.served += other.served;
     }
 }
@@ -100,25 +91,25 @@ impl Asker {
         group: Group,
         caps: Vec<CapId>,
         max_in_flight: u64,
-        near: bool,
+        takes_advances: bool,
     ) -> Result<Self> {
-        let started = Instant::now();
-        let run = start_run(&group).await?;
+        let (listener, started) = (group.network().listen("127.0.0.1:0").await?, Instant::now());
+        let run = start_run(&group, listener.address()).await?;
         Ok(Self {
             link: group.refills(),
             exchange: Exchange::new(run, started.elapsed()),
             started,
-            near,
-            landed: 0,
+            takes_advances,
+            answered: 0,
             max_in_flight,
             asking: caps.len(),
             idle: (0..caps.len()).collect(),
             lines: caps.into_iter().map(|cap| Line { cap, ..Line::default() }).collect(),
             queue: VecDeque::new(),
-            urgent: false,
-            span: None,
+            urgency: Urgency::None,
             elected: Arc::default(),
             outcome: Outcome::new(),
+            _listener: JoinSet::from_iter([adopt_members(listener, group)]),
         })
     }
 
@@ -131,46 +122,62 @@ impl Asker {
         self.until_logged().await
     }
 
-    /// With a `mean_gap`, refills fall due as a Poisson stream and are timed from then, however
-    /// long they wait for a free line. Without, each line asks again as soon as it is answered.
     pub async fn work(
         mut self,
-        span: Span,
-        mean_gap: Option<Duration>,
+        plan: Arc<Plan>,
         elected: Arc<OnceLock<Instant>>,
     ) -> Result<Outcome> {
-        let gap = |mean: Duration| mean.mul_f64(-(1.0 - rand::random::<f64>()).ln());
-        let (mut alarm, mut next_due) = (Alarm::new()?, Instant::now());
-        next_due += mean_gap.map_or(Duration::ZERO, gap);
-        (self.span, self.elected) = (Some(span), elected);
-        while let now = Instant::now()
-            && now < span.until
-        {
-            while self.has_room() && next_due <= now && self.queue.len() < BATCH_LINES {
-                self.ask(mean_gap.map_or(now, |_| next_due));
-                next_due += mean_gap.map_or(Duration::ZERO, gap);
-            }
-            self.send(!self.near);
-            let has_room = self.has_room();
-            tokio::select! {
-                biased;
-                heard = self.listen(span.until) => heard?,
-                fired = alarm.sleep_until(next_due), if has_room => fired?,
-            }
+        let mut alarm = Alarm::new()?;
+        self.elected = elected;
+        for (index, stage) in plan.stages.iter().enumerate() {
+            let demand = plan.demand(index, &self.outcome.stages);
+            self.outcome.stages.push(Figures::new());
+            self.meet(demand, stage.span.until, &mut alarm).await?;
         }
+        // What comes after the last stage does not count.
+        self.outcome.stages.push(Figures::new());
         self.until_logged().await?;
         self.outcome.served = self.lines.iter().map(|line| line.account.totals().served).sum();
         Ok(self.outcome)
     }
 
+    async fn meet(&mut self, demand: Demand, until: Instant, alarm: &mut Alarm) -> Result<()> {
+        let (rate, spare) = match demand {
+            Demand::Rate(rate) => (Some(rate), 0),
+            Demand::Lines(most) => (None, self.asking.saturating_sub(most)),
+            Demand::Surge => unreachable!("the plan gives its rate"),
+        };
+        let gap = |rate: f64| Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
+        let mut next_due = Instant::now() + rate.map_or(Duration::ZERO, gap);
+        while let now = Instant::now()
+            && now < until
+        {
+            while self.idle.len() > spare && next_due <= now {
+                self.ask(rate.map_or(now, |_| next_due));
+                next_due += rate.map_or(Duration::ZERO, gap);
+            }
+            self.send(false);
+            // Refills that fall due while no batch can leave are made up for when one can.
+            let is_free = self.idle.len() > spare
+                && self.urgency < Urgency::Now
+                && self.ready_at(Urgency::Now).is_some();
+            tokio::select! {
+                biased;
+                heard = self.listen(until) => heard?,
+                fired = alarm.sleep_until(next_due), if is_free => fired?,
+            }
+        }
+        Ok(())
+    }
+
     /// Returns once every refill has come, and the ledger has every report.
     async fn until_logged(&mut self) -> Result<()> {
         let limit = Instant::now() + DRAIN;
-        self.urgent = true;
+        self.urgency = Urgency::Now;
         loop {
             self.send(true);
             let logged = self.exchange.logged();
-            if self.lines.iter().all(|line| line.is_done(logged)) {
+            if self.urgency == Urgency::None && self.lines.iter().all(|line| line.is_done(logged)) {
                 return Ok(());
             }
             ensure!(Instant::now() < limit, "the group stopped answering refills");
@@ -178,9 +185,15 @@ impl Asker {
         }
     }
 
-    fn has_room(&self) -> bool {
-        let in_flight = self.exchange.next_sequence() - 1 - self.landed;
-        in_flight < self.max_in_flight && !self.idle.is_empty()
+    /// The earliest time for a batch of this urgency, unless an answer has to come first.
+    fn ready_at(&self, urgency: Urgency) -> Option<Instant> {
+        let in_flight = self.exchange.next_sequence() - 1 - self.answered;
+        let at = self.exchange.pacer.ready_at(urgency).filter(|_| in_flight < self.max_in_flight);
+        Some(self.started + at?)
+    }
+
+    fn probe_at(&self) -> Option<Instant> {
+        Some(self.started + self.exchange.pacer.probe_at(self.idle.len() < self.asking)?)
     }
 
     /// Spends all of an idle line's units, and asks for more.
@@ -199,11 +212,22 @@ impl Asker {
             self.queue.push_back(index);
         }
         // Revoked units wait for the next refill's batch, unless they fill one.
-        self.urgent |= !self.lines[index].is_met() || self.queue.len() >= BATCH_LINES;
+        if !self.lines[index].is_met() || self.queue.len() >= BATCH_LINES {
+            self.urgency = Urgency::Now;
+        }
     }
 
+    /// Sends the batches that are due, or one as a probe, whose answer shows whether anything was lost.
     fn send(&mut self, confirm: bool) {
-        while self.urgent {
+        loop {
+            let now = Instant::now();
+            let [is_ready, probes] = [self.ready_at(self.urgency), self.probe_at()]
+                .map(|at| at.is_some_and(|at| at <= now));
+            match (is_ready, probes) {
+                (false, false) => return,
+                (false, true) => self.exchange.pacer.on_probe(),
+                _ => {}
+            }
             let sequence = self.exchange.next_sequence();
             let report = |index: usize| {
                 let line = &mut self.lines[index];
@@ -212,28 +236,26 @@ impl Asker {
                 Report { cap, line: index as u64, totals, need, want: need, reader: None }
             };
             let reports = self.queue.drain(..self.queue.len().min(BATCH_LINES)).map(report);
-            let batch =
-                self.exchange.send(self.started.elapsed(), reports.collect(), confirm, false);
-            self.link.send(Batch { near: self.near, ..batch });
-            self.urgent = !self.queue.is_empty();
+            let confirm = confirm || !is_ready;
+            let batch = self.exchange.send(now - self.started, reports.collect(), confirm, false);
+            self.link.send(Batch { near: batch.near && self.takes_advances, ..batch });
+            if self.queue.is_empty() {
+                self.urgency = Urgency::None;
+            }
         }
     }
 
-    /// Takes in all that has arrived, waiting up to `limit` for the first. Cancel-safe.
+    /// Takes in all that has arrived. It waits for the first until `limit`, or until a batch is due.
+    /// Cancel-safe.
     async fn listen(&mut self, limit: Instant) -> Result<()> {
-        let probe = self.exchange.pacer.probe_at(self.idle.len() < self.asking);
-        let wake = probe.map_or(limit, |at| limit.min(self.started + at));
+        let due = [self.ready_at(self.urgency), self.probe_at()];
+        let wake = due.into_iter().flatten().fold(limit, Instant::min);
         let mut event = tokio::time::timeout_at(wake.into(), self.link.next()).await.ok();
-        if event.is_none() && wake < limit {
-            // The answer to one more batch shows whether anything was lost.
-            self.exchange.pacer.on_probe();
-            self.urgent = true;
-        }
         while let Some(heard) = event {
             match heard {
                 RefillEvent::Notice(notice) => self.hear(&notice)?,
                 RefillEvent::Moved => {
-                    self.outcome.moves += u64::from(self.counts(Instant::now()));
+                    self.count(|figures| figures.moves += 1);
                     self.exchange.pacer.on_new_connection(self.link.path());
                     self.report_again();
                 }
@@ -252,9 +274,13 @@ impl Asker {
             Heard::Next => {}
         }
         self.exchange.on_logged(now - self.started, notice.logged);
-        let answered = notice.answers.filter(|_| self.near).unwrap_or(0);
-        self.landed = self.landed.max(notice.logged).max(answered);
-        self.outcome.batches += u64::from(notice.answers.is_some() && self.counts(now));
+        if let Some(answered) = notice.answers {
+            self.answered = self.answered.max(answered);
+            self.count(|figures| {
+                figures.batches += 1;
+                figures.merged += u64::from(notice.pace == Pace::Merged);
+            });
+        }
         notice.advance.iter().for_each(|advance| self.take_advance(now, advance));
         notice.updates.iter().try_for_each(|update| self.take_update(now, update))
     }
@@ -269,7 +295,7 @@ impl Asker {
                 self.enqueue(index);
             }
         }
-        (self.landed, self.urgent) = (self.exchange.next_sequence() - 1, true);
+        (self.answered, self.urgency) = (self.exchange.next_sequence() - 1, Urgency::Now);
     }
 
     fn take_advance(&mut self, now: Instant, advance: &Advance) {
@@ -277,7 +303,8 @@ impl Asker {
         for part in &advance.lines {
             let index = part.line as usize;
             if kept && self.lines[index].account.take_advance(part) {
-                self.outcome.advances += u64::from(self.finish(now, index));
+                let is_done = self.finish(now, index);
+                self.count(|figures| figures.advances += u64::from(is_done));
             } else {
                 // The leader answers a report that lacks a grant with the committed total.
                 self.enqueue(index);
@@ -295,15 +322,15 @@ impl Asker {
                 self.enqueue(index);
             }
             Verdict::Revoked if index >= self.asking => {}
-            Verdict::Parked => self.outcome.empty += u64::from(account.free() == 0),
-            Verdict::Open | Verdict::Recall => {}
+            Verdict::Parked if account.free() == 0 => self.count(|figures| figures.empty += 1),
+            Verdict::Open | Verdict::Parked | Verdict::Recall => {}
             verdict => bail!("a refill was refused: {verdict:?}"),
         }
         self.finish(now, index);
         Ok(())
     }
 
-    /// Ends a line's refill if its units have come. Returns whether that refill counts.
+    /// Ends a line's refill if its units have come. Returns whether they have.
     fn finish(&mut self, now: Instant, index: usize) -> bool {
         let line = &mut self.lines[index];
         let is_met = line.is_met();
@@ -312,11 +339,13 @@ impl Asker {
         if let Some(&elected) = self.elected.get().filter(|elected| due < **elected + RUSH) {
             self.outcome.after_election.record(now - due.max(elected));
         }
-        self.counts(now).then(|| self.outcome.waits.record(now - due)).is_some()
+        self.count(|figures| figures.waits.record(now - due));
+        true
     }
 
-    fn counts(&self, now: Instant) -> bool {
-        self.span.is_some_and(|span| span.contains(now))
+    /// Changes the figures of the present stage, if the first has begun.
+    fn count(&mut self, change: impl FnOnce(&mut Figures)) {
+        self.outcome.stages.last_mut().map(change);
     }
 }
 
@@ -331,12 +360,23 @@ impl Line {
     }
 }
 
+/// Lets the peer work as a merger. Nothing reads from it, so only members call.
+async fn adopt_members(mut listener: Listener, group: Group) {
+    while let Some(mut connection) = listener.accept().await {
+        let group = group.clone();
+        tokio::spawn(async move {
+            if let Ok(ToPeer::Merge { run }) = connection.reader.message().await {
+                group.adopt(run, connection);
+            }
+        });
+    }
+}
+
 /// Registers the device as a serving peer.
-pub async fn start_run(group: &Group) -> Result<RunId> {
+pub async fn start_run(group: &Group, address: &str) -> Result<RunId> {
     let here = Hash(group.network().device().0);
     let location = RunLocation { machine: here, boot: here, lock: here };
-    // Nothing reads from these peers, so nothing dials the address.
-    let start = Command::StartRun { previous: None, location, address: "127.0.0.1:0".into() };
+    let start = Command::StartRun { previous: None, location, address: address.into() };
     match group.command(start).await? {
         Done::Started(run) => Ok(run),
         _ => bail!("the group gave the wrong kind of answer"),

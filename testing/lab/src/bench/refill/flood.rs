@@ -38,7 +38,8 @@ impl Flood {
             let scope = Scope::parse((0..SHOTS).filter(holds).map(folder))?;
             let appoint = Command::Appoint { share: share.clone(), peer: peer.clone(), scope };
             bed.admin.command(appoint).await?;
-            asker::start_run(&bed.cast.link(peer.as_str(), &bed.roster)).await
+            // Nothing dials these mirrors.
+            asker::start_run(&bed.cast.link(peer.as_str(), &bed.roster), "127.0.0.1:0").await
         }))
         .await?;
         let agents = bed.admit("agent", agents).await?;

@@ -1,4 +1,4 @@
-//! Committed refills a second on one hot pooled capability, and what disturbs them.
+//! Refills a second on one hot pooled capability, and what disturbs them.
 //!
 //! Each of 200 registered peers keeps lines for its share of 5,000 leaves. A refill reports all of
 //! a line's units as served and asks for more; it counts once those have come.
@@ -6,6 +6,7 @@
 mod asker;
 pub mod crowd;
 mod flood;
+mod plan;
 mod trials;
 
 use std::sync::{Arc, OnceLock};
@@ -25,6 +26,7 @@ use crate::host::cores::Cores;
 use asker::{Asker, Outcome};
 use crowd::Crowd;
 use flood::Flood;
+use plan::{Demand, Figures, Plan};
 use trials::Fault;
 
 const HOLDERS: usize = 5_000;
@@ -35,7 +37,7 @@ const DERIVED: usize = 10_000;
 /// Links that `--own-scopes` sends its commands over. Each has only so many in flight.
 const LINKS: usize = 8;
 
-/// Committed refills a second, from 200 peers, for 5,000 leaves of one pooled capability
+/// Refills a second, from 200 peers, for 5,000 leaves of one pooled capability
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Cores for the three grantors, split evenly if there are at least three
@@ -47,18 +49,24 @@ pub struct Args {
     /// Offer this many refills a second, in an open loop [default: as many as are answered]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
+    /// Between two stages at `--rate`, find the peak and then offer three times that for 10 s
+    #[arg(long, requires = "rate", conflicts_with = "fault")]
+    surge: bool,
     /// Peers that ask
     #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u16).range(4..=5_000))]
     peers: u16,
-    /// Leaves that they ask for
-    #[arg(long, value_name = "N", default_value_t = 5_000, value_parser = value_parser!(u32).range(1_250..=1_000_000))]
+    /// Leaves that they ask for; with `--surge` 50,000
+    #[arg(long, value_name = "N", default_value_t = 5_000, default_value_if("surge", "true", "50000"), value_parser = value_parser!(u32).range(1_250..=1_000_000))]
     leaves: u32,
-    /// Batches that a peer may leave unanswered
-    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
-    in_flight: u8,
-    /// Let the peers take advances, and count those too
+    /// Batches that a peer may leave unanswered [default: as many as `serve` does]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    in_flight: Option<u8>,
+    /// Let the peers take advances, and count those too. This is the default
     #[arg(long)]
     advances: bool,
+    /// Have the peers say that they are far away, so that they get no advances and no mergers
+    #[arg(long, conflicts_with = "advances")]
+    logged: bool,
     /// Further live capabilities, which nobody reads
     #[arg(long, value_name = "N", default_value_t = 0)]
     capabilities: u32,
@@ -68,8 +76,9 @@ pub struct Args {
     /// Meanwhile revoke all of those with one command
     #[arg(long, requires = "capabilities")]
     revoke_all: bool,
-    /// Meanwhile revoke this many trees of 10,000 capabilities, each with a unit out on a peer
-    #[arg(long, value_name = "N", default_value_t = 0)]
+    /// Meanwhile revoke this many trees of 10,000 capabilities, each with a unit out on a peer;
+    /// with `--surge` 5
+    #[arg(long, value_name = "N", default_value_t = 0, default_value_if("surge", "true", "5"))]
     revocations: u8,
     /// What to do to a grantor
     #[arg(long, requires_if("outage", "crowd"))]
@@ -123,7 +132,8 @@ async fn measure(args: &Args) -> Result<()> {
         let stride = peers.len() / SPREAD;
         let own = hot.leaves.iter().skip(index % stride).step_by(stride).copied().collect();
         let link = bed.cast.link(name.as_str(), &bed.roster);
-        let mut asker = Asker::register(link, own, args.in_flight.into(), args.advances).await?;
+        let in_flight = args.in_flight.map_or(u64::MAX, u64::from);
+        let mut asker = Asker::register(link, own, in_flight, !args.logged).await?;
         let held =
             doomed.iter().flat_map(|tree| tree.leaves.iter().skip(index).step_by(peers.len()));
         asker.hold(&held.copied().collect::<Vec<_>>()).await?;
@@ -134,17 +144,20 @@ async fn measure(args: &Args) -> Result<()> {
     let crowd = Crowd::gather(&bed, &args.crowd, crowd_cores).await?;
     let flood = Flood::gather(&bed, args.routes.into()).await?;
 
-    let span = Span::after_warm_up(&args.common);
-    let mean_gap = args.rate.map(|rate| Duration::from_secs_f64(peers.len() as f64 / rate as f64));
-    let elected = Arc::new(OnceLock::new());
-    let tasks: Vec<_> = askers
-        .into_iter()
-        .map(|asker| tokio::spawn(asker.work(span, mean_gap, elected.clone())))
-        .collect();
+    let each = |rate: u64| Demand::Rate(rate as f64 / peers.len() as f64);
+    let demand = args.rate.map_or(Demand::Lines(usize::MAX), each);
+    let length = Duration::from_secs(args.common.seconds);
+    let plan = Arc::new(match args.surge {
+        true => Plan::surge(demand, length, peers.len()),
+        false => Plan::steady(demand, length),
+    });
+    let (span, elected) = (plan.span(), Arc::new(OnceLock::new()));
+    let work = |asker: Asker| tokio::spawn(asker.work(plan.clone(), elected.clone()));
+    let tasks: Vec<_> = askers.into_iter().map(work).collect();
     let grantors: Vec<_> = bed.grantors.iter().collect();
     let (busy, .., _restarted) = tokio::try_join!(
         async { Ok(span.busy_cores(&grantors).await) },
-        trials::observe(&bed, span, args.fault),
+        trials::observe(&bed, plan.watched(), args.fault),
         trials::revoke(&bed, span, &doomed),
         trials::revoke_idle(&bed, span, args.revoke_all.then_some(&idle)),
         flood.pour(span, crowd_cores.clone()),
@@ -163,22 +176,27 @@ async fn measure(args: &Args) -> Result<()> {
     };
     let (counted, served) = (pool.subtree_served, outcome.served);
     ensure!(counted == served, "peers reported {served} reads but the ledger counted {counted}");
-    print_figures(&outcome, span, &busy, &memory);
-    Ok(())
-}
-
-fn print_figures(outcome: &Outcome, span: Span, busy: &[f64], memory: &[u64]) {
-    let Outcome { waits, advances, batches, empty, moves, .. } = outcome;
-    let (grantors, load) = (&busy[..GRANTORS], busy[GRANTORS]);
-    println!("cores busy: grantors {grantors:.2?}, load {load:.2}; peak MiB {memory:?}");
-    let batches = *batches as f64 / span.seconds();
-    let cost = grantors.iter().sum::<f64>() * 1e6 / batches;
-    let longest = waits.longest_ms();
-    println!("{batches:.0} batches/s cpu_us_each={cost:.1} moves={moves} longest_ms={longest:.1}");
+    plan.print_surge(&outcome.stages);
     if outcome.after_election.count() > 0 {
         println!("from the election on {}", outcome.after_election.percentiles());
     }
-    let rate = waits.count() as f64 / span.seconds();
+    print_figures(&outcome.stages[plan.main], span, &busy, &memory);
+    Ok(())
+}
+
+fn print_figures(figures: &Figures, span: Span, busy: &[f64], memory: &[u64]) {
+    let Figures { waits, advances, batches, merged, empty, moves } = figures;
+    let (grantors, load) = (&busy[..GRANTORS], busy[GRANTORS]);
+    println!("cores busy: grantors {grantors:.2?}, load {load:.2}; peak MiB {memory:?}");
+    let merged = 100 * merged / batches.max(&1);
+    let [rate, batches] = [waits.count(), *batches].map(|count| count as f64 / span.seconds());
+    let busiest = grantors.iter().copied().fold(0.0, f64::max) * 1e6;
+    println!("the busiest's cpu_us: batch={:.2} refill={:.3}", busiest / batches, busiest / rate);
+    let (cost, longest) = (grantors.iter().sum::<f64>() * 1e6 / batches, waits.longest_ms());
+    println!(
+        "{batches:.0} batches/s merged_percent={merged} cpu_us_each={cost:.1} moves={moves} \
+         longest_ms={longest:.1}"
+    );
     let (waits, advances) = (waits.percentiles(), *advances as f64 / span.seconds());
     println!("{rate:.0} refills/s {waits} granted_nothing={empty} advances_per_s={advances:.0}");
 }
