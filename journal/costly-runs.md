@@ -22,6 +22,10 @@ make the plain server's tail the longer one.
 Each idle capability has a scope of its own, and so needs a command of its own. The lab had 256 of them under way for each of 180 issuers. On a busy
 machine some of those 46,000 waited long enough to be refused, which failed the set-up. It now has 2,048 under way in all.
 
+A million capabilities and 27,700 devices were then set up in 77 s and in 117 s, on 22 and 31 namespaces of one host with load averages of 70 and 115. The first
+is from before that bound. In the second, the leader's consensus thread had run for 23 s and waited for a core for 61 when we looked, near the end. So the time is
+the grantors', and spreading the commands over the machines would gain nothing. **It has not been timed on machines with cores to spare.**
+
 Three other costs grew with the number of machines or capabilities, and were found by reading:
 
 - Serving machines hashed the files only after the first machine had. They now do so at the same time.

@@ -77,6 +77,8 @@ struct Roll {
     /// For each second not yet printed: when it was first heard of, from how many, and their sum.
     seconds: BTreeMap<u64, (Instant, usize, Tally)>,
     printed: u64,
+    /// Tallies of seconds already printed, which are counted with the next.
+    late: Tally,
 }
 
 /// Every machine's side.
@@ -107,6 +109,7 @@ impl Keeper {
             reminded: Instant::now(),
             seconds: BTreeMap::new(),
             printed: 0,
+            late: Tally::default(),
         }));
         let (bound, shared) = (socket.local_addr()?, roll.clone());
         thread::spawn(move || {
@@ -144,9 +147,12 @@ impl Keeper {
 impl Roll {
     fn hear(&mut self, note: Note) -> Option<Stage> {
         match note {
+            Note::Tally { second, tally } if second <= self.printed => {
+                self.late.merge(&tally);
+                None
+            }
             Note::Tally { second, tally } => {
-                // A late tally is counted with the next second.
-                let second = self.seconds.entry(second.max(self.printed + 1));
+                let second = self.seconds.entry(second);
                 let (_, tellers, sum) = second.or_insert((Instant::now(), 0, Tally::default()));
                 *tellers += 1;
                 sum.merge(&tally);
@@ -169,8 +175,9 @@ impl Roll {
         let mut lines = Vec::from_iter(self.follow_set_up());
         while let Some(first) = self.seconds.first_entry().filter(|it| it.get().0.elapsed() >= BEAT)
         {
-            let (second, (_, tellers, Tally { sent, missed, waits, leader })) =
-                first.remove_entry();
+            let (second, (_, tellers, tally)) = first.remove_entry();
+            self.late.merge(&tally);
+            let Tally { sent, missed, waits, leader } = std::mem::take(&mut self.late);
             let (served, p99) = (waits.count(), waits.quantile_ms(0.99));
             let leader = leader.map_or("no leader".into(), |it| format!("grantor-{it} leads"));
             lines.push(format!(
@@ -305,6 +312,20 @@ mod tests {
         let (keeper, address) = Keeper::start(any_port, machines, origin_us).unwrap();
         let members = (0..present).map(|it| Member::join(address, it, origin_us).unwrap());
         (keeper, members.collect())
+    }
+
+    #[test]
+    fn a_late_tally_counts_with_the_next_second_and_does_not_begin_it() {
+        let (keeper, _) = gather(0, 0, 0);
+        let mut roll = keeper.roll.lock();
+        let mut lines_after = |second, sent| {
+            roll.hear(Note::Tally { second, tally: Tally { sent, ..Tally::default() } });
+            thread::sleep(BEAT);
+            roll.pass_time().concat()
+        };
+        assert!(lines_after(1, 10).starts_with("1 s: sent 10,"));
+        assert_eq!(lines_after(1, 5), "");
+        assert!(lines_after(2, 20).starts_with("2 s: sent 25,"));
     }
 
     #[tokio::test]

@@ -9,6 +9,7 @@ use countdown_check::plan::{Action, CapIndex, DeviceIndex};
 use countdown_client::Client;
 use countdown_model::Name;
 use countdown_model::command::Command;
+use futures::future::try_join;
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 
@@ -33,19 +34,22 @@ impl Part {
         }
         let share: Name = SHARE.parse()?;
         // While the first part does the same, and not after it.
-        if self.is_first() || !peers.is_empty() {
-            spawn_blocking(|| stock::manifest(self)).await??;
-        }
+        let hashed = (!peers.is_empty() && !self.is_first())
+            .then(|| spawn_blocking(|| stock::manifest(self)));
         if self.is_first() {
             self.cast.found(&self.admin).await?;
-            let version = stock::manifest(self)?.version();
+            let version = spawn_blocking(|| stock::manifest(self)).await??.version();
             self.admin.command(Command::Publish { share: share.clone(), version }).await?;
         }
         self.find_share().await?;
-        let stocked = spawn_blocking(|| stock::lay_in(self));
+        let stocked = async {
+            if let Some(hashed) = hashed {
+                hashed.await??;
+            }
+            spawn_blocking(|| stock::lay_in(self)).await?
+        };
         let devices = self.layout.nodes_of(self.id).filter_map(|node| self.layout.device_at(node));
-        in_bulk(devices.map(|device| self.enrol(device, &share))).await?;
-        stocked.await??;
+        try_join(stocked, in_bulk(devices.map(|device| self.enrol(device, &share)))).await?;
         in_bulk(peers.iter().map(|&peer| self.start_first(peer))).await?;
         if !self.is_first() {
             return self.find_caps(self.caps_used()).await;
