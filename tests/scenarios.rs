@@ -155,7 +155,7 @@ fn the_summaries_of_three_hosts_merge_into_one_report() {
             "--start",
             &start,
         ]);
-        run.spawn().unwrap()
+        run.arg("--warm-paths").spawn().unwrap()
     });
     assert_eq!(runs.map(|mut run| run.wait().unwrap().code()), [Some(0); 3]);
 
