@@ -383,6 +383,9 @@ impl Term {
 
 impl Drop for MergerLink<'_> {
     fn drop(&mut self) {
-        self.office.with_term(|term| term.traffic.unlink(Instant::now(), self.run, self.outbox));
+        // Not `with_term`, whose review would give orders from a runtime that is shutting down.
+        if let Holder::This(term) = &mut *self.office.holder.lock() {
+            term.traffic.unlink(Instant::now(), self.run, self.outbox);
+        }
     }
 }

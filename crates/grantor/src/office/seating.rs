@@ -22,7 +22,7 @@ const GRACE: Duration = Duration::from_millis(500);
 const FEW_BATCHES: u32 = 8_000;
 /// A merger is slow if its members' delay is this much over twice that at the median merger.
 const SLOWER: Duration = Duration::from_millis(2);
-/// How long a run goes without a seat after it has left one, and without a post after it has failed.
+/// How long a run goes without a seat after it has left one, and a device without a post after it has failed.
 const AFTER_LEAVING: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(60));
 const AFTER_FAILING: Duration = Duration::from_secs(30);
 
@@ -73,6 +73,8 @@ pub struct Seating {
     merging: Option<(Instant, u32)>,
     runs: BTreeMap<RunId, Run>,
     mergers: BTreeMap<RunId, Merger>,
+    /// When each device last failed as a merger, in any of its runs.
+    failed: BTreeMap<DeviceId, Instant>,
 }
 
 struct Run {
@@ -82,10 +84,11 @@ struct Run {
     /// Its reports lately.
     load: u32,
     seat: Option<Seat>,
-    /// The merger that it last left, and when it may have another seat.
-    left: Option<(RunId, Instant)>,
+    /// The merger that it last left, until that retires.
+    left: Option<RunId>,
+    /// When it may have another seat.
+    next_seat: Instant,
     backoff: Backoff,
-    failed_as_merger: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -115,7 +118,12 @@ struct Table {
 
 impl Seating {
     pub fn new(mode: Merging) -> Self {
-        Self { mode, merging: None, runs: BTreeMap::new(), mergers: BTreeMap::new() }
+        let (runs, mergers, failed) = Default::default();
+        Self { mode, merging: None, runs, mergers, failed }
+    }
+
+    pub fn merger_of(&self, run: RunId) -> Option<RunId> {
+        Some(self.runs.get(&run)?.seat?.merger)
     }
 
     pub fn on_batch(&mut self, now: Instant, arrival: Arrival) {
@@ -142,7 +150,7 @@ impl Seating {
 
     /// A merger has failed, or its connection has ended.
     pub fn on_failure(&mut self, now: Instant, merger: RunId) {
-        self.runs.entry(merger).and_modify(|run| run.failed_as_merger = Some(now));
+        self.failed.extend(self.runs.get(&merger).map(|run| (run.device, now)));
         self.retire(merger);
     }
 
@@ -185,10 +193,10 @@ impl Seating {
                 if now >= since + FORGET {
                     run.backoff.reset();
                 }
-                run.left = Some((merger, now + run.backoff.next_delay()));
+                (run.left, run.next_seat) = (Some(merger), now + run.backoff.next_delay());
                 orders.push(Order::Unseat { member, merger });
             }
-            if let Some(table) = run.left.and_then(|(merger, _)| tables.get_mut(&merger)) {
+            if let Some(table) = run.left.and_then(|merger| tables.get_mut(&merger)) {
                 table.leavers += usize::from(is_known);
             }
             if let Some((seat, table)) =
@@ -234,10 +242,11 @@ impl Seating {
     fn appoint(&mut self, now: Instant, orders: &mut Vec<Order>) {
         let needs_seat = |run: &&Run| run.seat.is_some() || now < run.heard + IDLE;
         let wanted = (self.runs.values().filter(needs_seat).count() / MEMBERS + 1).max(MIN_MERGERS);
+        self.failed.retain(|_, at| now < *at + AFTER_FAILING);
         while self.mergers.len() < wanted {
             let fit = self.runs.iter().filter(|(id, run)| {
                 now < run.heard + IDLE
-                    && run.failed_as_merger.is_none_or(|at| now >= at + AFTER_FAILING)
+                    && !self.failed.contains_key(&run.device)
                     && !self.mergers.contains_key(id)
             });
             let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| run.load) else {
@@ -249,21 +258,26 @@ impl Seating {
     }
 
     fn seat(&mut self, now: Instant, tables: &mut BTreeMap<RunId, Table>, orders: &mut Vec<Order>) {
-        tables.retain(|id, _| self.mergers[id].is_linked);
-        let waits = |run: &Run| {
-            run.seat.is_none() && now < run.heard + IDLE && run.left.is_none_or(|(_, at)| now >= at)
-        };
+        self.mergers.keys().for_each(|id| _ = tables.entry(*id).or_default());
+        let waits =
+            |run: &Run| run.seat.is_none() && now < run.heard + IDLE && now >= run.next_seat;
         let waiting = self.runs.iter().filter(|(_, run)| waits(run)).map(|(id, _)| *id);
         for id in waiting.collect::<Vec<_>>() {
-            let left = self.runs[&id].left.map(|(merger, _)| merger);
+            let left = self.runs[&id].left;
             let open =
                 tables.iter_mut().filter(|(id, it)| it.members < MEMBERS && Some(**id) != left);
             let Some((&merger, table)) = open.min_by_key(|(_, table)| table.members) else {
                 continue;
             };
             table.members += 1;
+            // A new merger's share waits for it. Left empty, it would give nothing to compare with.
+            if !self.mergers[&merger].is_linked {
+                continue;
+            }
             let seat = Seat { merger, since: now, was_used: false, is_left: false };
-            self.runs.entry(id).and_modify(|run| run.seat = Some(seat));
+            self.runs
+                .entry(id)
+                .and_modify(|run| (run.seat, run.delay) = (Some(seat), Duration::ZERO));
             let [member, merger] =
                 [id, merger].map(|run| Peer { run, device: self.runs[&run].device });
             orders.push(Order::Seat { member, merger });
@@ -274,6 +288,7 @@ impl Seating {
         self.mergers.remove(&merger);
         for run in self.runs.values_mut() {
             run.seat.take_if(|seat| seat.merger == merger);
+            run.left.take_if(|left| *left == merger);
         }
     }
 }
@@ -287,8 +302,8 @@ impl Run {
             load: 0,
             seat: None,
             left: None,
+            next_seat: now,
             backoff: AFTER_LEAVING,
-            failed_as_merger: None,
         }
     }
 }
@@ -298,3 +313,6 @@ fn median(delays: &mut [Duration]) -> Option<Duration> {
     let middle = delays.len().checked_sub(1)? / 2;
     Some(*delays.select_nth_unstable(middle).1)
 }
+
+#[cfg(test)]
+mod tests;

@@ -68,9 +68,12 @@ impl Traffic {
         self.mergers.len()
     }
 
-    /// The way back to a run.
+    /// The way back to a run. One that has lost its seat may be idle, and not know it.
     pub fn way(&self, run: RunId, device: DeviceId) -> Via {
-        self.ways.get(&(run, device)).copied().unwrap_or_default()
+        match self.ways.get(&(run, device)).copied().unwrap_or_default() {
+            Via::Merger(merger) if self.seating.merger_of(run) != Some(merger) => Via::Direct,
+            way => way,
+        }
     }
 
     pub fn pace(&self, via: Via) -> Pace {

@@ -5,6 +5,7 @@ mod divergence;
 mod founding;
 mod link;
 mod members;
+mod mergers;
 mod outages;
 mod paused;
 mod recovery;

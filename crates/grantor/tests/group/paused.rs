@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use countdown_grantor::{Grantor, GrantorConfig, found};
+use countdown_grantor::{Grantor, GrantorConfig, Merging, found};
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::refill::{Batch, Report, Verdict};
@@ -28,6 +28,8 @@ pub struct Port {
     listeners: Arc<Mutex<BTreeMap<DeviceId, UnboundedSender<Connection>>>>,
     pub conditions: watch::Sender<Conditions>,
     draws: Arc<AtomicU64>,
+    /// For the grantors that it starts.
+    merging: Merging,
 }
 
 /// Three grantors, the leader first, and a peer that holds a capability.
@@ -73,17 +75,27 @@ impl Network for Port {
 }
 
 impl Port {
+    /// Another device's end of this network.
+    pub fn of(&self, device: DeviceId) -> Self {
+        Self { device, ..self.clone() }
+    }
+
     /// Starts a grantor on this network, with this device as its founder.
     pub async fn start_grantor(&self, device: DeviceId, drive: &SimDrive) -> Grantor {
-        let (port, drive) = (Arc::new(Port { device, ..self.clone() }), drive.clone());
+        let (port, drive) = (Arc::new(self.of(device)), drive.clone());
         let config = GrantorConfig::new(port, "here:1", Box::new(move || Ok(drive.mount())));
-        Grantor::start(GrantorConfig { founder: Some(self.device), ..config }).await.unwrap()
+        let (founder, merging) = (Some(self.device), self.merging);
+        Grantor::start(GrantorConfig { founder, merging, ..config }).await.unwrap()
     }
 }
 
 impl Bed {
     pub async fn new() -> Self {
-        let admin = Port { device: DeviceId([9; 32]), ..Port::default() };
+        Self::merging(Merging::default()).await
+    }
+
+    pub async fn merging(merging: Merging) -> Self {
+        let admin = Port { device: DeviceId([9; 32]), merging, ..Port::default() };
         let mut grantors = Vec::new();
         for number in 1..=3 {
             let drive = SimDrive::new(number.into());

@@ -1,10 +1,11 @@
 //! A network whose connections can be delayed or held up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use countdown_model::group::Endpoint;
 use countdown_model::{Backoff, DeviceId};
 use countdown_wire::{
@@ -17,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub struct Conditions {
     /// Each way.
     pub delay: Duration,
+    /// What these send takes so much longer.
+    pub slow: BTreeMap<DeviceId, Duration>,
     /// Frames to and from these wait, as if their processes were paused.
     pub held: BTreeSet<DeviceId>,
     /// Only the frames that these send wait.
@@ -26,10 +29,14 @@ pub struct Conditions {
     pub cut: BTreeSet<[DeviceId; 2]>,
     /// A frame that passes this test is lost, with all that follow it on its connection.
     pub lost: Option<FrameTest>,
+    pub tamper: Option<Tamper>,
 }
 
 /// Is given a frame's sender and receiver, and its bytes.
 pub type FrameTest = Arc<dyn Fn([DeviceId; 2], &[u8]) -> bool + Send + Sync>;
+
+/// Is given the same, and returns the frames that arrive instead.
+pub type Tamper = Arc<dyn Fn([DeviceId; 2], Bytes) -> Vec<Bytes> + Send + Sync>;
 
 pub struct Switched {
     tls: Arc<dyn Network>,
@@ -87,8 +94,15 @@ async fn relay(
     let delays = conditions.clone();
     let take = async move {
         while let Ok(frame) = reader.frame().await {
-            let due = Instant::now() + delays.borrow().delay;
-            queue.send((due, frame)).await.ok()?;
+            let (due, frames) = {
+                let now = delays.borrow();
+                let delay = now.delay + now.slow.get(&ends[0]).copied().unwrap_or_default();
+                let tampered = now.tamper.as_ref().map(|tamper| tamper(ends, frame.clone()));
+                (Instant::now() + delay, tampered.unwrap_or(vec![frame]))
+            };
+            for frame in frames {
+                queue.send((due, frame)).await.ok()?;
+            }
         }
         Some(())
     };
