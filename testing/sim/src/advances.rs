@@ -51,6 +51,11 @@ impl Advances {
         self.heard.get(&host).copied().unwrap_or(0)
     }
 
+    /// The newest run on `host` that has sent a batch.
+    pub fn run_on(&self, host: HostId) -> Option<RunId> {
+        self.processes.iter().rfind(|(_, process)| process.0 == host).map(|(run, _)| *run)
+    }
+
     /// The newest run on `host` that has asked for advances and may have to claim them.
     pub fn witness_on(&self, host: HostId) -> Option<PeerRun> {
         self.witnesses.keys().map(|(process, _)| *process).rfind(|process| process.0 == host)

@@ -8,6 +8,7 @@ use std::iter::successors;
 
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{CapState, CapView, Units};
+use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::advances::Advances;
@@ -153,6 +154,18 @@ impl Checker {
     /// Tells the present outage, if there is one, from every other.
     pub fn outage(&self) -> Option<u64> {
         self.outage.as_ref().map(|_| self.outages)
+    }
+
+    /// An honest peer has sent a batch, directly or to a merger.
+    pub fn on_batch(&mut self, process: PeerRun, batch: &Batch) {
+        self.advances.on_batch(process, batch);
+        self.tally.count("advances claimed", batch.claims.len() as u64);
+    }
+
+    /// A grantor has sent an honest peer a notice, by either way.
+    pub fn on_notice(&mut self, notice: &Notice) {
+        self.advances.on_notice(notice);
+        self.tally.count("advances", notice.advance.is_some().into());
     }
 
     pub fn on_asked(&mut self, id: CapId, run: PeerRun) {

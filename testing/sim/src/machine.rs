@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_content::MemorySource;
-use countdown_grantor::{Grantor, GrantorConfig};
+use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
@@ -45,6 +45,7 @@ pub struct GrantorJob {
     pub drive: SimDrive,
     pub founder: DeviceId,
     pub snapshot_bytes: u64,
+    pub merging: Merging,
     pub standing: Standing,
     pub backups: Vec<Backup>,
     /// Its disk has lost something acknowledged, and it has not yet recovered.
@@ -246,6 +247,7 @@ impl GrantorJob {
             save_roster: Box::new(move |roster| Kept(home.clone()).keep_roster(roster)),
             founder: Some(self.founder),
             snapshot_bytes: self.snapshot_bytes,
+            merging: self.merging,
             digest_every: Duration::from_secs(1),
             clock: || 0,
             ..GrantorConfig::new(network, "", Box::new(move || Ok(drive.mount())))

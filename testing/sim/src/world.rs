@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_content::MemorySource;
-use countdown_grantor::Grantor;
+use countdown_grantor::{Grantor, Merging};
 use countdown_model::DeviceId;
 use countdown_storage::SimDrive;
 use countdown_wire::Group;
@@ -40,6 +40,8 @@ pub struct World {
     pub size: usize,
     /// Links are short and holders hop in bursts, so that most refills are advances.
     pub near: bool,
+    /// `Always` in odd seeds, as no simulated leader is ever crowded.
+    pub merging: Merging,
     /// The grantors come first, founders before spares.
     pub machines: Vec<Machine>,
     /// All holders and the administrator. Its clock is true and it never crashes.
@@ -71,7 +73,8 @@ impl World {
             admin: net.add_host(Kind::Holder, key()),
             source: Arc::new(MemorySource::new()),
         };
-        let machines = build_machines(&cast, size, &net, &dice);
+        let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
+        let machines = build_machines(&cast, size, merging, &net, &dice);
         let holders = Process::new("holders", dice.any());
         let (pending, history, next_look) = Default::default();
         Self {
@@ -81,6 +84,7 @@ impl World {
             checker,
             size,
             near,
+            merging,
             machines,
             holders,
             pending,
@@ -214,7 +218,13 @@ impl World {
 }
 
 /// The grantors' machines, and for each peer its own and one for its copies.
-fn build_machines(cast: &Cast, size: usize, net: &Net, dice: &Dice) -> Vec<Machine> {
+fn build_machines(
+    cast: &Cast,
+    size: usize,
+    merging: Merging,
+    net: &Net,
+    dice: &Dice,
+) -> Vec<Machine> {
     let mut machines = Vec::new();
     let snapshot_bytes = dice.pick(&[1_000, 10_000, 1 << 20]);
     for (index, &host) in cast.grantors.iter().enumerate() {
@@ -222,6 +232,7 @@ fn build_machines(cast: &Cast, size: usize, net: &Net, dice: &Dice) -> Vec<Machi
             drive: SimDrive::new(dice.any()),
             founder: net.endpoint(cast.admin).device,
             snapshot_bytes,
+            merging,
             standing: if index < size { Standing::Member } else { Standing::Spare },
             backups: Vec::new(),
             forgetful: false,

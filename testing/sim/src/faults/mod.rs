@@ -6,10 +6,12 @@
 mod disks;
 mod leaders;
 mod members;
+mod mergers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_grantor::Merging;
 use countdown_model::group::Role;
 
 use crate::holders::Holders;
@@ -71,17 +73,22 @@ pub enum Fault {
     RemovedReturns,
     /// The leader goes on advancing units that it cannot log. Then it or a peer may die or pause.
     StrandedLeader,
+    /// One merger or all of them die, pause or are cut off, perhaps with the leader.
+    FailedMerger,
+    /// A merger drops, repeats, reorders, delays, alters, misroutes or replays frames.
+    LyingMerger,
 }
 
 impl Fault {
     /// Every kind.
     #[rustfmt::skip]
-    pub const ALL: [Fault; 24] = {
+    pub const ALL: [Fault; 26] = {
         use Fault::*;
         [
             Reset, Stall, Delay, Repeat, OneWayCut, Partition, Lie, Pause, ClockJump, Restart, Crash,
             PowerLoss, Blackout, OldDisk, EmptyDisk, DamagedDisk, FullDisk, SlowDisk, CopiedPeer,
-            Membership, DeadMember, AmbushedChange, RemovedReturns, StrandedLeader,
+            Membership, DeadMember, AmbushedChange, RemovedReturns, StrandedLeader, FailedMerger,
+            LyingMerger,
         ]
     };
 }
@@ -114,7 +121,7 @@ impl Storm {
         let dice = &world.dice;
         // Among all the other faults a group is seldom well for long enough to change often.
         let changes = [Fault::Membership, Fault::DeadMember, Fault::AmbushedChange];
-        let (menu, mean_gap) = if world.near && !dice.one_in(4) {
+        let (mut menu, mean_gap): (Vec<_>, _) = if world.near && !dice.one_in(4) {
             // A leader needs some quiet before it has credit to advance.
             let others = (0..3).map(|_| dice.pick(&Fault::ALL));
             (others.chain([Fault::StrandedLeader; 4]).collect(), 300)
@@ -126,6 +133,10 @@ impl Storm {
             let menu = Fault::ALL.into_iter().flat_map(weighted).chain([Fault::Reset]);
             (menu.collect(), dice.pick(&[30, 80, 250]))
         };
+        if world.merging == Merging::Always {
+            let kinds = [Fault::FailedMerger, Fault::LyingMerger, Fault::LyingMerger];
+            menu.extend(kinds.into_iter().cycle().take(menu.len() / 2));
+        }
         let (longest, (remedies, sequels)) =
             (dice.pick(&[200, 800, MAX_FAULT_MS]), Default::default());
         Self { menu, mean_gap, longest, next_at: world.now + 200, remedies, sequels, holders }
@@ -213,6 +224,8 @@ impl Storm {
             Fault::DeadMember => self.replace_dead_member(world)?,
             Fault::AmbushedChange => self.ambush_a_change(world)?,
             Fault::StrandedLeader => self.strand_leader(world, until)?,
+            Fault::FailedMerger => self.fail_mergers(world, until)?,
+            Fault::LyingMerger => self.corrupt_merger(world, until)?,
             Fault::RemovedReturns => self.bring_back_removed(world, until)?,
         }
         Some(())

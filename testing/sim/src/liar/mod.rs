@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use countdown_client::RawPeer;
 use countdown_model::CapId;
+use countdown_model::group::Hello;
 use countdown_model::read::ToPeer;
 use countdown_wire::FrameWriter;
 use tokio::time::{sleep, timeout};
@@ -44,6 +45,7 @@ pub async fn run(holders: Arc<Holders>, host: HostId) {
         () = liar.lie_to_grantors() => {}
         () = liar.lie_to_holders() => {}
         () = liar.pose_as_a_holder() => {}
+        () = liar.intrude_on_mergers() => {}
     }
 }
 
@@ -62,6 +64,30 @@ impl Liar {
                 peer.next().await
             };
             drop(timeout(VISIT_LIMIT, visit).await);
+        }
+    }
+
+    /// Asks for honest runs' seats at mergers, and for their posts at grantors. Neither may answer.
+    async fn intrude_on_mergers(&self) {
+        let Holders { net, cast, checker, .. } = &*self.holders;
+        loop {
+            sleep(self.dice.wait(500)).await;
+            let host = self.dice.pick(&cast.peers);
+            let Some(run) = checker.lock().advances.run_on(host) else { continue };
+            let hosts = if self.dice.one_in(2) { &cast.peers } else { &cast.grantors };
+            let to = self.dice.pick(hosts);
+            let visit = async {
+                let mut link = net.port(self.host).dial(&net.endpoint(to)).await?;
+                self.count("lies: another's seat or post");
+                match cast.peers.contains(&to) {
+                    true => link.writer.send(&ToPeer::Merge { run }).await?,
+                    false => link.writer.send(&Hello::Merger { run }).await?,
+                }
+                link.reader.frame().await
+            };
+            if let Ok(Ok(_)) = timeout(VISIT_LIMIT, visit).await {
+                checker.lock().record(Err(format!("host-{to} took the liar for run {run}")));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! The simulated network. Like TCP, a connection delivers in order or not at all; so frames are
 //! lost with their connection, and reordered between connections.
 
+mod merging;
 mod socket;
 mod tap;
 
@@ -19,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checker::Checker;
 use crate::dice::Dice;
+pub use merging::Meddling;
+use merging::Seats;
 use tap::{Overheard, Tap};
 
 /// A machine's number on the network.
@@ -55,6 +58,10 @@ pub enum Trouble {
     Repeat,
     /// Some of the peer's replies have a wrong bit.
     Lie(HostId),
+    /// The peer spoils some of the frames that it passes on as a merger.
+    Meddle(HostId, Meddling),
+    /// What the peer passes on as a merger takes up to this many milliseconds longer.
+    Dawdle(HostId, u64),
     /// The host has no power, and so does not even refuse a connection.
     Dark(HostId),
 }
@@ -74,6 +81,7 @@ struct Wires {
     awaiting: BTreeSet<(LinkId, usize)>,
     trace: u64,
     overheard: Overheard,
+    seats: Seats,
 }
 
 struct Host {
@@ -131,6 +139,7 @@ impl Net {
             awaiting: BTreeSet::new(),
             trace: 0,
             overheard: Overheard::default(),
+            seats: Seats::default(),
         })))
     }
 
@@ -161,6 +170,14 @@ impl Net {
     /// Some of the latest messages that honest devices have sent to grantors.
     pub fn overheard(&self) -> Vec<Vec<u8>> {
         self.0.lock().overheard.0.iter().flatten().cloned().collect()
+    }
+
+    /// Whether `host` has a merger's connection to a leader.
+    pub fn is_merging(&self, host: HostId) -> bool {
+        self.0.lock().links.values().any(|Link { ends, tap }| {
+            let is_open = ends.iter().all(|end| !end.gone);
+            is_open && ends[DIALER].host == host && tap.leg().is_some_and(|it| it.merger == DIALER)
+        })
     }
 
     pub fn begin(&self, trouble: Trouble) {
@@ -238,8 +255,14 @@ impl Wires {
 
     fn send(&mut self, id: LinkId, to: usize, packet: Packet) {
         let Some(link) = self.links.get_mut(&id) else { return };
+        let sender = link.ends[1 - to].host;
+        let merges = link.tap.leg().is_some_and(|leg| leg.merger != to);
         let delay = |trouble: &Trouble| match *trouble {
-            Trouble::Delay(host, most) if host == link.ends[1 - to].host => most,
+            Trouble::Delay(host, most) if host == sender => most,
+            Trouble::Dawdle(host, most) if host == sender && merges => {
+                self.checker.lock().tally.count("mergers: packets delayed", 1);
+                most
+            }
             _ => 0,
         };
         let most = self.latency + self.troubles.iter().map(delay).sum::<u64>();

@@ -119,7 +119,9 @@ impl AsyncWrite for Socket {
         let mut wires = self.net.0.lock();
         let bytes = wires.tap_write(self.link, self.end, frames);
         self.unbroken(&mut wires)?;
-        wires.send(self.link, 1 - self.end, Packet::Data(bytes));
+        if !bytes.is_empty() {
+            wires.send(self.link, 1 - self.end, Packet::Data(bytes));
+        }
         Poll::Ready(Ok(frames.len()))
     }
 

@@ -9,11 +9,12 @@ use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_wire::decode;
 
-use super::{DIALER, Kind, LinkId, PeerRun, Trouble, Wires};
+use super::merging::Leg;
+use super::{ACCEPTOR, DIALER, Kind, LinkId, PeerRun, Trouble, Wires};
 
-const LENGTH_BYTES: usize = 4;
+pub const LENGTH_BYTES: usize = 4;
 /// How many of a connection's frames are kept for repeating, and how many of a kind for the liar.
-const REMEMBERED: usize = 8;
+pub const REMEMBERED: usize = 8;
 
 pub struct Tap {
     /// The process that accepted the connection.
@@ -34,6 +35,8 @@ enum Protocol {
     Greeting,
     /// With earlier frames from each end.
     Device([Vec<Vec<u8>>; 2]),
+    /// From a member to its merger, or from a merger to the leader.
+    Merging(Leg),
     /// Between grantors, or from a holder to the liar.
     Ignored,
 }
@@ -41,11 +44,20 @@ enum Protocol {
 impl Tap {
     pub fn between(dialer: Kind, acceptor: Kind) -> Self {
         let protocol = match (dialer, acceptor) {
+            (Kind::Peer, Kind::Peer) => Protocol::Merging(Leg::new(ACCEPTOR)),
             (_, Kind::Peer) => Protocol::Reads { asked: BTreeMap::new(), unflushed: Vec::new() },
             (Kind::Grantor, _) | (_, Kind::Liar) => Protocol::Ignored,
             _ => Protocol::Greeting,
         };
         Self { run: (0, 0), protocol }
+    }
+
+    pub fn leg(&self) -> Option<&Leg> {
+        if let Protocol::Merging(leg) = &self.protocol { Some(leg) } else { None }
+    }
+
+    pub fn leg_mut(&mut self) -> Option<&mut Leg> {
+        if let Protocol::Merging(leg) = &mut self.protocol { Some(leg) } else { None }
     }
 }
 
@@ -68,6 +80,9 @@ impl Wires {
     pub(super) fn tap_write(&mut self, id: LinkId, from: usize, written: &[u8]) -> Bytes {
         let mut sent = written.to_vec();
         let Some(link) = self.links.get_mut(&id) else { return sent.into() };
+        if link.tap.leg().is_some() {
+            return self.tap_leg(id, from, written).into();
+        }
         let suffers = |trouble| self.troubles.contains(&trouble) && self.dice.one_in(3);
         let (host, mut checker) = (link.ends[from].host, self.checker.lock());
         let dialer = &self.hosts[link.ends[DIALER].host];
@@ -78,8 +93,7 @@ impl Wires {
                 if from == DIALER && !liar_dialled {
                     self.overheard.add(message);
                     if let Ok((ToGrantor::Refill(batch), _)) = decode(message) {
-                        checker.advances.on_batch((host, dialer.run), &batch);
-                        checker.tally.count("advances claimed", batch.claims.len() as u64);
+                        checker.on_batch((host, dialer.run), &batch);
                     }
                 } else if from != DIALER {
                     match decode(message) {
@@ -87,9 +101,9 @@ impl Wires {
                             checker.position = checker.position.max(position);
                         }
                         Ok((FromGrantor::Notice { notice, .. }, _)) if !liar_dialled => {
-                            checker.advances.on_notice(&notice);
-                            checker.tally.count("advances", notice.advance.iter().count() as u64);
+                            checker.on_notice(&notice);
                         }
+                        Ok((FromGrantor::Seat(seat), _)) => self.seats.add(&seat),
                         _ => {}
                     }
                 }
@@ -119,6 +133,9 @@ impl Wires {
                 protocol @ Protocol::Greeting => {
                     *protocol = match decode(message) {
                         Ok((Hello::Device { .. }, _)) => Protocol::Device(Default::default()),
+                        Ok((Hello::Merger { .. }, _)) if !liar_dialled => {
+                            Protocol::Merging(Leg::new(DIALER))
+                        }
                         _ => Protocol::Ignored,
                     }
                 }
@@ -136,7 +153,7 @@ impl Wires {
                         checker.tally.count("frames repeated", 1);
                     }
                 }
-                Protocol::Device(_) | Protocol::Ignored => {}
+                Protocol::Device(_) | Protocol::Merging(_) | Protocol::Ignored => {}
             }
         }
         sent.into()
@@ -176,7 +193,7 @@ fn ends_run(message: &[u8]) -> bool {
 }
 
 /// Each frame, length included, and where it ends.
-fn frames(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+pub fn frames(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     let mut end = 0;
     std::iter::from_fn(move || {
         let start = end;
