@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use countdown_budget::{Budget, Leaf, Time};
 use countdown_ledger::{Allocator, Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
-use countdown_model::group::{Call, FromGrantor, Hello, Reply, Roster, ToGrantor};
+use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
+use countdown_model::merge::Seat;
 use countdown_model::query::Query;
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
@@ -114,6 +115,11 @@ pub fn from_grantor_seeds() -> Vec<Vec<u8>> {
         let (mut group, roster) = (Group::new(), Roster { group: GROUP, members: Vec::new() });
         let mut replies = vec![FromGrantor::Welcome { roster, position: 0 }];
         replies.extend(frames.into_iter().flat_map(|(by, frame)| group.handle(by, frame)));
+        let (run, merger) = (WORLD.run, Endpoint { device: key(PEER), address: "peer:1".into() });
+        replies.extend([
+            FromGrantor::Merge { run },
+            FromGrantor::Seat(Seat { run, merger, key: [1; 32] }),
+        ]);
         let hello = encode(&Hello::Device { group: GROUP, seen: 0 });
         hello.into_iter().chain(replies.iter().flat_map(encode)).collect()
     };

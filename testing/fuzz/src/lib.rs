@@ -3,6 +3,7 @@
 
 mod content;
 mod group;
+mod merging;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,9 +17,11 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "to-grantor", run: group::to_grantor, seeds: group::to_grantor_seeds },
     Target { name: "from-grantor", run: group::from_grantor, seeds: group::from_grantor_seeds },
+    Target { name: "from-merger", run: merging::from_merger, seeds: merging::from_merger_seeds },
+    Target { name: "to-merger", run: merging::to_merger, seeds: merging::to_merger_seeds },
     Target { name: "snapshot", run: group::snapshot, seeds: group::snapshot_seeds },
     Target { name: "to-peer", run: content::to_peer, seeds: content::to_peer_seeds },
     Target { name: "read-proof", run: content::read_proof, seeds: content::read_proof_seeds },
