@@ -6,12 +6,14 @@ import shutil
 import signal
 import subprocess
 import time
+from http.client import HTTPConnection, HTTPException
 from itertools import count, product
 
 PEERS = 4
 AGENTS = ["agent-1", "agent-2"]
 FILE_BYTES = 4 << 20
 PATIENCE_S = 90
+METRICS_PORT = 7401
 FIREWALL = """
 table ip audit {
     set cuts { type ipv4_addr . ipv4_addr; }
@@ -55,6 +57,7 @@ class Node:
         command = [self.cluster.binary, "--json", "--home", self.home, "--dial-from", ip, *words]
         environment = os.environ | {"COUNTDOWN_RUNTIME_DIR": str(self.runtime)}
         environment |= {"TOKIO_WORKER_THREADS": "2"}
+        environment |= {"COUNTDOWN_MERGERS": "always"} if self.cluster.is_merging else {}
         return subprocess.Popen(list(map(str, command)), env=environment, text=True, **streams)
 
     def call(self, *words):
@@ -69,6 +72,17 @@ class Node:
     def must(self, *words):
         return until(f"{self.name}: {' '.join(map(str, words))}", lambda: self.call(*words)[0])
 
+    def figure(self, name: str) -> int:
+        """One of the process's metrics, or 0 if it does not answer."""
+        connection = HTTPConnection(self.ip, METRICS_PORT, timeout=2)
+        try:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        except (OSError, HTTPException):
+            lines = []
+        connection.close()
+        return sum(int(line.split()[1]) for line in lines if line.startswith(f"countdown_{name} "))
+
     def start(self):
         """Starts the process, or wakes it."""
         if self.process:
@@ -76,6 +90,7 @@ class Node:
         self.cluster.note("start", node=self.name)
         with open(self.cluster.folder / f"{self.name}.log", "a") as log:
             words = [*self.role, "--listen", f"{self.ip}:7400"]
+            words += ["--metrics", f"{self.ip}:{METRICS_PORT}"]
             self.process = self.spawn(words, self.ip, stdout=log, stderr=log)
 
     def pause(self):
@@ -127,6 +142,7 @@ class Cluster:
         self.events = (folder / "events.jsonl").open("ab", buffering=0)
         self.numbers, self.console_ip = count(10), "127.0.0.2"
         self.grantors, self.peers, self.agents, self.readers = [], [], {}, {}
+        self.is_merging = False
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         nft(FIREWALL)
         self.admin = Node(self, "admin")
@@ -208,6 +224,13 @@ class Cluster:
         began = time.monotonic()
         until("a whole group after the faults; see status.json", is_well)
         self.note("healed", seconds=time.monotonic() - began)
+
+    def restart_grantors(self, merging: bool) -> None:
+        """The new leader has seen no merger fail, so it may appoint any peer."""
+        self.is_merging = merging
+        for node in self.grantors:
+            node.kill()
+        self.heal()
 
     def stop_readers(self):
         for name, reader in self.readers.items():

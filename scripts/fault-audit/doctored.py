@@ -36,6 +36,8 @@ SOUND = [
     revoke(10, revoked=2),
     line("no_majority", 20, peers=[0]) | {"end": 40},
     *served(64, 30),
+    line("merger_fault"),
+    line("merged", batches=1),
     read(),
     read("Revoked", start=50),
 ]
@@ -55,6 +57,8 @@ SPOILED = [
     (judge.refusals_are_true, [read("Revoked")]),
     (judge.refusals_are_true, [read("NoSuchPath")]),
     (judge.nothing_crashes, [line("crash", node="grantor", code=101)]),
+    (judge.batches_were_merged, [line("merger_fault")]),
+    (judge.batches_were_merged, [line("merger_fault"), line("merged", batches=0)]),
 ]
 
 

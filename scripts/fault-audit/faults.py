@@ -1,10 +1,11 @@
 """One method for each kind of round. Each starts with a whole group under load."""
 
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from cluster import FILE_BYTES, Node
+from cluster import FILE_BYTES, Node, until
 
 ROUNDS = []
 
@@ -326,6 +327,65 @@ class Round:
         self.meanwhile(lambda: move(self.leader))
         self.cluster.heal()
         move(self.followers[0])
+
+    def busy_mergers(self) -> list[Node]:
+        """Waits until batches go through mergers, and returns those peers."""
+
+        def merged() -> int:
+            return self.leader.figure("grantor_merged_batches_total")
+
+        def look() -> list[Node]:
+            self.find_leader()
+            before = merged()
+            time.sleep(0.3)
+            batches = merged() - before
+            mergers = [peer for peer in self.peers if peer.figure("peer_merging")] * (batches > 0)
+            if mergers:
+                self.cluster.note("merged", batches=batches, nodes=[it.name for it in mergers])
+            return mergers
+
+        return until("batches that go through mergers", look)
+
+    def strike_mergers(self, strike: Callable[[list[Node]], None]) -> None:
+        """Strikes one merger, all of them, and either of those with the leader."""
+        for how_many, with_leader in [(1, False), (None, False), (1, True), (None, True)]:
+            self.cluster.restart_grantors(merging=True)
+            busy = self.load.issue(10**6)
+            self.load.rush(busy)
+            self.cluster.note("merger_fault")
+            mergers = self.busy_mergers()[:how_many]
+            strike(mergers + [self.leader] * with_leader)
+            self.load.revoke_all(busy[:1])
+            self.load.revoke(1)
+            self.wait(0.5)
+            self.cluster.heal()
+            self.load.revoke_all(busy)
+            for cap in busy:
+                self.load.pace(cap, [], (0, 0))
+        self.cluster.restart_grantors(merging=False)
+
+    @kind
+    def mergers_die(self) -> None:
+        self.strike_mergers(lambda nodes: self.stop(nodes, [Node.kill, Node.power_off]))
+
+    @kind
+    def mergers_freeze(self) -> None:
+        """They wake after the revocations, with batches and notices still in hand."""
+        self.strike_mergers(lambda nodes: self.stop(nodes, [Node.pause]))
+
+    @kind
+    def mergers_cut_off(self) -> None:
+        """From their members, from the grantors, or from both, and perhaps only one way."""
+
+        def cut_off(nodes: list[Node]) -> None:
+            grantors = self.cluster.grantors
+            far = self.random.choice([self.peers, grantors, self.peers + grantors])
+            sides = [ips(nodes), ips(node for node in far if node not in nodes)]
+            self.random.shuffle(sides)
+            leader = (ips(node for node in nodes if node in grantors), ips(self.followers))
+            self.cluster.cut(sides, leader, both_ways=self.random.random() < 0.5)
+
+        self.strike_mergers(cut_off)
 
     @kind
     def peers_fail_and_a_copy_rots(self):

@@ -7,6 +7,7 @@ can hide a broken promise, but cannot make one up.
 import json
 import zlib
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 WINDOW = 64
 
@@ -159,6 +160,13 @@ def nothing_crashes(record):
             yield f"{line['node']} ended with: {line['code']}"
 
 
+def batches_were_merged(record: Record) -> Iterator[str]:
+    """A fault of mergers shows nothing unless they were at work."""
+    busy = sum(line["batches"] > 0 for line in record.lines["merged"])
+    if idle := len(record.lines["merger_fault"]) - busy:
+        yield f"no batch was merged before {idle} of the faults of mergers"
+
+
 CHECKS = [
     revocations_stay,
     leaks_are_bounded,
@@ -168,6 +176,7 @@ CHECKS = [
     bytes_match,
     refusals_are_true,
     nothing_crashes,
+    batches_were_merged,
 ]
 
 
@@ -180,13 +189,14 @@ def figures(record):
     waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
     own_counts = [view for _, view in record.views() if not view["pooled"]]
     faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
-    faults += ["add", "remove", "move", "rot", "terminate"]
+    faults += ["add", "remove", "move", "rot", "terminate", "merger_fault"]
     return {
         "served": len(record.served),
         "refused": dict(
             Counter(it["outcome"] for it in lines["read"] if it["outcome"] != "Served")
         ),
         "faults": {kind: len(lines[kind]) for kind in faults},
+        "merged_before_faults": sum(line["batches"] for line in lines["merged"]),
         "receipts": len(leaks),
         "receipts_followed_by_reads": sum(map(bool, leaks)),
         "worst_leak": max(leaks, default=0),
