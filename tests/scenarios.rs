@@ -115,6 +115,34 @@ fn laptops_sleep_while_grantors_lose_their_disks() {
 }
 
 #[test]
+fn mergers_are_killed_and_paused_while_they_merge() {
+    let bench = Bench::new();
+    let scenario = bench.path("mergers.toml");
+    let text = r#"
+        name = "mergers"
+        duration_s = 9
+        sites = [{ name = "a" }]
+        grantors = { sites = ["a", "a", "a"] }
+        devices = [{ name = "servers", count = 8, site = "a" }, { name = "farm", count = 4, site = "a" }]
+        files = [{ name = "reel", shots = 16, size_kib = [[64, 1]], on = "servers", copies = 3 }]
+        caps = [{ name = "job", count = 4, holder = "farm", budget_x = 2.0 }]
+        agents = [{ name = "jobs", count = 4, on = "farm", caps = "job", rate = [80, 80], peer = "rotate", read_kib = [[4, 1]] }]
+        events = [
+          { at_s = 2, for_s = 1, do = "pause", target = "merger" },
+          { at_s = 4, every_s = 1.5, for_s = 0.5, do = "crash", target = "mergers" },
+        ]
+        [pass]
+        checks = ["count_bound", "bytes_match", "no_reuse", "not_stranded"]
+        must_see = ["crash_after_serving"]
+    "#;
+    fs::write(&scenario, text).unwrap();
+    let output = bench.lab("run", &scenario).env("COUNTDOWN_MERGERS", "always").output().unwrap();
+    bench.sound_report(&output);
+    // On a busy machine the leader may name no merger in time for some of the faults.
+    assert!(String::from_utf8_lossy(&output.stderr).contains("striking "));
+}
+
+#[test]
 fn the_summaries_of_three_hosts_merge_into_one_report() {
     let bench = Bench::new();
     let scenario = bench.path("hosts.toml");

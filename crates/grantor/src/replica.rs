@@ -183,6 +183,7 @@ impl Replica {
             applied: *self.core.position.borrow(),
             leader: self.leader.borrow().filter(|_| in_majority).map(|leader| leader.device),
             voters,
+            mergers: self.core.office.traffic().0,
             ledger_differs: difference.is_some(),
             stalled,
             trouble: difference

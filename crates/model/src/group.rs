@@ -116,6 +116,8 @@ pub struct ReplicaStatus {
     pub leader: Option<DeviceId>,
     /// The members that vote, by its log. Empty while it is held back.
     pub voters: Vec<DeviceId>,
+    /// The peers that merge for it, if it leads.
+    pub mergers: Vec<DeviceId>,
     /// Its ledger and another voter's had different digests at one position.
     pub ledger_differs: bool,
     /// It leads, but has committed nothing for seconds although entries wait.

@@ -323,6 +323,24 @@ fn faults_pick_devices_under_no_other_and_offline_agents_are_silent() {
 }
 
 #[test]
+fn mergers_are_a_target_of_their_own_for_crashes_and_pauses() {
+    let event =
+        |keys: &str| try_plan(&[], &format!("events = [{{ at_s = 1, {keys} }}]"), Size::Small);
+    for (verb, target, all) in [("crash", "merger", false), ("pause", "mergers", true)] {
+        let plan = event(&format!("do = '{verb}', target = '{target}'")).unwrap();
+        let Action::Fault { targets, .. } = &plan.events[0].action else { panic!() };
+        assert_eq!(*targets, Targets::Mergers { all });
+    }
+    for keys in [
+        "do = 'cut', target = 'merger'",
+        "do = 'crash', target = ['mergers', 'farm']",
+        "do = 'crash', target = 'mergers', pick = 2",
+    ] {
+        assert!(event(keys).unwrap_err().contains("target"), "{keys}");
+    }
+}
+
+#[test]
 fn at_full_size_grantors_are_alone_and_no_machine_holds_over_7_gib() {
     let large = |kib| {
         try_plan(

@@ -303,8 +303,9 @@ impl Office {
     }
 
     /// The mergers that are connected, and the gap that other runs must keep.
-    pub fn traffic(&self) -> (usize, Duration) {
-        self.with_term(|term| (term.traffic.mergers(), term.traffic.gap())).unwrap_or_default()
+    pub fn traffic(&self) -> (Vec<DeviceId>, Duration) {
+        let Holder::This(term) = &*self.holder.lock() else { return Default::default() };
+        (term.traffic.mergers(), term.traffic.gap())
     }
 
     async fn until(&self, is_ready: impl Fn() -> bool) {

@@ -45,7 +45,7 @@ pub struct Traffic {
 }
 
 /// The way to one merger. Dropping it hangs up.
-struct Link(Arc<Outbox<ForMerger>>);
+struct Link(Arc<Outbox<ForMerger>>, DeviceId);
 
 impl Traffic {
     pub fn new(network: Arc<dyn Network>, merging: Merging) -> Self {
@@ -64,8 +64,8 @@ impl Traffic {
         self.gap.get()
     }
 
-    pub fn mergers(&self) -> usize {
-        self.mergers.len()
+    pub fn mergers(&self) -> Vec<DeviceId> {
+        self.mergers.values().map(|link| link.1).collect()
     }
 
     /// The way back to a run. One that has lost its seat may be idle, and not know it.
@@ -149,7 +149,7 @@ impl Traffic {
     /// Returns whether `peer` was awaited as a merger.
     pub fn link(&mut self, peer: Peer, outbox: &Arc<Outbox<ForMerger>>) -> bool {
         let is_awaited = self.seating.on_linked(peer);
-        self.mergers.extend(is_awaited.then(|| (peer.run, Link(outbox.clone()))));
+        self.mergers.extend(is_awaited.then(|| (peer.run, Link(outbox.clone(), peer.device))));
         is_awaited
     }
 

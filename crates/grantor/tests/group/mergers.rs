@@ -103,7 +103,8 @@ impl Fleet {
         assert!(wait <= USUAL, "{wait:?}");
         assert!(merged > batches * 3 / 4, "{merged} of {batches} batches were merged");
         assert!(after.mergers > 1);
-        assert_eq!(self.mergers() as u64, after.mergers);
+        let mergers = self.peers.iter().filter(|peer| peer.group.is_merging());
+        assert_eq!(Vec::from_iter(mergers.map(|it| it.port.device())), after.status.mergers);
     }
 
     /// The fault that has just begun costs at most `limit`, and is over in a second.

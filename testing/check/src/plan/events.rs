@@ -127,6 +127,10 @@ impl Plan {
     ) -> Action {
         let (rule, at) = (&self.scenario.events[occurrence.rule], occurrence.at);
         let lasts = rule.for_s.map(micros).or(kind.crashes().then_some(0));
+        if rule.target.has("merger") || rule.target.has("mergers") {
+            let targets = Targets::Mergers { all: rule.target.has("mergers") };
+            return Action::Fault { kind, targets, lasts };
+        }
         let mut nodes = self.nodes_named(&rule.target);
         let all = nodes.len();
         if rule.order == Order::Busiest && rule.target.0 == ["grantors"] {

@@ -226,6 +226,10 @@ pub enum Targets {
         count: usize,
         overlap: bool,
     },
+    /// One or all of the peers that the leader names as its mergers.
+    Mergers {
+        all: bool,
+    },
 }
 
 impl Plan {
@@ -308,7 +312,7 @@ impl Plan {
     }
 
     /// The faults as scheduled, each edge taken to be right within `error`: for machines that cannot
-    /// see each other's. Those that strike the busiest grantors cannot be known, and are left out.
+    /// see each other's. Those on mergers or the busiest grantors cannot be known, and are left out.
     pub fn scheduled_faults(&self, error: Micros) -> Vec<Fault> {
         let events = self.events.iter().filter_map(|event| match &event.action {
             Action::Fault { kind, targets: Targets::Known(targets), lasts } => {

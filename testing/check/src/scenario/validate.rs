@@ -148,9 +148,17 @@ impl Scenario {
         let targets = match rule.verb {
             Revoke | Overdraw => [&known.caps[..], &known.agents, &known.devices].concat(),
             Surge => [&known.agents[..], &known.caps, &known.devices, &known.sites].concat(),
+            Crash | Pause => [&nodes[..], &["merger", "mergers"]].concat(),
             _ => nodes.clone(),
         };
         place.names("target", Some(&rule.target), &targets)?;
+        let merges = rule.target.has("merger") || rule.target.has("mergers");
+        let is_alone = rule.target.0.len() == 1 && rule.pick.is_none();
+        place.needs(
+            !merges || is_alone,
+            "target",
+            "`merger` or `mergers` stands alone, with no pick",
+        )?;
         place.names("from", rule.from.as_ref(), &[&nodes[..], &["all"]].concat())?;
         let sided = rule.from.is_some() || rule.one_way;
         place.needs(rule.verb == Cut || !sided, "from", "and one_way are only for `cut`")?;
@@ -183,7 +191,8 @@ fn unique<'a>(
     let (mut names, mut total) = (BTreeSet::new(), 0u64);
     for (index, (name, items)) in groups.enumerate() {
         let place = Place::of(list, index);
-        let free = !matches!(name.as_str(), "grantors" | "all") && names.insert(name.as_str());
+        let free = !matches!(name.as_str(), "grantors" | "merger" | "mergers" | "all")
+            && names.insert(name.as_str());
         place.needs(free, "name", "is taken")?;
         total = total.saturating_add(items);
         let counted = items > 0 && total <= MAX_ITEMS;

@@ -12,7 +12,7 @@ use anyhow::Result;
 use countdown_check::plan::{Action, Event, Node, Targets};
 use countdown_check::record::{Fault, FaultKind};
 use countdown_check::{Micros, NEVER};
-use countdown_model::group::Role;
+use countdown_model::group::{ReplicaStatus, Role};
 use futures::future::{join_all, try_join_all};
 use tokio::task::spawn_blocking;
 
@@ -26,7 +26,7 @@ use crate::net::fabric::Cut;
 const FREEZING: Duration = Duration::from_millis(5);
 /// How much two parts' timers may differ in playing the same fault.
 const BETWEEN_PARTS: Micros = 20_000;
-/// The grantors are asked who leads this long before a fault, so that all parts hear the same.
+/// The grantors are asked who leads and merges this long before a fault, so that all parts hear the same.
 const SCOUTING: Micros = 200_000;
 
 /// One fault at one time.
@@ -96,6 +96,10 @@ impl Part {
                 self.wait_for(event, SCOUTING).await;
                 self.busiest_grantors(count, overlap).await
             }
+            Targets::Mergers { all } => {
+                self.wait_for(event, SCOUTING).await;
+                self.mergers(blow.event, all).await
+            }
         };
         self.wait_for(event, 0).await;
         if let FaultKind::Cut { from, one_way } = blow.kind {
@@ -113,9 +117,7 @@ impl Part {
     async fn busiest_grantors(&self, count: usize, overlap: bool) -> Vec<Node> {
         let free = |grantor: &usize| overlap || self.nodes[*grantor].faults.load(Relaxed) == 0;
         let ranks = (0..self.layout.grantors).filter(free).map(|grantor| async move {
-            let status = self.admin.status_of(&self.roster.members[grantor]);
-            let status = tokio::time::timeout(Duration::from_micros(SCOUTING), status).await;
-            let leads = status.ok().and_then(Result::ok).filter(|it| it.role == Role::Leader);
+            let leads = self.status_as_leader(grantor).await;
             (std::cmp::Reverse(leads.map(|status| status.term)), Node::Grantor(grantor as u32))
         });
         let mut ranks = join_all(ranks).await;
@@ -123,6 +125,31 @@ impl Part {
         let mut nodes: Vec<Node> = ranks.into_iter().take(count).map(|(_, node)| node).collect();
         nodes.sort_unstable();
         nodes
+    }
+
+    async fn mergers(&self, event: usize, all: bool) -> Vec<Node> {
+        let asked = (0..self.layout.grantors).map(|grantor| self.status_as_leader(grantor));
+        let leader = join_all(asked).await.into_iter().flatten().max_by_key(|it| it.term);
+        let keys = leader.map(|status| status.mergers).unwrap_or_default();
+        let devices =
+            keys.iter().filter_map(|key| self.layout.device_at(*self.map.nodes.get(key)?));
+        let most = if all { keys.len() } else { 1 };
+        let nodes: Vec<Node> = devices.take(most).map(Node::Device).collect();
+        if nodes.is_empty() {
+            let at_s = self.plan.events[event].at as f64 / 1e6;
+            let gap = format!("the fault at {at_s} s struck nobody: no leader named a merger");
+            self.record.lock().gaps.push(gap);
+        } else if self.is_first() {
+            eprintln!("striking {} of {} mergers", nodes.len(), keys.len());
+        }
+        nodes
+    }
+
+    /// `None` unless the grantor says in time that it leads.
+    async fn status_as_leader(&self, grantor: usize) -> Option<ReplicaStatus> {
+        let status = self.admin.status_of(&self.roster.members[grantor]);
+        let status = tokio::time::timeout(Duration::from_micros(SCOUTING), status).await;
+        status.ok()?.ok().filter(|it| it.role == Role::Leader)
     }
 
     async fn cut(&self, targets: Vec<Node>, from: Option<&[Node]>, one_way: bool, blow: Blow<'_>) {

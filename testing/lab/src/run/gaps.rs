@@ -61,7 +61,7 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
         (
             hosts > 1 && layout::faults(plan).next().is_some(),
             "faults are judged at their scheduled times, give or take 250 ms, \
-             and those on the busiest grantors excuse nothing",
+             and those on mergers or the busiest grantors excuse nothing",
         ),
     ];
     let general = conditions.into_iter().filter_map(|(applies, gap)| applies.then_some(gap));

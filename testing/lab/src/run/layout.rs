@@ -170,7 +170,11 @@ impl Layout {
             nodes.push(node);
         }
         let readers: BTreeSet<_> = plan.agents.iter().map(|it| self.device(it.device)).collect();
-        for (kind, target) in faults(plan) {
+        // Any peer may merge, and shaping every link would slow the whole run. A crash needs none.
+        let shapes = |kind: &FaultKind, targets: &Targets| {
+            !(kind.crashes() && matches!(targets, Targets::Mergers { .. }))
+        };
+        for (kind, target) in faults_where(plan, shapes) {
             let target = self.number(target);
             // A signal stops a process, but only the network can stop what runs inside the lab.
             let inside = readers.contains(&target)
@@ -268,8 +272,17 @@ pub fn listening_for(address: SocketAddr) -> SocketAddr {
 
 /// Each fault of the plan with each node that it may strike.
 pub fn faults(plan: &Plan) -> impl Iterator<Item = (&FaultKind, Node)> {
-    let faults = plan.events.iter().filter_map(|event| match &event.action {
-        Action::Fault { kind, targets, .. } => Some((kind, candidates(plan, targets))),
+    faults_where(plan, |_, _| true)
+}
+
+fn faults_where(
+    plan: &Plan,
+    test: fn(&FaultKind, &Targets) -> bool,
+) -> impl Iterator<Item = (&FaultKind, Node)> {
+    let faults = plan.events.iter().filter_map(move |event| match &event.action {
+        Action::Fault { kind, targets, .. } if test(kind, targets) => {
+            Some((kind, candidates(plan, targets)))
+        }
         _ => None,
     });
     faults.flat_map(|(kind, nodes)| nodes.into_iter().map(move |node| (kind, node)))
@@ -281,6 +294,10 @@ pub fn candidates(plan: &Plan, targets: &Targets) -> Vec<Node> {
         Targets::Known(nodes) => nodes.clone(),
         Targets::BusiestGrantors { .. } => {
             (0..plan.grantors.len() as u32).map(Node::Grantor).collect()
+        }
+        Targets::Mergers { .. } => {
+            let serving = (0..).zip(&plan.devices).filter(|(_, device)| !device.shots.is_empty());
+            serving.map(|(index, _)| Node::Device(index)).collect()
         }
     }
 }
