@@ -149,17 +149,10 @@ impl Wanted {
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
         let passes = measure.reads.saturating_mul(self.passes.unwrap_or(1));
-        let reads = self.reads.unwrap_or(passes.saturating_add(spare_reads(passes)));
+        let reads = self.reads.unwrap_or(passes.saturating_add(limits::most_forfeited(passes)));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }
-}
-
-/// The most units that one failure can forfeit in a job of `reads`. That is the leaf's window. A
-/// small job never fills it: a peer holds units for the reads in flight, and fewer spare ones than
-/// it has served.
-fn spare_reads(reads: u64) -> u64 {
-    reads.saturating_sub(1).clamp(1, limits::WINDOW)
 }
 
 fn leaves(text: &str) -> Result<u32, String> {

@@ -120,8 +120,8 @@ BUGS = {
     "advance before the enrolment commits": [
         (
             "ledger/src/allocator/dispenser/mod.rs",
-            "if entry > *committed",
-            "if (entry > *committed && !BUG)",
+            "if *entry > *committed",
+            "if (*entry > *committed && !BUG)",
         )
     ],
     "book no claims": [

@@ -109,7 +109,7 @@ impl Scope {
         if path.is_root() || self.covers(path) || self.frames_in(path.as_str()).next().is_some() {
             return true;
         }
-        let below = format!("{}/", path.as_str());
+        let below = [path.as_str(), "/"].concat();
         let next_path = self.paths().partition_point(|listed| listed.as_str() < below.as_str());
         let next_range = self.frames().partition_point(|r| r.folder.as_str() < below.as_str());
         self.paths().get(next_path).is_some_and(|listed| listed.is_within(path))

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use countdown_model::Refusal;
 use countdown_model::command::{Command, Done};
+use countdown_model::{Refusal, limits};
 
 use crate::cluster::Cluster;
 use crate::nearby;
@@ -173,6 +173,31 @@ fn a_peer_that_dies_with_its_leader_forfeits_only_the_credit() {
     cluster.restart(0, true);
     let units = cluster.units(0);
     assert_eq!((units.forfeited, units.outstanding, units.free), (48, 0, COUNT - 4 - 48));
+}
+
+#[test]
+fn a_job_that_has_units_for_one_failure_finishes_though_a_peer_dies_with_the_leader() {
+    for reads in [1, 2, 10, 40, 64, 145, 400] {
+        for fails_at in (0..reads).step_by(reads as usize / 12 + 1) {
+            let mut cluster = Cluster::new(reads + limits::most_forfeited(reads), &[]);
+            // A listing, and then 16 blocks at a time.
+            let ask = |cluster: &mut Cluster| {
+                let served = cluster.leaves[0].served;
+                cluster.read(0, 0, if served == 0 { 1 } else { (reads - served).min(16) });
+                cluster.exchange();
+            };
+            while cluster.leaves[0].served < fails_at.min(reads.saturating_sub(16).max(1)) {
+                ask(&mut cluster);
+                cluster.pass(MS);
+            }
+            ask(&mut cluster);
+            cluster.grantor.elect();
+            cluster.restart(0, true);
+            cluster.read(1, 0, reads - cluster.leaves[0].served);
+            cluster.pass(2_000 * MS);
+            assert_eq!(cluster.leaves[0].served, reads, "it failed after {fails_at}");
+        }
+    }
 }
 
 #[test]

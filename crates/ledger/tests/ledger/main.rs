@@ -1,6 +1,7 @@
 //! Stories for each rule of the ledger, and random histories.
 
 mod advances;
+mod answers;
 mod backlogs;
 mod capabilities;
 mod copies;

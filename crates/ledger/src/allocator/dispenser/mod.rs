@@ -34,13 +34,8 @@ pub struct Dispenser {
 struct Leaf {
     /// The entries that add to its credit, with their units. Older ones have committed.
     top_ups: Vec<(u64, u64)>,
-    /// Whether its paths meet those of an enrolment, sorted by run. This spares comparing them.
-    compared: Vec<(Slot, Comparison, bool)>,
     idle: bool,
 }
-
-/// The entry of an enrolment, and the capability that then had the leaf's slot.
-type Comparison = (u64, CapId);
 
 #[derive(Clone, Debug, Default)]
 struct Run {
@@ -48,11 +43,12 @@ struct Run {
     idle: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Enrolment {
     share: ShareId,
     entry: u64,
-    whole_share: bool,
+    /// Unless it is for the whole share: whether its paths meet those of leaves that it asked for.
+    meets: Option<HashMap<CapId, bool, FixedState>>,
 }
 
 /// One batch's advances.
@@ -143,6 +139,7 @@ impl Allocator {
         let LineKey { leaf: slot, run, .. } = line;
         let Dispenser { leaves, runs, committed, .. } = &mut self.dispenser;
         let (mut busy, share) = (true, self.ledger.caps[slot].share);
+        let watched = leaves.len();
         let leaf = leaves.entry(slot).or_insert_with(|| {
             busy = false;
             Leaf::default()
@@ -150,15 +147,21 @@ impl Allocator {
         leaf.idle = false;
         let enrolment = runs.get_mut(&advances.run).and_then(|run| {
             run.idle = false;
-            run.enrolments.iter().find(|it| it.share == share).copied()
+            run.enrolments.iter_mut().find(|it| it.share == share)
         });
         let Some(credit) = self.ledger.own_credit(slot) else { return (busy, None) };
-        let Some(Enrolment { entry, whole_share, .. }) = enrolment else {
+        let Some(Enrolment { entry, meets, .. }) = enrolment else {
             self.enrol(run, share);
             return (true, None);
         };
-        let compare = || self.ledger.may_have_credit(run, slot);
-        if entry > *committed || !(whole_share || leaf.meets(run, (entry, cap), compare)) {
+        let is_covered = meets.as_mut().is_none_or(|known| {
+            // Then most of them are no longer busy.
+            if known.len() > 2 * watched {
+                known.clear();
+            }
+            *known.entry(cap).or_insert_with(|| self.ledger.may_have_credit(run, slot))
+        });
+        if *entry > *committed || !is_covered {
             return (true, None);
         }
         // The oldest units are the first to leave the credit.
@@ -261,23 +264,9 @@ impl Allocator {
             self.start_key();
         }
         self.log(&Step::Enrol { run, share });
-        let whole_share = self.ledger.enrolled_paths(run, share).is_none();
-        let enrolment = Enrolment { share, entry: self.outbox.serial(), whole_share };
+        let meets = self.ledger.enrolled_paths(run, share).map(|_| HashMap::default());
+        let enrolment = Enrolment { share, entry: self.outbox.serial(), meets };
         let run = self.dispenser.runs.entry(self.ledger.runs.serial(run)).or_default();
         run.enrolments.push(enrolment);
-    }
-}
-
-impl Leaf {
-    /// The result of `compare`, which is called only if this `comparison` is new for the run.
-    fn meets(&mut self, run: Slot, comparison: Comparison, compare: impl Fn() -> bool) -> bool {
-        let at = self.compared.binary_search_by_key(&run, |it| it.0).unwrap_or_else(|at| {
-            self.compared.insert(at, (run, comparison, compare()));
-            at
-        });
-        if self.compared[at].1 != comparison {
-            self.compared[at] = (run, comparison, compare());
-        }
-        self.compared[at].2
     }
 }

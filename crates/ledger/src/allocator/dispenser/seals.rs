@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use countdown_model::RunId;
 use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance};
+use countdown_model::{RunId, encode_into};
 
 use crate::allocator::Allocator;
 use crate::credit::SealKey;
@@ -100,6 +100,7 @@ impl Allocator {
 
 fn seal_of(key: &SealKey, epoch: Epoch, run: RunId, advance: &Advance) -> [u8; 16] {
     let sealed = (epoch, run, advance.sequence, advance.part, &advance.lines);
-    let bytes = postcard::to_stdvec(&sealed).expect("numbers encode");
+    let mut bytes = Vec::with_capacity(32 + size_of_val(&advance.lines[..]));
+    encode_into(&mut bytes, &sealed).expect("numbers encode");
     *blake3::keyed_hash(key, &bytes).as_bytes().first_chunk().expect("32 bytes")
 }
