@@ -1,9 +1,9 @@
 //! Claims whose order matters: several advances of one batch, and one that follows a renunciation.
 
 use countdown_model::limits::WINDOW;
-use countdown_model::refill::Batch;
+use countdown_model::refill::{Batch, LineTotals, Report};
 
-use crate::advances::busy;
+use crate::advances::{busy, holdings};
 use crate::world::key;
 
 #[test]
@@ -86,4 +86,23 @@ fn a_leader_takes_no_batch_of_a_later_epoch_and_only_renunciations_of_an_earlier
     let new = Batch { renounces: true, ..peer.batch(Vec::new()) };
     assert!(!deposed.refill(key("p0"), &new, &mut world.out));
     assert!(world.leader.refill(key("p0"), &Batch { epoch: old.epoch, ..new }, &mut world.out));
+}
+
+#[test]
+fn an_advance_that_its_own_batch_returned_cannot_be_claimed_again() {
+    let (mut world, cap, [mut honest, mut liar]) = busy();
+    let ask = liar.report(cap, 20, 0);
+    let returned = ask.totals.returned + 20;
+    let give_back = Report { totals: LineTotals { returned, ..ask.totals }, ..ask.clone() };
+    let batch = liar.batch(vec![ask, give_back]);
+    world.tell(&mut liar, &batch);
+    world.commit();
+    assert_eq!(world.ask_for(&mut honest, cap, 40), 40);
+    world.elect();
+    world.announce(&mut liar);
+    let batch = liar.batch(Vec::new());
+    assert_eq!(batch.claims.len(), 1);
+    world.apply(liar.name, &batch);
+    world.claim(&mut honest, cap);
+    assert_eq!(holdings(&world.revoke(cap)), [("p0", 40)]);
 }
