@@ -18,8 +18,8 @@ const IDLE: Duration = Duration::from_millis(100);
 const FORGET: Duration = Duration::from_secs(10);
 /// Time enough to connect, and for a merger to show that it is slow.
 const GRACE: Duration = Duration::from_millis(500);
-/// Merging ends after `FORGET` with fewer batches a second than this, which any leader can take.
-const FEW_BATCHES: u32 = 8_000;
+/// Merging ends after `FORGET` with fewer batches a second than this, which most leaders can take.
+const FEW_BATCHES: f64 = 8_000.0;
 /// A merger is slow if its members' delay is this much over twice that at the median merger.
 const SLOWER: Duration = Duration::from_millis(2);
 /// How long a run goes without a seat after it has left one, and a device without a post after it has failed.
@@ -71,6 +71,9 @@ pub struct Seating {
     mode: Merging,
     /// Since when batches have been counted, and how many. `None` while nobody merges.
     merging: Option<(Instant, u32)>,
+    few_batches: f64,
+    /// When merging last ended, and at how many batches a second.
+    ended: Option<(Instant, f64)>,
     runs: BTreeMap<RunId, Run>,
     mergers: BTreeMap<RunId, Merger>,
     /// When each device last failed as a merger, in any of its runs.
@@ -119,7 +122,7 @@ struct Table {
 impl Seating {
     pub fn new(mode: Merging) -> Self {
         let (runs, mergers, failed) = Default::default();
-        Self { mode, merging: None, runs, mergers, failed }
+        Self { mode, merging: None, few_batches: FEW_BATCHES, ended: None, runs, mergers, failed }
     }
 
     pub fn merger_of(&self, run: RunId) -> Option<RunId> {
@@ -172,13 +175,21 @@ impl Seating {
             Merging::WhenCrowded => is_crowded,
             mode => mode == Merging::Always,
         };
-        self.merging = match self.merging {
-            _ if is_needed => Some((now, 0)),
-            Some((since, batches)) if now >= since + FORGET => (f64::from(batches)
-                >= f64::from(FEW_BATCHES) * (now - since).as_secs_f64())
-            .then_some((now, 0)),
-            merging => merging,
-        };
+        match self.merging {
+            _ if is_needed => {
+                // If the crowd is back at once, this leader takes fewer batches than most.
+                if let Some((at, rate)) = self.ended.take() {
+                    self.few_batches = if now < at + FORGET { rate / 2.0 } else { FEW_BATCHES };
+                }
+                self.merging = Some((now, 0));
+            }
+            Some((since, batches)) if now >= since + FORGET => {
+                let rate = f64::from(batches) / (now - since).as_secs_f64();
+                self.ended = (rate < self.few_batches).then_some((now, rate));
+                self.merging = self.ended.is_none().then_some((now, 0));
+            }
+            _ => {}
+        }
     }
 
     /// Frees the seats of runs that have left or fallen idle, and counts the rest.
