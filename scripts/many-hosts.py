@@ -48,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--out", type=Path, required=True, help="for summaries, logs and the report")
     add("--faults", help="cuts and crashes to apply, as the lab's --faults lists them")
     add("--seed", help="instead of the scenario's own")
+    add("--scale", help="as for the lab")
     add("--fsync-ms", help="instead of the scenario's own")
     add("--pass", dest="settings", action="append", default=[], help="as for the lab")
     add("--control", action="store_true", help="also play against plain range servers")
@@ -168,9 +169,13 @@ class Host:
             process.wait()
 
 
+def listed(names: str | list[str]) -> list[str]:
+    return [names] if isinstance(names, str) else names
+
+
 def find_hosts(targets: str | list[str], hosts: list[Host], groups: list[str]) -> list[Host]:
     found = []
-    for target in [targets] if isinstance(targets, str) else targets:
+    for target in listed(targets):
         kind, _, number = target.rpartition("-")
         count = {"machine": len(hosts), "grantor": groups.count("grantors")}.get(kind, 0)
         if number.isdecimal() and int(number) < count:
@@ -208,6 +213,7 @@ def steps_of(
 def play(args: argparse.Namespace, scratch: str) -> int:
     lab, story = str(args.programs / "countdown-lab"), [args.scenario, "--size", "full"]
     story += ["--seed", args.seed] if args.seed else []
+    story += ["--scale", args.scale] if args.scale else []
     story += ["--fsync-ms", args.fsync_ms] if args.fsync_ms else []
     story += [f"--pass={setting}" for setting in args.settings]
     story += ["--faults", args.faults] if args.faults else []
@@ -217,7 +223,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     machines = [line.split() for line in plan.stdout.splitlines() if line.split()[0].isdigit()]
     groups, cores = [line[-1] for line in machines], itertools.cycle(os.sched_getaffinity(0))
     scenario = tomllib.loads(Path(args.scenario).read_text())
-    serving = {files["on"] for files in scenario["files"]}
+    serving = {group for files in scenario["files"] for group in listed(files["on"])}
     roles = Roles(
         [address_of(index) for index, group in enumerate(groups) if group == "grantors"],
         [address_of(index) for index, group in enumerate(groups) if group in serving],
