@@ -1,5 +1,7 @@
 # Dates in the mount, and files that come back
 
+The version's date in the mount was replaced: see [true copies and cheap versions](true-copies.md).
+
 ## Dates
 
 A version keeps no times, so the mount drew each file's date from its hash. That told tools *that* a file had changed, but

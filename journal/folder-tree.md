@@ -1,5 +1,7 @@
 # The salted folder tree
 
+One secret for each version was replaced: see [true copies and cheap versions](true-copies.md).
+
 A read must prove its file against the capability's root with no listing first, and "no name outside a capability's
 paths is shown, not even by a proof". A plain Merkle tree shows no name, but it confirms guesses: studio names are as
 predictable as `sh020`, and whoever has a candidate file can hash it and look for that leaf among the siblings.

@@ -1,5 +1,7 @@
 # The library on disk
 
+The flat image of a version was replaced: see [true copies and cheap versions](true-copies.md).
+
 A peer with 1 M files, or one of 100 GB, must give its first read within 50 ms and stay within 500 MiB. It must be able
 to say that a read would wait for the disk, and never send a wrong byte, whichever of its files is damaged. `share`
 and `serve` are different processes. The layout is at the top of `crates/content/src/library/layout.rs`.

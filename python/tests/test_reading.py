@@ -4,6 +4,7 @@ import errno
 import io
 import os
 import random
+import subprocess
 import zipfile
 
 import fsspec
@@ -26,7 +27,7 @@ def test_listings_describe_files_and_folders(share, fs):
     cap = share({"a/p.1.exr": b"1", "a/p.2.exr": b"22", "a/b/c": b""})
     assert fs.ls(f"{cap}/a", detail=False) == [f"{cap}/a/{n}" for n in ["b", "p.1.exr", "p.2.exr"]]
     assert fs.glob(f"countdown://{cap}/*/p.*.exr") == [f"{cap}/a/p.1.exr", f"{cap}/a/p.2.exr"]
-    assert fs.info(f"{cap}/a/") == {"name": f"{cap}/a", "type": "directory", "size": 0}
+    assert fs.info(f"{cap}/a/").items() > {"name": f"{cap}/a", "type": "directory"}.items()
     assert fs.ls(f"{cap}/a/p.2.exr") == [fs.info(f"{cap}/a/p.2.exr")]
     assert fs.ukey(f"{cap}/a/b/c").startswith("af1349b9f5f9a1a6"), "the BLAKE3 of nothing"
     assert fs.du(cap) == 3
@@ -144,3 +145,25 @@ def test_nothing_can_be_written(share, fs):
         with pytest.raises(OSError) as raised:
             write(path)
         assert raised.value.errno == errno.EROFS
+
+
+def test_links_times_and_spellings_arrive(share, fs, source, tmp_path):
+    (source / "shot").mkdir()
+    (source / "shot/latest").symlink_to("v3")
+    (source / "shot/held").symlink_to("latest/e\u0301")
+    (source / "shot/common").symlink_to("../run.sh")
+    (source / "run.sh").touch(0o755)
+    cap = share({"shot/v3/e\u0301": b"hero", "run.sh": b"true", "o\u0308/a": b""})
+    assert fs.cat_file(f"{cap}/shot/held") == b"hero"
+    assert fs.glob(f"{cap}/shot/latest/*") == [f"{cap}/shot/latest/\u00e9"]
+    assert fs.ls(f"{cap}/shot")[2]["destination"] == "v3"
+    assert fs.isdir(f"{cap}/shot/latest")
+    modified = fs.modified(f"{cap}/run.sh").timestamp()
+    assert modified == pytest.approx((source / "run.sh").stat().st_mtime, abs=1e-3)
+
+    fs.get(cap, tmp_path / "all", recursive=True)
+    compare = ["rsync", "-nirltEc", "--delete", f"{source}/", tmp_path / "all"]
+    assert subprocess.run(compare, check=True, stdout=subprocess.PIPE).stdout == b""
+    fs.get(f"{cap}/shot", tmp_path / "shot", recursive=True)
+    assert not (tmp_path / "shot/common").is_symlink(), "it would lead out"
+    assert (tmp_path / "shot/common").read_bytes() == b"true"

@@ -1,14 +1,14 @@
 //! `ls`, `cat` and `get`: the commands that spend units.
 
+use std::collections::HashSet;
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use countdown_client::{Entry, Existing, Kind, Listed, Progress};
+use countdown_client::{Described, Entry, Existing, Kind, Listed, Progress};
 use countdown_model::{SharePath, escape};
 use futures::TryStreamExt;
 use indicatif::HumanBytes;
-use serde::Serialize;
 use tokio::task::block_in_place;
 
 use super::scope::Contents;
@@ -59,7 +59,7 @@ pub struct Get {
     dest: PathBuf,
     #[command(flatten)]
     paths: Paths,
-    /// Replace files in DEST that differ from the share's, rather than refuse
+    /// Replace whatever in DEST differs from the share, rather than refuse
     #[arg(long)]
     replace: bool,
     /// Print files, bytes and reads, and download nothing. Listing still costs a unit a page
@@ -67,23 +67,14 @@ pub struct Get {
     dry_run: bool,
 }
 
-/// An entry as `--json` gives it.
-#[derive(Serialize)]
-struct Described<'a> {
-    name: &'a str,
-    r#type: &'static str,
-    #[serde(flatten)]
-    file: Option<countdown_client::FileEntry>,
-}
-
 impl Ls {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (capability, path) =
             (context.capability(&self.cap).await?, self.path.unwrap_or_default());
-        let entries = match capability.list(&path).await? {
+        let entries = match capability.list_through_links(&path).await? {
             Listed::Folder { entries, .. } => entries,
-            Listed::File(file) => {
-                [Entry { name: path.name().into(), kind: Kind::File(file) }].into()
+            other => {
+                [Entry { name: path.name().into(), spelling: None, kind: other.kind() }].into()
             }
         };
         let lines = if self.long {
@@ -140,29 +131,38 @@ impl Get {
 }
 
 fn described(entry: &Entry) -> Described<'_> {
-    match entry.kind {
-        Kind::File(file) => Described { name: &entry.name, r#type: "file", file: Some(file) },
-        Kind::Folder => Described { name: &entry.name, r#type: "folder", file: None },
-    }
+    Described::new(entry.spelled(), &entry.kind)
 }
 
 fn name(entry: &Entry) -> String {
-    format!("{}{}", escape(&entry.name), if entry.kind == Kind::Folder { "/" } else { "" })
+    format!("{}{}", escape(entry.spelled()), if entry.kind.is_folder() { "/" } else { "" })
+}
+
+fn name_and_target(entry: &Entry) -> String {
+    match &entry.kind {
+        Kind::Link(link) => format!("{} -> {}", name(entry), escape(link.target())),
+        _ => name(entry),
+    }
 }
 
 fn long_row(entry: &Entry) -> Vec<String> {
-    match entry.kind {
-        Kind::File(file) => vec![file.hash.to_string(), file.size.to_string(), name(entry)],
-        Kind::Folder => vec!["-".into(), "-".into(), name(entry)],
+    match entry.kind.file() {
+        Some(file) => vec![file.hash.to_string(), file.size.to_string(), name(entry)],
+        None => vec!["-".into(), "-".into(), name_and_target(entry)],
     }
 }
 
 fn folded(entries: &[Entry]) -> Vec<String> {
-    let folders = entries.iter().filter(|entry| entry.kind == Kind::Folder);
-    let files = entries.iter().filter_map(|entry| match entry.kind {
-        Kind::File(file) => Some((entry.name.as_str(), file.size)),
-        Kind::Folder => None,
+    // A link that is named like the frames of a sequence is a held frame, and no gap.
+    let bare = |entry: &Entry| entry.name.replace(|c: char| c.is_ascii_digit(), "");
+    let sequences: HashSet<_> =
+        entries.iter().filter(|it| it.kind.file().is_some()).map(bare).collect();
+    let (files, folders): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| match entry.kind {
+        Kind::Link(_) => bare(entry) != entry.name && sequences.contains(&bare(entry)),
+        _ => !entry.kind.is_folder(),
     });
+    let files =
+        files.into_iter().map(|it| (it.spelled(), it.kind.file().map_or(0, |file| file.size)));
     let files = fold(files).into_iter().map(|row| match row {
         Row::File { name, bytes } => vec![escape(name).into(), HumanBytes(bytes).to_string()],
         Row::Sequence(sequence) => {
@@ -177,5 +177,5 @@ fn folded(entries: &[Entry]) -> Vec<String> {
             vec![sequence.to_string(), HumanBytes(sequence.bytes).to_string(), remark]
         }
     });
-    table(&[], folders.map(|folder| vec![name(folder)]).chain(files))
+    table(&[], folders.into_iter().map(|it| vec![name_and_target(it)]).chain(files))
 }

@@ -139,7 +139,11 @@ impl Contents {
         };
         let looked_up = async {
             for path in scope.paths() {
-                capability.stat(path).await?;
+                match capability.stat(path).await {
+                    // A scope holds a link, and never what that leads to.
+                    Err(Refusal::IsLink(_)) => return Err(Refusal::NoSuchPath(path.clone())),
+                    found => found?,
+                };
             }
             if let Some(frames) = only_frames(scope) {
                 capability.walk(Some(&frames)).await?;

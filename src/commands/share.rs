@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use countdown_content::{Loss, Progress};
+use countdown_content::{LibraryError, Loss, Progress, ShareOptions};
 use countdown_mirror::{ShareRecords, Wanted};
-use countdown_model::{Name, Refusal};
+use countdown_model::{Name, Refusal, Scope};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -14,7 +14,7 @@ use super::scope::not_an_owner;
 use super::{mirror, status};
 use crate::context::Context;
 use crate::input::shown;
-use crate::output::{counted, number};
+use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
 pub struct Share {
@@ -29,11 +29,20 @@ pub struct Share {
     /// Publish even if the folder has lost a disk, or over half of its files or bytes
     #[arg(long)]
     allow_shrink: bool,
+    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated
+    #[arg(long = "exclude", value_name = "GLOB")]
+    excludes: Vec<String>,
+    /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
+    #[arg(long = "path", value_name = "P")]
+    paths: Vec<String>,
+    /// Name and leave out what cannot be shared, rather than refuse
+    #[arg(long)]
+    skip_unshareable: bool,
 }
 
 impl Share {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (client, library, name) = (context.client()?, context.library()?, self.name);
+        let (client, library, name) = (context.client()?, context.library()?, self.name.clone());
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {
@@ -44,12 +53,25 @@ impl Share {
         };
 
         let progress = hashing(context.out.progress("hashing"));
-        let newest = earlier.as_ref().filter(|_| !self.allow_shrink).map(|share| share.newest);
-        let refuse = |loss| Err(shrunk(&self.folder, loss));
+        let options = ShareOptions {
+            newest: earlier.as_ref().map(|share| share.newest),
+            only: self.only()?,
+            excludes: self.excludes.clone(),
+            skip_unshareable: self.skip_unshareable,
+            allow_shrink: self.allow_shrink,
+        };
         let shared =
-            block_in_place(|| library.share_if(&name, &self.folder, &progress, newest, refuse));
+            block_in_place(|| library.share_with(&name, &self.folder, &options, &progress));
         drop(progress);
-        let shared = shared.map_err(Refusal::from)?;
+        let shared = shared.map_err(|error| self.refusal(error, context.out))?;
+        if let Some(item) = shared.unmatched {
+            let why =
+                format!("`{item}` matches nothing in the folder or the share; check its spelling");
+            bail!(Refusal::NoSuchName(why));
+        }
+        for skipped in &shared.skipped {
+            context.out.note(format_args!("skipped {skipped}"));
+        }
         for left_out in &shared.left_out {
             context.out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
         }
@@ -89,6 +111,7 @@ impl Share {
             "bytes": version.bytes,
             "hashed_bytes": shared.hashed_bytes,
             "left_out": shared.left_out.iter().map(|one| &one.path).collect::<Vec<_>>(),
+            "skipped": shared.skipped.iter().map(|one| one.path.to_string_lossy()).collect::<Vec<_>>(),
         });
         let (files, bytes) = (counted(version.files, "file"), HumanBytes(version.bytes));
         let text = format!("shared {name}: {files}, {bytes}, version {:.16}", version.root);
@@ -98,6 +121,30 @@ impl Share {
         } else {
             mirror::prompt(&client, &name, |_| true, context.out).await;
             Ok(())
+        }
+    }
+
+    fn only(&self) -> Result<Option<Scope>, Refusal> {
+        (!self.paths.is_empty()).then(|| Scope::parse(&self.paths)).transpose()
+    }
+
+    fn refusal(&self, error: LibraryError, out: Output) -> Refusal {
+        match error {
+            LibraryError::Shrunk(loss) => shrunk(&self.folder, loss),
+            LibraryError::Unshareable(all) => {
+                all.iter().for_each(|one| out.note(format_args!("cannot share {one}")));
+                let others = if all.len() > 1 {
+                    format!(", and {} more", number(all.len() as u64 - 1))
+                } else {
+                    String::new()
+                };
+                Refusal::BadInput(format!(
+                    "nothing was published because of {}{others}; mend what is named, leave it out with \
+                     --exclude or `.countdownignore`, or add --skip-unshareable",
+                    all[0]
+                ))
+            }
+            other => other.into(),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde_json::json;
 
 use crate::common::{Cluster, MIB, eventually, noise, write};
+use crate::true_copies::shell;
 
 #[test]
 fn a_mirror_whose_copies_were_deleted_while_it_was_stopped_says_so_and_fetches_them_again() {
@@ -47,11 +48,19 @@ fn verify_succeeds_only_once_the_damage_that_it_finds_is_repaired() {
     let admin = cluster.admin();
     assert_eq!(admin.json("mirror verify reel")["whole"], json!(["peer-1"]));
 
-    // Nothing but hashing shows this, and the file cannot be had again from the owner.
+    // Nothing but hashing shows either damage. Only the file cannot be had again without the owner.
     cluster.share(&[("newer", 10)]);
     cluster.await_copies();
-    damage_trees(&cluster);
+    let pack = damage_trees(&cluster);
+    let (damaged, trees) =
+        (fs::read(&pack).unwrap(), || fs::read_dir(pack.with_file_name("")).unwrap());
     cluster.stop("admin");
+    assert_eq!(admin.ok("mirror verify reel"), "peer-1 holds reel whole");
+    let is_repair = |it: Vec<u8>| it.len() == damaged.len() && it != damaged;
+    assert!(trees().filter_map(|it| fs::read(it.unwrap().path()).ok()).any(is_repair));
+    let rot = "f=$(ls homes/peer-1/mirrors/reel/*/a/f | head -1); touch -r $f time; \
+               echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
+    shell(&cluster, rot);
     let refusal = admin.refused(6, "mirror verify reel --on peer-1");
     assert!(refusal.contains("peer-1 keeps trying"), "{refusal}");
     assert_eq!(admin.json("mirror list")[0]["missing_files"], 1);

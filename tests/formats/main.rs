@@ -80,10 +80,15 @@ async fn the_library_serves_every_file(stage: &Stage, folder: &Path) -> Result<(
     for (path, size) in FILES {
         assert!(fs::read(folder.join("all").join(path))? == contents(size), "{path}");
     }
-    // The same root shows that the library's key was read, and that folders hash as they did.
+    // The same root shows that folders hash as they did, for a mirror too.
     let library = Library::open(stage.home("owner").library_dir())?;
     assert_eq!(library.problems()?, []);
-    let again = library.share(&name("reel"), stage::reel()?, drop)?;
-    assert_eq!(again.version, owner.share(name("reel")).await?.newest);
+    let share = owner.share(name("reel")).await?;
+    let manifest = library.manifest(share.id, share.newest.root)?;
+    assert_eq!((manifest.version(), library.newest(share.id)?), (share.newest, Some(share.newest)));
+    // Sharing again adds the times, and leaves that version served.
+    let again = library.share(&name("reel"), stage::reel()?, drop)?.version;
+    assert_eq!((again.files, again.bytes), (share.newest.files, share.newest.bytes));
+    assert_eq!(library.manifest(share.id, share.newest.root)?.encoded(), manifest.encoded());
     Ok(())
 }

@@ -134,12 +134,16 @@ impl BlockReader {
     }
 
     /// Opens a file that is about to be read at `offset`. If its entry is not cached, the block
-    /// there is fetched, since that proves the entry for no extra unit.
+    /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
+    /// [`Capability::following`].
     pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
         self.check()?;
         let entry = match self.capability().cached_kind(path).transpose()? {
             Some(Kind::File(entry)) => entry,
-            Some(Kind::Folder) => return Err(Refusal::BadInput(format!("`{path}` is a folder"))),
+            Some(Kind::Folder(modified)) => {
+                return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
+            }
+            Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
             None => self.block(path, offset / BLOCK_BYTES).await?.entry,
         };
         Ok(self.file(path.clone(), entry))

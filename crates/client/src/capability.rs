@@ -56,6 +56,8 @@ pub(crate) struct Known {
     route: Option<Arc<Route>>,
     /// Verified.
     pub entry: Option<FileEntry>,
+    /// The link that the path is, or leads through. Verified.
+    pub link: Option<SharePath>,
 }
 
 impl Capability {
@@ -171,6 +173,10 @@ impl Capability {
 
     pub(crate) fn remember_entry(&self, path: &SharePath, entry: FileEntry) {
         self.update(path, |known| known.entry = Some(entry));
+    }
+
+    pub(crate) fn remember_link(&self, path: &SharePath, link: &SharePath) {
+        self.update(path, |known| known.link = Some(link.clone()));
     }
 
     /// Makes `peer` the last resort for `path`.

@@ -9,11 +9,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use countdown_content::upgrade_page;
 use countdown_host::files;
-use countdown_model::{CapId, SharePath};
+use countdown_model::{CapId, Scope, SharePath};
 use tokio::task::spawn_blocking;
 
-const HEADER: &[u8] = b"countdown listing 1\n";
+const HEADER: &[u8] = b"countdown listing 2\n";
+const HEADER_1: &[u8] = b"countdown listing 1\n";
 /// The pages of capabilities older than the latest this many are deleted.
 const MAX_CAPABILITIES: usize = 256;
 
@@ -26,8 +28,11 @@ impl DiskCache {
     }
 
     /// The unverified body of a page.
-    pub async fn load(&self, path: &SharePath, cursor: u64) -> Option<Bytes> {
+    pub async fn load(&self, scope: &Scope, path: &SharePath, cursor: u64) -> Option<Bytes> {
         let page = Bytes::from(tokio::fs::read(self.file(path, cursor)).await.ok()?);
+        if let Some(page) = page.strip_prefix(HEADER_1) {
+            return upgrade_page(page, scope.covers(path)).map(Bytes::from);
+        }
         page.starts_with(HEADER).then(|| page.slice(HEADER.len()..))
     }
 

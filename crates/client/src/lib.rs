@@ -26,10 +26,12 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
+mod described;
 mod disk_cache;
 mod download;
 mod failover;
 mod invitation;
+mod links;
 mod listing;
 mod manifest;
 mod options;
@@ -49,8 +51,11 @@ pub use blocks::{BlockReader, OpenFile};
 pub use capability::Capability;
 pub use client::Client;
 pub use commands::Revoked;
-pub use countdown_content::{Entry, FileEntry, Kind};
-pub use download::{Existing, Progress};
+pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use described::Described;
+pub use download::{
+    Existing, Progress, has_attributes, set_attributes, timestamps, write_sparsely,
+};
 pub use invitation::Invitation;
 pub use listing::Listed;
 pub use options::{Exchange, Observer, Options};

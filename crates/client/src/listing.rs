@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_content::{Entry, FileEntry, Kind, Listing, verify_page};
+use countdown_content::{Entry, FileEntry, Kind, Link, Listing, Modified, Proven, verify_page};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, SharePath};
@@ -23,17 +23,22 @@ const MAX_ENTRIES: usize = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listed {
     File(FileEntry),
+    Link(Link),
     Folder {
         /// Those that the capability shows, sorted by the bytes of their names.
         entries: Arc<[Entry]>,
         /// The units that the listing costs when it is not cached.
         pages: u64,
+        modified: Option<Modified>,
     },
 }
 
+/// What a path holds, and each of its names as its owner spells it.
+type Spelled = (Listed, Arc<[Box<str>]>);
+
 /// One capability's cached listings.
 pub(crate) struct Listings {
-    memory: Mutex<Weighted<SharePath, Listed>>,
+    memory: Mutex<Weighted<SharePath, Spelled>>,
     disk_cache: Option<DiskCache>,
     seen_live_at: Mutex<Option<Instant>>,
 }
@@ -43,7 +48,8 @@ impl Listed {
     pub fn kind(&self) -> Kind {
         match self {
             Self::File(entry) => Kind::File(*entry),
-            Self::Folder { .. } => Kind::Folder,
+            Self::Link(link) => Kind::Link(link.clone()),
+            Self::Folder { modified, .. } => Kind::Folder(*modified),
         }
     }
 
@@ -51,7 +57,7 @@ impl Listed {
     pub fn find(&self, name: &str) -> Option<Kind> {
         let Self::Folder { entries, .. } = self else { return None };
         let index = entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok()?;
-        Some(entries[index].kind)
+        Some(entries[index].kind.clone())
     }
 }
 
@@ -66,7 +72,8 @@ impl Listings {
 }
 
 impl Capability {
-    /// Lists a folder, or gives a file's entry. The first time costs a unit a page.
+    /// Lists a folder, or gives the entry of a file or link. The first time costs a unit a page.
+    /// A path that leads through a link is refused; see [`Self::following`].
     ///
     /// ```no_run
     /// # use countdown_client::{Capability, Listed};
@@ -77,9 +84,14 @@ impl Capability {
     /// # Ok(()) }
     /// ```
     pub async fn list(&self, path: &SharePath) -> Result<Listed, Refusal> {
-        if let Some(Kind::File(entry)) = self.cached_kind(path).transpose()? {
-            return Ok(Listed::File(entry));
-        }
+        Ok(match self.cached_kind(path).transpose()? {
+            Some(Kind::File(entry)) => Listed::File(entry),
+            Some(Kind::Link(link)) => Listed::Link(link),
+            _ => self.list_spelled(path).await?.0,
+        })
+    }
+
+    pub(crate) async fn list_spelled(&self, path: &SharePath) -> Result<Spelled, Refusal> {
         let flight = {
             let mut memory = self.listings().memory.lock();
             if let Some(listed) = memory.get(path) {
@@ -102,38 +114,52 @@ impl Capability {
 
     /// What [`Self::stat`] would say, if that is in memory.
     pub fn cached_kind(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
-        let Some(parent) = path.parent() else { return Some(Ok(Kind::Folder)) };
-        if let Some(entry) = self.known(path).entry {
+        let known = self.known(path);
+        if let Some(entry) = known.entry {
             return Some(Ok(Kind::File(entry)));
         }
-        let mut memory = self.listings().memory.lock();
-        let by_parent = memory.get(&parent).map(|listed| listed.find(path.name()));
-        let kind = memory.get(path).map(|listed| Some(listed.kind())).or(by_parent)?;
-        Some(kind.ok_or_else(|| Refusal::NoSuchPath(path.clone())))
-    }
-
-    async fn list_pages(&self, path: &SharePath) -> Result<Listed, Refusal> {
-        let (mut all, mut pages) = (Vec::<Entry>::new(), 0);
-        let mut next_cursor = Some(0);
-        while let Some(cursor) = next_cursor {
-            pages += 1;
-            match self.page(path, cursor, all.last()).await? {
-                Listing::File(entry) => return Ok(Listed::File(entry)),
-                Listing::Page { entries, next } => {
-                    all.extend(entries);
-                    next_cursor = next;
-                }
-            }
+        if let Some(link) = known.link.filter(|link| link != path) {
+            return Some(Err(Refusal::IsLink(link)));
         }
-        Ok(Listed::Folder { entries: all.into(), pages })
+        let mut memory = self.listings().memory.lock();
+        if let Some((listed, _)) = memory.get(path) {
+            return Some(Ok(listed.kind()));
+        }
+        let Some(parent) = path.parent() else { return Some(Ok(Kind::Folder(None))) };
+        Some(match memory.get(&parent)?.0 {
+            Listed::Link(_) => Err(Refusal::IsLink(parent)),
+            listed => listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone())),
+        })
     }
 
-    async fn list_and_keep(self, path: SharePath) -> Result<Listed, Refusal> {
+    async fn list_pages(&self, path: &SharePath) -> Result<Spelled, Refusal> {
+        let (mut all, mut pages, mut cursor) = (Vec::<Entry>::new(), 0, 0);
+        loop {
+            pages += 1;
+            let Proven { listing, spelled } = self.page(path, cursor, all.last()).await?;
+            let listed = match listing {
+                Listing::File(entry) => Listed::File(entry),
+                Listing::Link(link) => Listed::Link(link),
+                Listing::Page { entries, next, modified } => {
+                    all.extend(entries);
+                    if let Some(next) = next {
+                        cursor = next;
+                        continue;
+                    }
+                    Listed::Folder { entries: all.into(), pages, modified }
+                }
+            };
+            return Ok((listed, spelled.into()));
+        }
+    }
+
+    async fn list_and_keep(self, path: SharePath) -> Result<Spelled, Refusal> {
         let listed = self.list_pages(&path).await;
         let mut memory = self.listings().memory.lock();
         memory.fetching.pop(&path);
         if let Ok(listed) = &listed {
-            let rows = if let Listed::Folder { entries, .. } = listed { entries.len() } else { 0 };
+            let rows =
+                if let Listed::Folder { entries, .. } = &listed.0 { entries.len() } else { 0 };
             memory.keep(path, listed.clone(), 1 + rows);
         }
         listed
@@ -145,10 +171,10 @@ impl Capability {
         path: &SharePath,
         cursor: u64,
         previous: Option<&Entry>,
-    ) -> Result<Listing, Refusal> {
+    ) -> Result<Proven, Refusal> {
         let verify = |terms: &Terms, body: Bytes| {
             let page = verify_page(terms.root, &terms.scope, path, cursor, &body).ok()?;
-            let in_order = match (&page, previous) {
+            let in_order = match (&page.listing, previous) {
                 (Listing::Page { entries, .. }, Some(previous)) => {
                     entries.first().is_none_or(|first| first.name > previous.name)
                 }
@@ -158,8 +184,9 @@ impl Capability {
         };
         let disk_cache = self.listings().disk_cache.as_ref();
         if let Some(disk_cache) = disk_cache
-            && let Some(body) = disk_cache.load(path, cursor).await
-            && let Some((page, _)) = verify(&self.terms().await?, body)
+            && let terms = self.terms().await?
+            && let Some(body) = disk_cache.load(&terms.scope, path, cursor).await
+            && let Some((page, _)) = verify(&terms, body)
         {
             return self.refuse_if_revoked(disk_cache).await.map(|()| page);
         }

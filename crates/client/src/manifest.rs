@@ -1,6 +1,7 @@
 //! Copying a version's manifest, as a mirror does.
 
-use countdown_content::{Manifest, manifest_piece};
+use countdown_content::{Manifest, ManifestCopy};
+use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::{Refusal, SharePath};
 use tokio::time::Instant;
@@ -9,17 +10,17 @@ use crate::Capability;
 use crate::failover::Preference;
 
 impl Capability {
-    /// Fetches and verifies the version's manifest, for a unit a MiB. Only a capability that was
-    /// issued to a mirror may.
-    pub async fn manifest(&self) -> Result<Manifest, Refusal> {
+    /// Fetches and verifies the version's manifest, for a unit a MiB. Folders that are as in
+    /// `earlier` are not fetched. Only a capability that was issued to a mirror may.
+    pub async fn manifest(&self, earlier: Option<Manifest>) -> Result<Manifest, Refusal> {
         let (top, root) = (SharePath::root(), self.terms().await?.root);
-        // Only the whole can be verified, so after a failure all of it comes from the next peer.
+        // A folder may span pieces, so after a failure all of it comes from the next peer.
         let (route, mut asked_all) = (self.route(&top).await?, true);
         for rank in 0..route.peers.len().max(1) {
             let served = || route.peers.get(rank).map(|peer| peer.served());
-            let before = served();
-            let encoded = self.preferring(Preference::Rank(rank)).encoded_manifest(&top).await?;
-            if let Ok(manifest) = Manifest::decode(root, &encoded) {
+            let (before, copy) = (served(), ManifestCopy::new(root, earlier.clone()));
+            if let Some(manifest) = self.preferring(Preference::Rank(rank)).copy(&top, copy).await?
+            {
                 return Ok(manifest);
             }
             asked_all &= served() != before;
@@ -31,16 +32,19 @@ impl Capability {
         })
     }
 
-    async fn encoded_manifest(&self, top: &SharePath) -> Result<Vec<u8>, Refusal> {
-        let mut encoded = Vec::new();
+    /// `None` if what arrives does not verify.
+    async fn copy(
+        &self,
+        top: &SharePath,
+        mut copy: ManifestCopy,
+    ) -> Result<Option<Manifest>, Refusal> {
         loop {
-            let operation = Operation::Manifest { offset: encoded.len() as u64 };
-            let piece =
-                self.fetch(top, self.known(top), operation, |_, body| manifest_piece(body).ok());
-            let piece = piece.await?;
-            encoded.extend_from_slice(&piece.bytes);
-            if encoded.len() as u64 >= piece.total {
-                return Ok(encoded);
+            let operation = Operation::Manifest { offset: copy.offset() };
+            let piece = self.fetch(top, self.known(top), operation, |_, body| Some(body)).await?;
+            match copy.add(&piece) {
+                // Only the last piece is short.
+                Ok(None) if piece.len() == OPERATION_BYTES as usize => {}
+                done => return Ok(done.ok().flatten()),
             }
         }
     }

@@ -21,7 +21,7 @@ const PIPELINE: usize = 8;
 
 impl Capability {
     /// Reads up to `length` bytes from `offset`. The result is short only at the end of the file.
-    /// It costs one unit for each MiB begun, and at least one.
+    /// It costs one unit for each MiB begun, and at least one. Links are followed.
     ///
     /// ```no_run
     /// # async fn example(cap: countdown_client::Capability) -> Result<(), countdown_model::Refusal> {
@@ -32,7 +32,12 @@ impl Capability {
     /// ```
     pub async fn read(&self, path: &SharePath, offset: u64, length: u64) -> Result<Bytes, Refusal> {
         if length <= BLOCK_BYTES {
-            return Ok(self.read_once(path, offset, length).await?.bytes);
+            return match self.read_once(path, offset, length).await {
+                Err(Refusal::IsLink(_)) => {
+                    Ok(Box::pin(self.read_first(path, offset, length)).await?.1.bytes)
+                }
+                read => Ok(read?.bytes),
+            };
         }
         let pieces: Vec<Bytes> = self.stream(path.clone(), offset, length).try_collect().await?;
         Ok(pieces.concat().into())
@@ -49,7 +54,7 @@ impl Capability {
         let capability = self.clone();
         // The first reply proves the file's size, so that no unit is spent past its end.
         let pieces = async move {
-            let first = capability.read_once(&path, offset, length).await?;
+            let (path, first) = capability.read_first(&path, offset, length).await?;
             let end = offset.saturating_add(length).min(first.entry.size);
             let starts = (offset.saturating_add(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize);
             let rest = stream::iter(starts).map(move |start| {
@@ -100,6 +105,18 @@ impl Capability {
         Ok(verified.bytes)
     }
 
+    /// Like [`Self::read_once`], for the file that `path` leads to. Also gives that file's path.
+    async fn read_first(
+        &self,
+        path: &SharePath,
+        offset: u64,
+        length: u64,
+    ) -> Result<(SharePath, Verified), Refusal> {
+        let read =
+            |path| async move { self.read_once(&path, offset, length).await.map(|it| (path, it)) };
+        self.following(path, read).await
+    }
+
     /// One operation: the first MiB of the range, with the file's entry.
     pub(crate) async fn read_once(
         &self,
@@ -109,6 +126,9 @@ impl Capability {
     ) -> Result<Verified, Refusal> {
         let length = length.min(limits::OPERATION_BYTES.into()) as u32;
         let known = self.known(path);
+        if let Some(link) = known.link {
+            return Err(Refusal::IsLink(link));
+        }
         let entry = known.entry;
         let verified = self
             .fetch(path, known, operation(path, offset, length, entry), |terms, body| {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countdown_content::{FileEntry, Kind, Measure};
+use countdown_content::{Entry, FileEntry, Kind, Link, Measure, Modified};
 use countdown_model::{Refusal, Scope, SharePath};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -11,12 +11,17 @@ use crate::{Capability, Listed};
 
 const LISTINGS_AT_ONCE: usize = 8;
 
-/// Files and folders of one version.
+/// Files, folders and links of one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     pub files: Vec<(SharePath, FileEntry)>,
     /// Those above the files may be left out.
     pub folders: Vec<SharePath>,
+    pub links: Vec<(SharePath, Link)>,
+    /// The times of folders.
+    pub dates: Vec<(SharePath, Modified)>,
+    /// The last name of each path that its owner spells in another Unicode form.
+    pub spellings: BTreeMap<SharePath, Box<str>>,
     /// The units that finding all this costs when nothing is cached.
     pub listing_reads: u64,
 }
@@ -37,6 +42,27 @@ impl Inventory {
         self.blocks().saturating_add(self.listing_reads)
     }
 
+    pub(crate) fn paths(&self) -> impl Iterator<Item = &SharePath> {
+        let (files, links) = (self.files.iter().map(|it| &it.0), self.links.iter().map(|it| &it.0));
+        files.chain(links).chain(&self.folders)
+    }
+
+    /// False for a version that keeps no times.
+    pub(crate) fn is_dated(&self) -> bool {
+        let mut times = self.files.iter().map(|(_, entry)| entry.attributes.modified);
+        times.all(|modified| modified.is_some())
+    }
+
+    /// Notes how the names of `path` are `spelled`, from the top down.
+    fn note_spellings(&mut self, path: &SharePath, spelled: &[Box<str>]) -> Result<(), Refusal> {
+        for ((above, name), spelled) in path.lineage().skip(1).zip(path.parts()).zip(spelled) {
+            if name != &**spelled {
+                self.spellings.insert(SharePath::canonical(above)?, spelled.clone());
+            }
+        }
+        Ok(())
+    }
+
     /// All of those figures.
     pub fn measure(&self) -> Measure {
         let (files, folders) = (self.files.len() as u64, self.folders.len() as u64);
@@ -48,25 +74,35 @@ impl Capability {
     /// Lists what `scope` covers, or else all that the capability does, with files in path order.
     ///
     /// Each path of `scope` must exist, and each frame range must match something. The folders
-    /// above them are not listed.
+    /// above them are not listed, and no link is followed.
     pub async fn walk(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
         let scope = scope.cloned().unwrap_or_else(Scope::everything);
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();
         let mut seen = queue.clone();
         let (mut files, mut inventory) = (BTreeMap::new(), Inventory::default());
+        let mut links = BTreeMap::new();
         let mut listing = FuturesOrdered::new();
         loop {
             while listing.len() < LISTINGS_AT_ONCE
                 && let Some(path) = queue.pop_first()
             {
-                listing.push_back(async move { (self.list(&path).await, path) });
+                listing.push_back(async move { (self.list_spelled(&path).await, path) });
             }
             let Some((listed, path)) = listing.next().await else { break };
-            let listed = listed?;
+            let (listed, spelled) = listed?;
+            inventory.note_spellings(&path, &spelled)?;
             check_frames(&scope, &path, &listed)?;
             let (entries, pages) = match listed {
-                Listed::Folder { entries, pages } => (entries, pages),
+                Listed::Folder { entries, pages, modified } => {
+                    inventory.dates.extend(modified.map(|modified| (path.clone(), modified)));
+                    (entries, pages)
+                }
+                Listed::Link(link) => {
+                    inventory.listing_reads += 1;
+                    links.insert(path, link);
+                    continue;
+                }
                 Listed::File(entry) => {
                     inventory.listing_reads += 1;
                     files.insert(path, entry);
@@ -74,17 +110,22 @@ impl Capability {
                 }
             };
             inventory.listing_reads += pages;
-            for entry in entries.iter() {
-                let child = path.join(&entry.name)?;
-                match entry.kind {
-                    _ if !scope.covers(&child) => {}
-                    Kind::File(entry) => _ = files.insert(child, entry),
-                    Kind::Folder => queue.extend(seen.insert(child.clone()).then_some(child)),
+            for Entry { name, spelling, kind } in entries.iter() {
+                let child = path.join(name)?;
+                if !scope.covers(&child) {
+                    continue;
+                }
+                inventory.spellings.extend(spelling.clone().map(|it| (child.clone(), it)));
+                match kind {
+                    Kind::File(entry) => _ = files.insert(child, *entry),
+                    Kind::Link(link) => _ = links.insert(child, link.clone()),
+                    Kind::Folder(_) => queue.extend(seen.insert(child.clone()).then_some(child)),
                 }
             }
             inventory.folders.push(path);
         }
         inventory.files = files.into_iter().collect();
+        inventory.links = links.into_iter().collect();
         Ok(inventory)
     }
 }

@@ -93,8 +93,8 @@ fn serve(library: &str, root: Hash) -> Result {
         (Instant::now(), Vec::new(), vec![(SharePath::root(), 0)]);
     while let Some((path, cursor)) = folders.pop() {
         let body = ask(&library, root, &Operation::List { path: path.clone(), cursor })?;
-        if let Listing::Page { entries, next } =
-            verify_page(root, &Scope::everything(), &path, cursor, body)?
+        if let Listing::Page { entries, next, .. } =
+            verify_page(root, &Scope::everything(), &path, cursor, body)?.listing
         {
             for entry in entries {
                 match entry.kind.file() {

@@ -42,10 +42,26 @@ impl<'a> Reader<'a> {
         self.array().map(u64::from_le_bytes)
     }
 
+    pub fn i64(&mut self) -> Result<i64, Truncated> {
+        self.array().map(i64::from_le_bytes)
+    }
+
+    /// What [`write_text`] appended.
+    pub fn text(&mut self) -> Result<&'a [u8], Truncated> {
+        let length = self.u16()?;
+        self.take(length.into())
+    }
+
     /// A reply must end where its proof ends.
     pub fn finish(self) -> Result<(), BadProof> {
         if self.0.is_empty() { Ok(()) } else { Err(BadProof("it has bytes left over")) }
     }
+}
+
+/// Appends a name or a path, which the kernel keeps to 4 KiB, behind its length.
+pub(crate) fn write_text(text: &[u8], out: &mut Vec<u8>) {
+    out.extend((text.len() as u16).to_le_bytes());
+    out.extend(text);
 }
 
 /// A magic and the one version of a format that this build reads and writes.

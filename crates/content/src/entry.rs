@@ -1,140 +1,193 @@
-//! The entries of a folder, and the hashes that make folders a tree.
-//!
-//! ```text
-//! folder = branch(summary, top of the tree over its entries' leaves)
-//! summary = hash(folder key, number of entries)
-//! leaf = hash(salt, file or folder, its size and hash, name)
-//! salt = hash(folder key, position)
-//! ```
-//!
-//! The three kinds of node are hashed under different keys, so none can pose as another. A folder's
-//! key is shown only to a holder who may see the whole folder.
+//! What a name in a share stands for: a file, a folder or a symbolic link.
 
-use countdown_model::limits::OPERATION_BYTES;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use countdown_model::limits::{OPERATION_BYTES, PATH_BYTES};
 use countdown_model::{Hash, SharePath};
-use serde::{Deserialize, Serialize};
 
-use crate::BadProof;
-use crate::codec::Reader;
-use crate::shape::Value;
-
-/// A file's size and its plain BLAKE3 hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FileEntry {
-    pub size: u64,
-    pub hash: Hash,
+/// One row of a listing. Escape its names before showing them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// One canonical part of a path.
+    pub name: String,
+    /// The name at its owner's, if that is in another Unicode form.
+    pub spelling: Option<Box<str>>,
+    pub kind: Kind,
 }
 
 /// What a name stands for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
     File(FileEntry),
-    Folder,
+    Folder(Option<Modified>),
+    Link(Link),
 }
 
-/// One row of a listing. The name is one canonical part of a path; escape it before showing it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    pub name: String,
-    pub kind: Kind,
+/// A file's size, its plain BLAKE3 hash, and what else tools depend on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FileEntry {
+    pub size: u64,
+    pub hash: Hash,
+    pub attributes: Attributes,
+}
+
+/// What a version keeps of a file besides its bytes. Those from before release 0.3 keep nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Attributes {
+    pub modified: Option<Modified>,
+    pub executable: bool,
+    /// Whether it has several names. Equal entries that say so are one file.
+    pub hard_linked: bool,
+    /// How many of its bytes take no disk at its owner's.
+    pub holes: u64,
+}
+
+/// A modification time, in nanoseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Modified(pub i64);
+
+/// A symbolic link that cannot lead out of its share.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    target: Arc<str>,
+    pub modified: Modified,
+}
+
+impl Entry {
+    /// The name as its owner spells it.
+    pub fn spelled(&self) -> &str {
+        self.spelling.as_deref().unwrap_or(&self.name)
+    }
+}
+
+impl Kind {
+    /// The entry, if this is a file.
+    pub fn file(&self) -> Option<FileEntry> {
+        match self {
+            Self::File(entry) => Some(*entry),
+            _ => None,
+        }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        matches!(self, Self::Folder(_))
+    }
+
+    /// When it was last changed, if its version says.
+    pub fn modified(&self) -> Option<Modified> {
+        match self {
+            Self::File(entry) => entry.attributes.modified,
+            Self::Folder(modified) => *modified,
+            Self::Link(link) => Some(link.modified),
+        }
+    }
 }
 
 impl FileEntry {
     /// The largest size that a file can have.
     pub(crate) const MAX_SIZE: u64 = i64::MAX as u64;
 
+    /// An entry without attributes.
+    pub fn new(size: u64, hash: Hash) -> Self {
+        Self { size, hash, attributes: Attributes::default() }
+    }
+
     /// The entry of a file with these bytes.
     pub fn of(bytes: &[u8]) -> Self {
-        Self { size: bytes.len() as u64, hash: Hash(blake3::hash(bytes).into()) }
+        Self::new(bytes.len() as u64, Hash(blake3::hash(bytes).into()))
+    }
+
+    /// What files with the same bytes have in common.
+    pub fn content(&self) -> (u64, Hash) {
+        (self.size, self.hash)
     }
 
     /// The units that reading the whole file costs. Reading an empty file costs one.
     pub fn reads(&self) -> u64 {
         self.size.div_ceil(OPERATION_BYTES.into()).max(1)
     }
+}
 
-    pub(crate) fn write(&self, out: &mut Vec<u8>) {
-        out.extend(self.size.to_le_bytes());
-        out.extend(self.hash.0);
+impl Modified {
+    const SECOND: i64 = 1_000_000_000;
+
+    /// A time before 1678 or after 2262 becomes the nearest that fits.
+    pub fn new(seconds: i64, nanoseconds: u32) -> Self {
+        let exact = i128::from(seconds) * i128::from(Self::SECOND) + i128::from(nanoseconds);
+        Self(exact.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
     }
 
-    pub(crate) fn read(reader: &mut Reader) -> Result<Self, BadProof> {
-        let entry = Self { size: reader.u64()?, hash: Hash(reader.array()?) };
-        if entry.size > Self::MAX_SIZE { Err(BadProof("no file is that large")) } else { Ok(entry) }
+    /// The inverse of [`Self::new`].
+    pub fn parts(self) -> (i64, u32) {
+        (self.0.div_euclid(Self::SECOND), self.0.rem_euclid(Self::SECOND) as u32)
     }
 }
 
-impl Kind {
-    /// The entry, if this is a file.
-    pub fn file(self) -> Option<FileEntry> {
-        match self {
-            Self::File(entry) => Some(entry),
-            Self::Folder => None,
+impl From<Modified> for SystemTime {
+    fn from(Modified(nanoseconds): Modified) -> Self {
+        let distance = Duration::from_nanos(nanoseconds.unsigned_abs());
+        if nanoseconds < 0 { Self::UNIX_EPOCH - distance } else { Self::UNIX_EPOCH + distance }
+    }
+}
+
+impl Link {
+    /// The link at `path` that holds `target`, or what keeps it out of a share.
+    ///
+    /// A target may climb only at its start, through the real folders that hold the link. After
+    /// a name, which may be a link itself, `..` could lead anywhere. So no chain of links leads out.
+    pub fn new(path: &SharePath, target: &str, modified: Modified) -> Result<Self, &'static str> {
+        if target.is_empty() || target.len() >= PATH_BYTES || target.contains('\0') {
+            return Err("a link that names no path");
+        }
+        if target.starts_with('/') {
+            return Err("a link to an absolute path");
+        }
+        let climbs = steps(target).take_while(|step| *step == "..").count();
+        if climbs >= path.parts().count() {
+            return Err("a link that leads out of the share");
+        }
+        if steps(target).skip(climbs).any(|step| step == "..") {
+            return Err("a link with `..` after a name, which could lead out of the share");
+        }
+        Ok(Self { target: target.into(), modified })
+    }
+
+    /// The text of the link, as `readlink` gives it.
+    pub fn target(&self) -> &str {
+        &self.target
+    }
+
+    /// The text of the path that the link at `path` names. It may lead through further links.
+    pub fn resolved(&self, path: &SharePath) -> String {
+        let mut parts: Vec<&str> = path.parts().collect();
+        parts.pop();
+        for step in steps(&self.target) {
+            if step == ".." { _ = parts.pop() } else { parts.push(step) }
+        }
+        parts.join("/")
+    }
+}
+
+fn steps(target: &str) -> impl Iterator<Item = &str> {
+    target.split('/').filter(|step| !matches!(*step, "" | "."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_may_climb_only_through_its_own_folders() {
+        let at: SharePath = "a/b/link".parse().unwrap();
+        let resolved = |target| Link::new(&at, target, Modified(0)).map(|it| it.resolved(&at)).ok();
+        for (target, path) in
+            [("x", "a/b/x"), ("./x//y/", "a/b/x/y"), ("../x", "a/x"), ("../..", "")]
+        {
+            assert_eq!(resolved(target).as_deref(), Some(path));
+        }
+        for target in ["", "/a", "../../..", "../../../a/x", "up/..", "../x/../y", "x\0"] {
+            assert_eq!(resolved(target), None, "{target:?}");
         }
     }
-}
-
-/// Blinds one entry, so that its leaf confirms no guess at its name or content.
-pub(crate) type Salt = [u8; 16];
-
-/// What an entry's leaf commits to besides its name.
-#[derive(Clone, Copy)]
-pub(crate) enum Target {
-    File(FileEntry),
-    Folder(Value),
-}
-
-impl Target {
-    pub fn kind(self) -> Kind {
-        match self {
-            Self::File(entry) => Kind::File(entry),
-            Self::Folder(_) => Kind::Folder,
-        }
-    }
-
-    pub fn leaf(&self, salt: &Salt, name: &[u8]) -> Value {
-        let mut hasher = blake3::Hasher::new_keyed(b"countdown 1 folder tree: leaf   ");
-        hasher.update(salt);
-        match self {
-            Self::File(file) => {
-                hasher.update(b"f").update(&file.size.to_le_bytes()).update(&file.hash.0)
-            }
-            Self::Folder(value) => hasher.update(b"d").update(value),
-        };
-        hasher.update(name).finalize().into()
-    }
-}
-
-/// The secret of one folder in one version.
-#[derive(Clone, Copy)]
-pub(crate) struct FolderKey(pub [u8; 32]);
-
-impl FolderKey {
-    pub fn derive(version_secret: &[u8; 32], folder: u32) -> Self {
-        Self(blake3::keyed_hash(version_secret, &folder.to_le_bytes()).into())
-    }
-
-    pub fn salt(&self, position: u64) -> Salt {
-        let hash = blake3::keyed_hash(&self.0, &position.to_le_bytes());
-        std::array::from_fn(|byte| hash.as_bytes()[byte])
-    }
-
-    pub fn summary(&self, entries: u32) -> Value {
-        let mut hasher = blake3::Hasher::new_keyed(b"countdown 1 folder tree: summary");
-        hasher.update(&self.0).update(&entries.to_le_bytes()).finalize().into()
-    }
-}
-
-/// Stands for the top of the tree over no entries.
-pub(crate) const NO_ENTRIES: Value = [0; 32];
-
-pub(crate) fn branch(left: &Value, right: &Value) -> Value {
-    blake3::keyed_hash(b"countdown 1 folder tree: branch ", [*left, *right].as_flattened()).into()
-}
-
-/// The path of the entry `name` in `folder`, if that is a single canonical name. A share's owner
-/// puts whatever it likes into a root, so names are checked even when they are proven.
-pub(crate) fn child_path(folder: &SharePath, name: &[u8]) -> Option<SharePath> {
-    let name = str::from_utf8(name).ok().filter(|name| !name.is_empty() && !name.contains('/'))?;
-    folder.join(name).ok()
 }

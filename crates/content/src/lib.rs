@@ -26,30 +26,35 @@ mod block_mac;
 mod codec;
 mod entry;
 mod file_tree;
-mod index;
+mod folder;
 mod library;
 mod listing;
 mod manifest;
+mod manifest_copy;
 #[cfg(feature = "test-doubles")]
 mod memory;
+mod old_page;
 mod path_proof;
 mod range;
+mod row;
 mod shape;
 mod source;
 mod survey;
+mod tree;
 mod verified_tree;
 mod verify;
 
-pub use entry::{Entry, FileEntry, Kind};
+pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use library::{
-    Adopted, Catalog, LeftOut, Library, LibraryError, Loss, Pass, Problem, Progress, Shared,
+    Adopted, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem, Progress,
+    ShareOptions, Shared, Unshareable,
 };
 pub use manifest::Manifest;
+pub use manifest_copy::ManifestCopy;
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
+pub use old_page::upgrade_page;
 pub use range::BLOCK_BYTES;
 pub use source::{Partial, Source, Unserved, Wait};
 pub use survey::Measure;
-pub use verify::{
-    BadProof, Listing, ManifestPiece, Verified, manifest_piece, verify_page, verify_read,
-};
+pub use verify::{BadProof, Listing, Proven, Verified, verify_page, verify_read};

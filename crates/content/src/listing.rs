@@ -9,59 +9,55 @@ use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use crate::codec::Reader;
-use crate::entry::{FolderKey, NO_ENTRIES, Target, branch, child_path};
-use crate::index::{Body, Folder, Found, Image, Index};
+use crate::folder::{Folder, FolderKey, FolderRef, NO_ROWS, Salt, branch, read_time, write_time};
+use crate::row::{FOLDER, Row, Target};
 use crate::shape::{Span, Value};
 use crate::source::Fault;
-use crate::{BadProof, Entry, FileEntry, Kind, Listing, path_proof};
+use crate::tree::{At, Found, Node};
+use crate::{BadProof, Entry, Listing, Modified, Proven, path_proof};
 
-// Tags of the nodes in a page. A reply also starts with `FILE` or `FOLDER`.
-const HIDDEN: u8 = 0;
-const BRANCH: u8 = 1;
-const FILE: u8 = 2;
-const FOLDER: u8 = 3;
+// Tags of the nodes in a page.
+pub(crate) const HIDDEN: u8 = 0;
+pub(crate) const BRANCH: u8 = 1;
+pub(crate) const ROW: u8 = 2;
 
 /// What a hidden subtree adds to a page, with the branch above it.
 const HIDDEN_BYTES: usize = 2 + 32;
-/// Most that an entry adds besides its name and salt, with the branch above it.
-const ENTRY_BYTES: usize = 2 + 2 + 8 + 32;
 /// No folder's tree is deeper.
 const DEPTH: usize = 32;
 /// Room for a page's head, and for the hidden subtrees after its last entry.
 const FRAME_BYTES: usize = 64 + DEPTH * HIDDEN_BYTES;
 
-/// Whether a holder of `scope` may learn of the file or folder at `path`.
+/// Whether a holder of `scope` may learn of what is at `path`.
 pub(crate) fn shows(scope: &Scope, path: &SharePath, is_folder: bool) -> bool {
     if is_folder { scope.reveals(path) } else { scope.covers(path) }
 }
 
 /// Appends the reply to a `List` of `found`, and returns the cursor of the next page.
-pub(crate) fn write(
-    index: &Index<impl Image>,
+pub(crate) fn write<'a, N: Node<'a>>(
     scope: &Scope,
     path: &SharePath,
-    found: &Found,
+    found: &Found<'a, N>,
     cursor: u64,
     out: &mut Vec<u8>,
 ) -> Result<Option<u32>, Fault> {
     let mut way = Vec::new();
-    path_proof::write(index, found, &mut way)?;
-    let next = match found.node.body {
-        Body::File(entry) => {
-            out.push(FILE);
-            entry.write(out);
+    path_proof::write(&found.trail, &mut way)?;
+    let next = match found.at {
+        At::Leaf(target) => {
+            target.write(out);
             None
         }
-        Body::Folder(folder) => {
-            let page = Page { index, folder, key: index.key(folder), whole: scope.covers(path) };
+        At::Folder(node) => {
+            let page = Page { folder: node.hashed()?, whole: scope.covers(path) };
             let room = (OPERATION_BYTES as usize).saturating_sub(FRAME_BYTES + way.len());
-            let (shown, next) = page.select(scope, path, cursor, room)?;
+            let (shown, next) = page.select(scope, path, cursor, room);
             if shown.is_empty() && cursor > 0 {
                 let fault =
                     format!("the listing of `{path}` has no page at {cursor}; start from 0");
                 return Err(Refusal::BadInput(fault).into());
             }
-            page.write(&shown, next, out)?;
+            page.write(&shown, next, out);
             next
         }
     };
@@ -70,15 +66,15 @@ pub(crate) fn write(
 }
 
 /// The units that listing `path` to its end costs.
-pub(crate) fn count_pages(
-    index: &Index<impl Image>,
+pub(crate) fn count_pages<'a>(
+    top: impl Node<'a>,
     scope: &Scope,
     path: &SharePath,
 ) -> Result<u64, Fault> {
-    let found = index.find(path)?.ok_or_else(|| Refusal::NoSuchPath(path.clone()))?;
+    let found = top.get(path)?.ok_or_else(|| Refusal::NoSuchPath(path.clone()))?;
     let (mut pages, mut next) = (0, Some(0));
     while let Some(cursor) = next {
-        next = write(index, scope, path, &found, cursor.into(), &mut Vec::new())?;
+        next = write(scope, path, &found, cursor.into(), &mut Vec::new())?;
         pages += 1;
     }
     Ok(pages)
@@ -91,30 +87,40 @@ pub(crate) fn check(
     path: &SharePath,
     cursor: u64,
     mut body: Reader,
-) -> Result<Listing, BadProof> {
-    let (target, listing) = match body.u8()? {
-        FILE => FileEntry::read(&mut body).map(|file| (Target::File(file), Listing::File(file)))?,
-        FOLDER => {
-            let entries = Vec::new();
-            let page =
-                Checker { body: &mut body, scope, path, key: None, position: cursor, entries };
-            if scope.covers(path) { page.whole()? } else { page.filtered()? }
+) -> Result<Proven, BadProof> {
+    let (target, listing) = if let Some(page) = body.0.strip_prefix(&[FOLDER]) {
+        body.0 = page;
+        let (modified, entries) = (read_time(&mut body)?, Vec::new());
+        let page = Checker {
+            body: &mut body,
+            scope,
+            path,
+            modified,
+            key: None,
+            position: cursor,
+            entries,
+        };
+        if scope.covers(path) { page.whole()? } else { page.filtered()? }
+    } else {
+        match Target::read(path, &mut body)? {
+            Target::File(file) => (Target::File(file), Listing::File(file)),
+            Target::Link(link) => (Target::Link(link.clone()), Listing::Link(link)),
+            Target::Folder(_) => unreachable!("a folder starts with its tag"),
         }
-        _ => return Err(BadProof("it lists neither a file nor a folder")),
     };
-    path_proof::check(root, path, target, &mut body)?;
+    let mut spelled = Vec::new();
+    path_proof::check(root, path, &target, &mut body, |name| spelled.push(name.into()))?;
     body.finish()?;
-    Ok(listing)
+    spelled.reverse();
+    Ok(Proven { listing, spelled })
 }
 
-struct Page<'a, I> {
-    index: &'a Index<'a, I>,
-    folder: Folder,
-    key: FolderKey,
+struct Page<'a> {
+    folder: &'a Folder,
     whole: bool,
 }
 
-impl<I: Image> Page<'_, I> {
+impl Page<'_> {
     /// The positions from `cursor` on that fit in `room`, and the first that does not.
     fn select(
         &self,
@@ -122,76 +128,65 @@ impl<I: Image> Page<'_, I> {
         path: &SharePath,
         cursor: u64,
         room: usize,
-    ) -> Result<(Vec<u32>, Option<u32>), Fault> {
-        let (mut shown, mut used) = (Vec::new(), 0);
-        for position in cursor.min(self.folder.entries.into()) as u32..self.folder.entries {
-            let node = self.index.node(self.folder.first + position)?;
+    ) -> (Vec<u32>, Option<u32>) {
+        let (mut shown, mut used, mut encoded) = (Vec::new(), 0, Vec::new());
+        let rows = self.folder.rows.len() as u32;
+        for position in cursor.min(rows.into()) as u32..rows {
+            let row = &self.folder.rows[position as usize];
             if !self.whole {
-                let child = child_path(path, &self.index.name(&node)?);
-                let is_folder = matches!(node.body, Body::Folder(_));
-                if !child.is_some_and(|child| shows(scope, &child, is_folder)) {
+                if !path.join(&row.name).is_ok_and(|it| shows(scope, &it, row.target.is_folder())) {
                     continue;
                 }
-                used += size_of::<crate::entry::Salt>();
+                used += size_of::<Salt>();
             }
             // A gap is made of at most two hidden subtrees of each size that fits in it.
             let gap = position - shown.last().map_or(0, |last| last + 1);
             let hidden = gap.min(2 * (u32::BITS - gap.leading_zeros())) as usize;
-            used += hidden * HIDDEN_BYTES + ENTRY_BYTES + usize::from(node.name_bytes);
+            encoded.clear();
+            encoded.extend([BRANCH, ROW]);
+            row.write(&mut encoded);
+            used += hidden * HIDDEN_BYTES + encoded.len();
             if used > room && !shown.is_empty() {
-                return Ok((shown, Some(position)));
+                return (shown, Some(position));
             }
             shown.push(position);
         }
-        Ok((shown, None))
+        (shown, None)
     }
 
-    fn write(&self, shown: &[u32], next: Option<u32>, out: &mut Vec<u8>) -> Result<(), Fault> {
+    fn write(&self, shown: &[u32], next: Option<u32>, out: &mut Vec<u8>) {
         out.push(FOLDER);
+        write_time(self.folder.modified, out);
         if self.whole {
-            out.extend(self.key.0);
-            out.extend(self.folder.entries.to_le_bytes());
+            out.extend(self.folder.key.0);
+            out.extend((self.folder.rows.len() as u32).to_le_bytes());
         } else {
-            out.extend(self.key.summary(self.folder.entries));
+            out.extend(self.folder.summary());
             out.extend(next.unwrap_or(0).to_le_bytes());
         }
         let Some(top) = self.folder.top() else {
             out.push(HIDDEN);
-            out.extend(NO_ENTRIES);
-            return Ok(());
+            return out.extend(NO_ROWS);
         };
         self.write_subtree(top, shown, out)
     }
 
-    fn write_subtree(&self, span: Span, shown: &[u32], out: &mut Vec<u8>) -> Result<(), Fault> {
+    fn write_subtree(&self, span: Span, shown: &[u32], out: &mut Vec<u8>) {
         if shown.is_empty() {
             out.push(HIDDEN);
-            out.extend(self.index.value(self.folder, span)?);
-            return Ok(());
+            return out.extend(self.folder.value(span));
         }
         if let Some((left, right)) = span.children() {
             let split = shown.partition_point(|position| u64::from(*position) < left.end);
             out.push(BRANCH);
-            self.write_subtree(left, &shown[..split], out)?;
+            self.write_subtree(left, &shown[..split], out);
             return self.write_subtree(right, &shown[split..], out);
         }
-        let node = self.index.node(self.folder.first + shown[0])?;
-        match self.index.target(&node)? {
-            Target::File(entry) => {
-                out.push(FILE);
-                entry.write(out);
-            }
-            Target::Folder(value) => {
-                out.push(FOLDER);
-                out.extend(value);
-            }
-        }
-        out.extend(node.name_bytes.to_le_bytes());
-        out.extend_from_slice(&self.index.name(&node)?);
+        out.push(ROW);
+        self.folder.rows[span.start as usize].write(out);
         if !self.whole {
-            out.extend(self.key.salt(span.start));
+            out.extend(self.folder.key.salt(span.start));
         }
-        Ok(())
     }
 }
 
@@ -199,6 +194,7 @@ struct Checker<'a, 'b> {
     body: &'a mut Reader<'b>,
     scope: &'a Scope,
     path: &'a SharePath,
+    modified: Option<Modified>,
     /// Known only for a folder that is wholly in scope.
     key: Option<FolderKey>,
     /// The cursor, and then in a whole folder the position that the next entry must have.
@@ -215,7 +211,7 @@ impl Checker<'_, '_> {
             return Err(BadProof("it leaves entries out"));
         }
         let next = (self.position < count.into()).then_some(self.position);
-        Ok(self.finish(&key.summary(count), &top, next))
+        Ok(self.finish(key.summary(count), top, next))
     }
 
     fn filtered(mut self) -> Result<(Target, Listing), BadProof> {
@@ -224,11 +220,15 @@ impl Checker<'_, '_> {
         if next != 0 && (next <= self.position || self.entries.is_empty()) {
             return Err(BadProof("its pages do not advance"));
         }
-        Ok(self.finish(&summary, &top, (next != 0).then_some(next)))
+        Ok(self.finish(summary, top, (next != 0).then_some(next)))
     }
 
-    fn finish(self, summary: &Value, top: &Value, next: Option<u64>) -> (Target, Listing) {
-        (Target::Folder(branch(summary, top)), Listing::Page { entries: self.entries, next })
+    fn finish(self, summary: Value, top: Value, next: Option<u64>) -> (Target, Listing) {
+        let Self { modified, entries, .. } = self;
+        (
+            Target::Folder(FolderRef::new(summary, top, modified)),
+            Listing::Page { entries, next, modified },
+        )
     }
 
     /// Reads one subtree. `span` says which it must be, where the number of entries is known.
@@ -239,23 +239,14 @@ impl Checker<'_, '_> {
                 let (left, right) = span.and_then(Span::children).unzip();
                 Ok(branch(&self.subtree(left, depth + 1)?, &self.subtree(right, depth + 1)?))
             }
-            FILE => {
-                let target = Target::File(FileEntry::read(self.body)?);
-                self.entry(target, span)
-            }
-            FOLDER => {
-                let target = Target::Folder(self.body.array()?);
-                self.entry(target, span)
-            }
+            ROW => self.row(span),
             _ => Err(BadProof("its tree is malformed")),
         }
     }
 
-    fn entry(&mut self, target: Target, span: Option<Span>) -> Result<Value, BadProof> {
-        let length = self.body.u16()?;
-        let name = self.body.take(length.into())?;
-        let path = child_path(self.path, name).ok_or(BadProof("it lists an unsafe name"))?;
-        if self.entries.last().is_some_and(|last| last.name.as_bytes() >= name) {
+    fn row(&mut self, span: Option<Span>) -> Result<Value, BadProof> {
+        let (row, path) = Row::read(self.path, self.body)?;
+        if self.entries.last().is_some_and(|last| *last.name >= *row.name) {
             return Err(BadProof("its names are out of order"));
         }
         let salt = match (self.key, span) {
@@ -264,12 +255,10 @@ impl Checker<'_, '_> {
                 key.salt(span.start)
             }
             (Some(_), _) => return Err(BadProof("it leaves entries out")),
-            (None, _) if shows(self.scope, &path, target.kind() == Kind::Folder) => {
-                self.body.array()?
-            }
+            (None, _) if shows(self.scope, &path, row.target.is_folder()) => self.body.array()?,
             (None, _) => return Err(BadProof("it lists a name outside the scope")),
         };
-        self.entries.push(Entry { name: path.name().into(), kind: target.kind() });
-        Ok(target.leaf(&salt, name))
+        self.entries.push(row.entry());
+        Ok(row.leaf(&salt))
     }
 }

@@ -9,8 +9,8 @@ use countdown_model::refill::Terms;
 use countdown_model::{Hash, Refusal, ShareId, SharePath};
 use parking_lot::RwLock;
 
+use crate::codec::{Reader, Truncated};
 use crate::file_tree::FileTree;
-use crate::index::Image;
 use crate::source::{self, Admitted};
 use crate::verified_tree::{ReadAt, VerifiedTree};
 use crate::{FileEntry, Manifest, Source, Unserved, Wait};
@@ -72,7 +72,7 @@ impl Source for MemorySource {
         let admitted = Admitted::new(terms, operation)?;
         let versions = self.versions.read();
         let stored = versions.get(&(terms.share, terms.root)).ok_or(Refusal::NotHere)?;
-        let answered = source::answer(&stored.manifest.index(), &admitted, out, |wanted, out| {
+        let answered = source::answer(&*stored.manifest.top, &admitted, out, |wanted, out| {
             let file = &stored.files[wanted.path];
             wanted.blocks.write(&file.checked, copy_from(&file.bytes), copy_from(&file.tree), out)
         });
@@ -85,10 +85,14 @@ impl File {
         let (size, mut tree) = (bytes.len() as u64, Vec::new());
         let leaves: Vec<_> = FileTree::of(size).hash_leaves(0, &bytes).collect();
         let hash = FileTree::finish(FileTree::of(size).write_groups(&leaves, &mut tree), &mut tree);
-        Self { checked: VerifiedTree::new(FileEntry { size, hash }), bytes, tree }
+        Self { checked: VerifiedTree::new(FileEntry::new(size, hash)), bytes, tree }
     }
 }
 
 fn copy_from(bytes: &[u8]) -> impl ReadAt {
-    move |offset, buffer| bytes.at(offset, buffer.len()).map(|part| buffer.copy_from_slice(&part))
+    move |offset, buffer| {
+        let rest = bytes.get(offset as usize..).ok_or(Truncated)?;
+        buffer.copy_from_slice(Reader(rest).take(buffer.len())?);
+        Ok(())
+    }
 }

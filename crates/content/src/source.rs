@@ -9,9 +9,10 @@ use countdown_model::refill::Terms;
 use countdown_model::{Refusal, Scope, SharePath};
 
 use crate::codec::Truncated;
-use crate::index::{Body, Found, Image, Index};
 use crate::range::Blocks;
-use crate::{FileEntry, listing, path_proof};
+use crate::row::Target;
+use crate::tree::{At, Found, Node};
+use crate::{BadProof, FileEntry, listing, manifest_copy, path_proof};
 
 /// Content that can be served.
 pub trait Source: Send + Sync {
@@ -127,6 +128,12 @@ impl From<Truncated> for Fault {
     }
 }
 
+impl From<BadProof> for Fault {
+    fn from(fault: BadProof) -> Self {
+        Self::damaged(fault.0)
+    }
+}
+
 /// The bytes that a read needs, for its source to append with [`Blocks::write`].
 pub(crate) struct Wanted<'a> {
     pub path: &'a SharePath,
@@ -165,28 +172,40 @@ impl<'a> Admitted<'a> {
     }
 
     /// The scope is consulted first, so that not even the time taken depends on what lies outside it.
-    fn find(&self, index: &Index<impl Image>, path: &SharePath) -> Result<Found, Fault> {
+    ///
+    /// A link on the way is named to a holder who may see it. Only the holder follows it, by asking
+    /// for its target, so no link widens a scope.
+    fn find<'t, N: Node<'t>>(&self, top: N, path: &SharePath) -> Result<Found<'t, N>, Fault> {
         let named = self.covered || self.terms.scope.reveals(path);
-        let found = if named { index.find(path)? } else { None };
-        let shown =
-            found.filter(|found| self.covered || matches!(found.node.body, Body::Folder(_)));
-        shown.ok_or_else(|| Refusal::NoSuchPath(path.clone()).into())
+        let found = if named { top.find(path)? } else { None };
+        let absent = || Refusal::NoSuchPath(path.clone());
+        let found = found.filter(|found| self.covered || matches!(found.at, At::Folder(_)));
+        let found = found.ok_or_else(absent)?;
+        if matches!(found.at, At::Leaf(Target::Link(_))) {
+            let link = path.lineage().nth(found.trail.len()).and_then(|link| link.parse().ok());
+            match link.filter(|link| self.terms.scope.covers(link)) {
+                Some(link) if link == *path => {}
+                Some(link) => return Err(Refusal::IsLink(link).into()),
+                None => return Err(absent().into()),
+            }
+        }
+        Ok(found)
     }
 }
 
-/// [`Source::answer`] for the version in `index`, whose files `read` supplies.
-pub(crate) fn answer(
-    index: &Index<impl Image>,
+/// [`Source::answer`] for the version below `top`, whose files `read` supplies.
+pub(crate) fn answer<'a>(
+    top: impl Node<'a>,
     admitted: &Admitted,
     out: &mut Vec<u8>,
     read: impl FnOnce(&Wanted, &mut Vec<u8>) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     let start = out.len();
-    append(index, admitted, out, read).inspect_err(|_| out.truncate(start))
+    append(top, admitted, out, read).inspect_err(|_| out.truncate(start))
 }
 
-fn append(
-    index: &Index<impl Image>,
+fn append<'a>(
+    top: impl Node<'a>,
     admitted: &Admitted,
     out: &mut Vec<u8>,
     read: impl FnOnce(&Wanted, &mut Vec<u8>) -> Result<(), Fault>,
@@ -194,11 +213,14 @@ fn append(
     let terms = admitted.terms;
     match *admitted.operation {
         Operation::Read { ref path, offset, length, known_entry } => {
-            let found = admitted.find(index, path)?;
-            let Body::File(file) = found.node.body else {
-                return Err(
-                    Refusal::BadInput(format!("`{path}` is a folder; list it instead")).into()
-                );
+            let found = admitted.find(top, path)?;
+            let file = match found.at {
+                At::Leaf(Target::File(file)) => *file,
+                At::Leaf(_) => return Err(Refusal::IsLink(path.clone()).into()),
+                At::Folder(node) => {
+                    let modified = node.folder().modified.map(|time| time.0);
+                    return Err(Refusal::IsFolder(path.clone(), modified).into());
+                }
             };
             if offset > file.size {
                 let fault =
@@ -207,29 +229,26 @@ fn append(
             }
             if !known_entry {
                 file.write(out);
-                path_proof::write(index, &found, out)?;
+                path_proof::write(&found.trail, out)?;
             }
             let Some(blocks) = Blocks::touched_by(file, offset, length) else { return Ok(()) };
             read(&Wanted { path, file, blocks }, out)
         }
         Operation::List { ref path, cursor } => {
-            let found = admitted.find(index, path)?;
-            listing::write(index, &terms.scope, path, &found, cursor, out).map(drop)
+            let found = admitted.find(top, path)?;
+            listing::write(&terms.scope, path, &found, cursor, out).map(drop)
         }
         Operation::Manifest { .. } if !terms.for_mirror => {
             Err(Refusal::Denied("only an appointed mirror may copy a share's manifest".into())
                 .into())
         }
         Operation::Manifest { offset } => {
-            let total = index.header.encoded_bytes();
-            if offset >= total {
-                let fault =
-                    format!("offset {offset} is past the end of the manifest ({total} bytes)");
+            let start = out.len();
+            manifest_copy::write(top, offset, OPERATION_BYTES as usize, out)?;
+            if out.len() == start {
+                let fault = format!("offset {offset} is past the end of the manifest");
                 return Err(Refusal::BadInput(fault).into());
             }
-            out.extend(total.to_le_bytes());
-            let length = (total - offset).min(OPERATION_BYTES.into());
-            out.extend_from_slice(&index.image.at(offset, length as usize)?);
             Ok(())
         }
     }

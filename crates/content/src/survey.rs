@@ -1,13 +1,11 @@
 //! What a scope covers. Only the folders that it shows are read.
 
-use std::collections::VecDeque;
+use countdown_model::{Frames, Scope};
 
-use countdown_model::{Frames, Scope, SharePath};
-
-use crate::entry::child_path;
-use crate::index::{Body, Image, Index, Node};
 use crate::listing;
+use crate::row::Target;
 use crate::source::Fault;
+use crate::tree::Node;
 
 /// The size of a scope.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,78 +20,43 @@ pub struct Measure {
     pub reads: u64,
 }
 
-impl<I: Image + Copy> Index<'_, I> {
-    /// The first item of `scope` that matches nothing, as a person would type it.
-    pub fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, Fault> {
-        for path in scope.paths() {
-            if self.find(path)?.is_none() {
-                return Ok(Some(path.to_string()));
-            }
+/// The first item of `scope` that matches nothing, as a person would type it.
+pub(crate) fn first_unmatched<'a>(
+    top: impl Node<'a>,
+    scope: &Scope,
+) -> Result<Option<String>, Fault> {
+    for path in scope.paths() {
+        if top.get(path)?.is_none() {
+            return Ok(Some(path.to_string()));
         }
-        for range in scope.frames() {
-            if !self.has_any(range)? {
-                return Ok(Some(range.to_string()));
-            }
-        }
-        Ok(None)
     }
+    for range in scope.frames() {
+        if !has_any(top, range)? {
+            return Ok(Some(range.to_string()));
+        }
+    }
+    Ok(None)
+}
 
-    pub fn measure(&self, scope: &Scope) -> Result<Measure, Fault> {
-        let mut measure = Measure::default();
-        for shown in (Index { header: self.header, image: self.image }).nodes(scope) {
-            let (path, node) = shown?;
-            if let Body::File(entry) = node.body {
+pub(crate) fn measure<'a>(top: impl Node<'a>, scope: &Scope) -> Result<Measure, Fault> {
+    let mut measure = Measure::default();
+    for visit in top.walk(scope) {
+        let visit = visit?;
+        measure.folders += 1;
+        measure.reads += listing::count_pages(top, scope, &visit.path)?;
+        for (_, row) in visit.shown {
+            if let Target::File(entry) = row.target {
                 measure.files += 1;
                 measure.bytes += entry.size;
                 measure.blocks += entry.reads();
                 measure.reads += entry.reads();
-            } else {
-                measure.folders += 1;
-                measure.reads += listing::count_pages(self, scope, &path)?;
             }
         }
-        Ok(measure)
     }
+    Ok(measure)
+}
 
-    /// The nodes that `scope` shows, in the order of their numbers.
-    pub fn nodes(self, scope: &Scope) -> impl Iterator<Item = Result<(SharePath, Node), Fault>> {
-        let mut queue = VecDeque::from([(SharePath::root(), 0)]);
-        std::iter::from_fn(move || {
-            let (path, number) = queue.pop_front()?;
-            Some(self.visit(scope, &path, number, &mut queue).map(|node| (path, node)))
-        })
-    }
-
-    /// Reads a node, and queues those of its entries that `scope` shows.
-    fn visit(
-        &self,
-        scope: &Scope,
-        path: &SharePath,
-        number: u32,
-        queue: &mut VecDeque<(SharePath, u32)>,
-    ) -> Result<Node, Fault> {
-        let node = self.node(number)?;
-        let Body::Folder(folder) = node.body else { return Ok(node) };
-        for number in folder.first..folder.first + folder.entries {
-            let child = self.node(number)?;
-            let path = child_path(path, &self.name(&child)?);
-            let path = path.ok_or_else(|| Fault::damaged("an entry has no valid name"))?;
-            if listing::shows(scope, &path, matches!(child.body, Body::Folder(_))) {
-                queue.push_back((path, number));
-            }
-        }
-        Ok(node)
-    }
-
-    fn has_any(&self, range: &Frames) -> Result<bool, Fault> {
-        let found = self.find(&range.folder)?.map(|found| found.node.body);
-        let Some(Body::Folder(folder)) = found else { return Ok(false) };
-        for number in folder.first..folder.first + folder.entries {
-            let name = self.name(&self.node(number)?)?;
-            if str::from_utf8(&name).is_ok_and(|name| range.number_of(name).is_some()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
+pub(crate) fn has_any<'a>(top: impl Node<'a>, range: &Frames) -> Result<bool, Fault> {
+    let rows = top.folder_at(&range.folder)?.map_or(&[][..], |node| &node.folder().rows);
+    Ok(rows.iter().any(|row| range.number_of(&row.name).is_some()))
 }

@@ -1,13 +1,12 @@
 //! The holder's side: nothing in a reply is used until one of these has accepted it.
 
 use bytes::Bytes;
-use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::{Hash, Scope, SharePath};
 
 use crate::codec::Reader;
-use crate::entry::Target;
 use crate::range::Blocks;
-use crate::{Entry, FileEntry, listing, path_proof};
+use crate::row::Target;
+use crate::{Entry, FileEntry, Link, Modified, listing, path_proof};
 
 /// A reply that proves nothing. The peer that sent it is faulty or lying; ask another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,20 +23,22 @@ pub struct Verified {
 
 /// A proven reply to a `List`.
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven {
+    pub listing: Listing,
+    /// Each name of the path that was listed, as its owner spells it.
+    pub spelled: Vec<Box<str>>,
+}
+
+/// What a path holds, or one page of that.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listing {
     /// The path is a file.
     File(FileEntry),
-    /// Entries of a folder, sorted by the bytes of their names, and the cursor of the next page.
-    Page { entries: Vec<Entry>, next: Option<u64> },
-}
-
-/// One piece of an encoded manifest. Unproven until all of it goes through
-/// [`crate::Manifest::decode`], and so is `total`: do not allocate by it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ManifestPiece {
-    /// The length of the whole encoded manifest.
-    pub total: u64,
-    pub bytes: Bytes,
+    /// The path is a symbolic link.
+    Link(Link),
+    /// Entries of a folder, sorted by the bytes of their names, the cursor of the next page, and
+    /// the folder's own time.
+    Page { entries: Vec<Entry>, next: Option<u64>, modified: Option<Modified> },
 }
 
 /// Checks the reply to a `Read`, and copies nothing.
@@ -57,7 +58,7 @@ pub fn verify_read(
         Some(entry) => *entry,
         None => {
             let entry = FileEntry::read(&mut reader)?;
-            path_proof::check(root, path, Target::File(entry), &mut reader)?;
+            path_proof::check(root, path, &Target::File(entry), &mut reader, |_| {})?;
             entry
         }
     };
@@ -84,16 +85,6 @@ pub fn verify_page(
     path: &SharePath,
     cursor: u64,
     body: impl AsRef<[u8]>,
-) -> Result<Listing, BadProof> {
+) -> Result<Proven, BadProof> {
     listing::check(root, scope, path, cursor, Reader(body.as_ref()))
-}
-
-/// Splits the reply to a `Manifest`. The next piece starts where this one, never empty, ends.
-pub fn manifest_piece(body: Bytes) -> Result<ManifestPiece, BadProof> {
-    let total = Reader(&body).u64()?;
-    let bytes = body.slice(size_of_val(&total)..);
-    if bytes.is_empty() || bytes.len() as u64 > total.min(OPERATION_BYTES.into()) {
-        return Err(BadProof("its piece of the manifest has an impossible length"));
-    }
-    Ok(ManifestPiece { total, bytes })
 }

@@ -1,13 +1,14 @@
 //! GET and HEAD of a path, with ranges and preconditions.
 
 use std::ops::Range;
+use std::time::SystemTime;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use countdown_client::{BlockReader, FileEntry, Kind};
 use countdown_model::{Refusal, SharePath};
-use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
+use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange, LastModified};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{Piece, Pieces};
@@ -17,7 +18,7 @@ use crate::{Shared, body, frames, listing, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
-/// Sends the file or folder at `path`.
+/// Sends the file or folder that `path` leads to.
 pub async fn reply(
     Shared { blocks, probes, .. }: &Shared,
     path: SharePath,
@@ -28,15 +29,23 @@ pub async fn reply(
     let range = headers.get(header::RANGE).filter(|_| request.method == Method::GET);
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
     let frame = Frame::asked_for(&path, headers);
-    let kind = match frame {
-        Some(_) => match probes.look_up(blocks, &path).await {
-            Err(refusal) if frames::may_pass(&refusal) => {
-                return Ok(body::broken(path, refusal).into_response());
-            }
-            kind => kind?,
-        },
-        None => look_up(blocks, &path, first_byte(request, wanted.as_ref())).await?,
+    let (is_frame, first_byte) = (frame.is_some(), first_byte(request, wanted.as_ref()));
+    let find = |path: SharePath| async move {
+        let kind = if is_frame {
+            probes.look_up(blocks, &path).await?
+        } else {
+            look_up(blocks, &path, first_byte).await?
+        };
+        if let Kind::Link(_) = kind { Err(Refusal::IsLink(path)) } else { Ok((path, kind)) }
     };
+    let asked_for = path;
+    let (path, kind) = match blocks.capability().following(&asked_for, find).await {
+        Err(refusal) if is_frame && frames::may_pass(&refusal) => {
+            return Ok(body::broken(asked_for, refusal).into_response());
+        }
+        found => found?,
+    };
+    let frame = frame.map(|_| Frame { previous: path.frame_after(-1) });
     let Kind::File(entry) = kind else { return listing::folder(blocks, &path, request).await };
 
     let tag = format!("\"{}\"", entry.hash);
@@ -48,7 +57,7 @@ pub async fn reply(
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
     let wanted = wanted.filter(|_| entry.size > 0 && range_applies(headers, &etag));
     let ranges = wanted.map(|wanted| wanted.within(entry.size));
-    let Some((fields, pieces)) = lay_out(&path, entry, ranges.as_deref()) else {
+    let Some((fields, pieces)) = lay_out(&asked_for, entry, ranges.as_deref()) else {
         return Ok((common, unsatisfiable(entry)).into_response());
     };
 
@@ -63,7 +72,13 @@ pub async fn reply(
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let length = [(header::CONTENT_LENGTH, pieces.length())];
     // The server sends no body after HEAD, and so never fetches it.
-    Ok((status, common, AppendHeaders(fields), length, pieces.into_body()).into_response())
+    let mut response =
+        (status, common, AppendHeaders(fields), length, pieces.into_body()).into_response();
+    // An HTTP date starts in 1970.
+    if let Some(modified) = entry.attributes.modified.filter(|modified| modified.0 >= 0) {
+        response.headers_mut().typed_insert(LastModified::from(SystemTime::from(modified)));
+    }
+    Ok(response)
 }
 
 /// Where the body will start, if there is sure to be one and its place is known.
@@ -84,7 +99,7 @@ async fn look_up(
     if let Some(offset) = first_byte {
         match blocks.open_at(path, offset).await {
             // A folder, or a range past the end.
-            Err(Refusal::BadInput(_)) => {}
+            Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => {}
             opened => return Ok(Kind::File(opened?.entry())),
         }
     }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
-use countdown_client::{BlockReader, Kind};
+use countdown_client::{BlockReader, Kind, Listed};
 use countdown_model::{Outcome, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -53,6 +53,9 @@ impl Probes {
                 *self.refused.lock() = Some((folder.clone(), Instant::now(), refusal.clone()));
             }
         })?;
+        if let Listed::Link(_) = listed {
+            return Err(Refusal::IsLink(folder));
+        }
         listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
     }
 }

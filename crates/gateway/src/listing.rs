@@ -6,8 +6,8 @@ use axum::Json;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, header};
 use axum::response::{Html, IntoResponse, Redirect, Response};
-use countdown_client::{BlockReader, Entry, Kind, Listed};
-use countdown_model::{Hash, Refusal, SharePath, escape};
+use countdown_client::{BlockReader, Described, Entry, Kind, Listed};
+use countdown_model::{Refusal, SharePath, escape};
 use html_escape::encode_safe;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -16,29 +16,27 @@ const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b
 
 #[derive(Serialize)]
 struct Row<'a> {
-    name: &'a str,
-    r#type: &'static str,
-    size: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    hash: Option<Hash>,
+    #[serde(flatten)]
+    described: Described<'a>,
     #[serde(skip_serializing_if = "Option::is_none")]
     entries: Option<Vec<Row<'a>>>,
 }
 
-/// What is at `path`.
+/// What `path` leads to.
 pub async fn stat(blocks: &BlockReader, path: &SharePath) -> Result<Response, Refusal> {
     blocks.check()?;
-    let kind = blocks.capability().stat(path).await?;
-    Ok(Json(Row::new(path.name(), kind)).into_response())
+    let (_, kind) = blocks.capability().resolve(path).await?;
+    Ok(Json(Row::new(path.name(), &kind)).into_response())
 }
 
-/// What is at `path`, with a folder's entries.
+/// What `path` leads to, with a folder's entries.
 pub async fn list(blocks: &BlockReader, path: &SharePath) -> Result<Response, Refusal> {
     blocks.check()?;
-    let listed = blocks.capability().list(path).await?;
-    let mut row = Row::new(path.name(), listed.kind());
+    let listed = blocks.capability().list_through_links(path).await?;
+    let kind = listed.kind();
+    let mut row = Row::new(path.name(), &kind);
     if let Listed::Folder { entries, .. } = &listed {
-        row.entries = Some(entries.iter().map(|entry| Row::new(&entry.name, entry.kind)).collect());
+        row.entries = Some(entries.iter().map(|it| Row::new(it.spelled(), &it.kind)).collect());
     }
     Ok(Json(row).into_response())
 }
@@ -60,27 +58,27 @@ pub async fn folder(
     }
     match blocks.capability().list(path).await? {
         Listed::Folder { entries, .. } => Ok(Html(page(path, &entries)).into_response()),
-        Listed::File(_) => list(blocks, path).await,
+        Listed::File(_) | Listed::Link(_) => list(blocks, path).await,
     }
 }
 
 impl<'a> Row<'a> {
-    fn new(name: &'a str, kind: Kind) -> Self {
-        let (r#type, size, hash) = match kind {
-            Kind::File(file) => ("file", file.size, Some(file.hash)),
-            Kind::Folder => ("folder", 0, None),
-        };
-        Self { name, r#type, size, hash, entries: None }
+    fn new(name: &'a str, kind: &'a Kind) -> Self {
+        let mut described = Described::new(name, kind);
+        described.size.get_or_insert(0);
+        Self { described, entries: None }
     }
 }
 
 fn page(path: &SharePath, entries: &[Entry]) -> String {
     let title = encode_safe(&path.to_string()).into_owned();
     let mut page = format!("<!doctype html><title>{title}</title><h1>{title}</h1><table>\n");
-    for Entry { name, kind } in entries {
-        let (slash, size) = match kind {
+    for entry in entries {
+        let name = entry.spelled();
+        let (slash, size) = match &entry.kind {
             Kind::File(file) => ("", file.size.to_string()),
-            Kind::Folder => ("/", String::new()),
+            Kind::Folder(_) => ("/", String::new()),
+            Kind::Link(link) => ("", format!("&rarr; {}", encode_safe(&escape(link.target())))),
         };
         let (link, shown) = (utf8_percent_encode(name, RESERVED), escape(name));
         let shown = encode_safe(&shown);
@@ -96,7 +94,10 @@ mod tests {
     #[test]
     fn a_name_cannot_break_out_of_the_page() {
         let name = "x:\"><b>\x1b\n";
-        let page = page(&name.parse().unwrap(), &[Entry { name: name.into(), kind: Kind::Folder }]);
+        let page = page(
+            &name.parse().unwrap(),
+            &[Entry { name: name.into(), spelling: None, kind: Kind::Folder(None) }],
+        );
         assert!(page.contains(r#""x%3A%22%3E%3Cb%3E%1B%0A/">x:&quot;&gt;&lt;b&gt;\u{1b}\n/</a>"#));
         assert!(!page.contains("<b>") && !page.contains('\x1b'));
     }

@@ -1,5 +1,6 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -147,7 +148,11 @@ impl<'a> Attempt<'a> {
         {
             tracing::warn!(%share, "cannot use the adopted copy: {refusal}");
         }
-        let files = self.look_in(Folder::Fetched(folder.clone()), &manifest, drop).await?.missing;
+        let mut files =
+            self.look_in(Folder::Fetched(folder.clone()), &manifest, drop).await?.missing;
+        // One copy serves all names of the same bytes.
+        let mut contents = HashSet::new();
+        files.retain(|(_, entry)| contents.insert(entry.content()));
         if files.is_empty() {
             return Ok(());
         }
@@ -172,7 +177,12 @@ impl<'a> Attempt<'a> {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
         match blocking(move || library.manifest(share, root)).await {
             Ok(manifest) => Ok(manifest),
-            Err(_) => self.capability(root, version).await?.manifest().await,
+            Err(_) => {
+                let library = self.replicator.library.clone();
+                let earlier =
+                    move || library.manifest(share, library.newest(share).ok()??.root).ok();
+                self.capability(root, version).await?.manifest(blocking(earlier).await).await
+            }
         }
     }
 

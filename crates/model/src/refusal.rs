@@ -76,6 +76,12 @@ pub enum Refusal {
          one; ask for a capability for the newer version"
     )]
     Replaced(SharePath),
+    /// A read named a folder. Its time, in nanoseconds since 1970, is only the peer's word.
+    #[error("`{0}` is a folder; list it instead")]
+    IsFolder(SharePath, Option<i64>),
+    /// The path is this symbolic link, or leads through it. A peer follows none.
+    #[error("`{0}` is a symbolic link; name what it leads to")]
+    IsLink(SharePath),
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -117,7 +123,7 @@ impl Refusal {
     pub fn outcome(&self) -> Outcome {
         match self {
             Self::LocalFault(_) => Outcome::LocalFault,
-            Self::BadInput(_) => Outcome::BadInput,
+            Self::BadInput(_) | Self::IsFolder(..) | Self::IsLink(_) => Outcome::BadInput,
             Self::NoSuchPath(_) | Self::NoSuchName(_) => Outcome::NotFound,
             Self::Revoked
             | Self::Removed

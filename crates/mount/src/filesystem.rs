@@ -121,9 +121,18 @@ impl fuser::Filesystem for Filesystem {
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         match self.state.node(inode) {
             Ok((_, kind)) => {
-                let attributes = self.state.inodes.lock().attributes(inode, kind);
+                let attributes = self.state.inodes.lock().attributes(inode, &kind);
                 reply.attr(&CACHE_TTL, &attributes);
             }
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    /// The kernel follows it, by looking up its target in this same view.
+    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+        match self.state.node(inode) {
+            Ok((_, Kind::Link(link))) => reply.data(link.target().as_bytes()),
+            Ok(_) => reply.error(Errno::EINVAL),
             Err(errno) => reply.error(errno),
         }
     }
@@ -268,9 +277,9 @@ impl State {
         }
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let mut inodes = self.inodes.lock();
-        let inode = inodes.number(&path);
-        inodes.refer(inode, path, kind);
-        Ok(inodes.attributes(inode, kind))
+        let attributes = inodes.attributes(inodes.number(&path, &kind), &kind);
+        inodes.refer(attributes.ino, path, kind);
+        Ok(attributes)
     }
 
     fn open(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
@@ -312,12 +321,12 @@ impl State {
             let (name, path, kind) = match entry {
                 Some(entry) => {
                     let path = folder.join(&entry.name).map_err(|refusal| self.refuse(refusal))?;
-                    (entry.name.as_str(), path, entry.kind)
+                    (entry.spelled(), path, entry.kind.clone())
                 }
-                None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder),
-                None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder),
+                None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder(None)),
+                None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder(None)),
             };
-            let attributes = inodes.attributes(inodes.number(&path), kind);
+            let attributes = inodes.attributes(inodes.number(&path, &kind), &kind);
             match add(Row { name, attributes, next: position as u64 + 1 }) {
                 Added::No => break,
                 Added::Inode if entry.is_some() => inodes.refer(attributes.ino, path, kind),

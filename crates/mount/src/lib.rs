@@ -24,10 +24,13 @@ mod sequences;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use countdown_client::BlockReader;
-use fuser::{Config, MountOption, Notifier, Session, SessionACL};
+use countdown_client::{BlockReader, Kind, Modified};
+use countdown_model::{Refusal, SharePath};
+use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::filesystem::{Filesystem, State};
 use crate::point::Unmounter;
@@ -36,6 +39,8 @@ pub use crate::refusals::Refused;
 
 /// These only copy cached blocks to the kernel. Whatever has to wait goes to the tokio runtime.
 const THREADS: usize = 4;
+/// A mount starts without any peer too. Its top folder then has the version's date.
+const TOP_TIME_WAIT: Duration = Duration::from_secs(1);
 
 /// A mounted capability. Calls on it wait until [`Self::serve`] runs. Dropping it unmounts.
 pub struct Mount {
@@ -74,9 +79,15 @@ impl Mount {
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let Self { mut session, state, unmounter } = self;
-        // A version keeps no times. Its own date makes a changed file look newer to `cp -u`.
+        // For a version that keeps no times. Its own date makes a changed file look newer to `cp -u`.
         let date = state.blocks.capability().published().await.map_err(io::Error::other)?;
         state.inodes.lock().date = date;
+        // A read of a folder is refused with its time, and costs nothing.
+        let top = SharePath::root();
+        let read = timeout(TOP_TIME_WAIT, state.blocks.capability().read(&top, 0, 0)).await;
+        if let Ok(Err(Refusal::IsFolder(_, modified))) = read {
+            state.inodes.lock().refer(INodeNo::ROOT, top, Kind::Folder(modified.map(Modified)));
+        }
         let mut detacher = session.unmount_callable();
         let purging = tokio::spawn(purge_when_revoked(state, session.notifier()));
         let ended = tokio::select! {

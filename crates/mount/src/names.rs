@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use countdown_client::{BlockReader, Kind};
+use countdown_client::{BlockReader, Kind, Modified};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
@@ -45,8 +45,12 @@ impl Names {
                 self.note_unopened(folder, path);
                 Ok(Kind::File(file.entry()))
             }
-            // The first block of a well-formed path is bad input only if it is a folder.
-            Err(Refusal::BadInput(_)) => Ok(Kind::Folder),
+            Err(Refusal::IsFolder(_, modified)) => Ok(Kind::Folder(modified.map(Modified))),
+            // Links come in runs, as held frames do, and one listing proves them all.
+            Err(Refusal::IsLink(_)) => {
+                self.note_unopened(folder, path);
+                self.blocks.capability().stat(path).await
+            }
             Err(refusal) => Err(refusal),
         }
     }

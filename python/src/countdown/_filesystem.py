@@ -7,19 +7,20 @@ import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
+from countdown._copying import Folders, Info, set_attributes, stays_inside
 from countdown._device import Device, StrPath
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 
 RANGES_AT_ONCE = 8
 
-Info = dict[str, Any]
 Bounds = int | None | list[int | None]
 
 
@@ -46,7 +47,10 @@ class CountdownFileSystem(AbstractFileSystem):
         GATEWAYS.stop(self._device)
 
     def info(self, path: str, **_: Any) -> Info:
-        """``name``, ``type`` and ``size``, and for a file its BLAKE3 ``hash``."""
+        """``name``, ``type``, ``size`` and ``mtime`` of what ``path`` leads to.
+
+        A file also has its BLAKE3 ``hash``, and ``executable``.
+        """
         path = self._strip_protocol(path)
         return _info(path, GATEWAYS.describe(self._device, path, "?stat"))
 
@@ -55,7 +59,7 @@ class CountdownFileSystem(AbstractFileSystem):
         path = self._strip_protocol(path)
         listed = GATEWAYS.describe(self._device, path, "?list")
         if "entries" in listed:
-            rows = [_info(f"{path}/{entry['name']}", entry) for entry in listed["entries"]]
+            rows = [_entry_info(path, entry) for entry in listed["entries"]]
         else:
             rows = [_info(path, listed)]
         return rows if detail else [row["name"] for row in rows]
@@ -80,6 +84,12 @@ class CountdownFileSystem(AbstractFileSystem):
         """As in fsspec, but a refusal is raised by default. ``find`` and ``glob`` rest on this."""
         on_error = on_error or _raise_unless_absent
         yield from super().walk(path, maxdepth, topdown, on_error, **options)
+
+    def modified(self, path: str) -> datetime:
+        info = self.info(path)
+        if "mtime" not in info:
+            raise NotImplementedError("this version of the share keeps no times")
+        return datetime.fromtimestamp(info["mtime"], timezone.utc)
 
     def ukey(self, path: str) -> str:
         """A file's hash, which is the same under every capability."""
@@ -128,7 +138,9 @@ class CountdownFileSystem(AbstractFileSystem):
         """As in fsspec, but never writes through a link that leads out of ``lpath``."""
         within = None if isinstance(lpath, list) else Path(lpath).expanduser()
         lpath = lpath if within is None else os.fspath(lpath)
-        super().get(rpath, lpath, *arguments, within=within, **options)
+        folders = Folders(self.ls)
+        super().get(rpath, lpath, *arguments, within=within, folders=folders, **options)
+        folders.finish()
 
     def get_file(
         self,
@@ -137,24 +149,41 @@ class CountdownFileSystem(AbstractFileSystem):
         callback: Callback = DEFAULT_CALLBACK,
         outfile: IO[bytes] | None = None,
         within: Path | None = None,
+        folders: Folders | None = None,
         **_: Any,
     ) -> None:
         """Copies one file, which gets its name only when it is complete."""
         if outfile is not None or hasattr(lpath, "write"):
             return self._copy(rpath, outfile or lpath, callback)
-        target = Path(lpath)
+        rpath, target = self._strip_protocol(rpath), Path(lpath)
+        found = folders.find(rpath) if folders else None
+        if found:
+            target = found[0].target / found[1].get("spelling", target.name)
         if within is not None and not target.resolve().is_relative_to(within.resolve()):
             raise ValueError(f"a link leads {str(target)!r} out of the destination; remove it")
+        if found and target.is_symlink():
+            target.unlink()
         target.parent.mkdir(parents=True, exist_ok=True)
         partial = target.with_name(f".countdown-{uuid.uuid4().hex}")
         try:
-            with partial.open("xb") as file:
-                self._copy(rpath, file, callback)
+            if found and found[1]["type"] == "link" and stays_inside(found[1], found[0]):
+                partial.symlink_to(found[1]["destination"])
+                set_attributes(partial, found[1])
+            else:
+                with partial.open("xb") as file:
+                    self._copy(rpath, file, callback)
+                set_attributes(partial, self.info(rpath))
             partial.replace(target)
         except IsADirectoryError:
             if not self.isdir(rpath):
                 raise
+            if found and found[1]["type"] == "link":
+                raise ValueError(
+                    f"{rpath!r} is a link to a folder outside the copy; copy from higher up"
+                ) from None
             target.mkdir(exist_ok=True)
+            if folders:
+                folders.add(rpath, target, self.info(rpath))
         finally:
             partial.unlink(missing_ok=True)
 
@@ -166,7 +195,7 @@ class CountdownFileSystem(AbstractFileSystem):
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
-        """Listings spell names in NFC, so patterns must too."""
+        """Paths are in NFC, so patterns must too."""
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
         return unicodedata.normalize("NFC", super()._strip_protocol(path))
@@ -204,9 +233,22 @@ class CountdownFileSystem(AbstractFileSystem):
 
 
 def _info(path: str, entry: Info) -> Info:
+    info = {"name": path, "type": entry["type"], "size": entry["size"]}
     if entry["type"] == "folder":
-        return {"name": path, "type": "directory", "size": 0}
-    return {"name": path, "type": "file", "size": entry["size"], "hash": entry["hash"]}
+        info["type"] = "directory"
+    elif entry["type"] == "link":
+        info |= {"islink": True, "destination": entry["target"]}
+    else:
+        info |= {"hash": entry["hash"], "executable": entry.get("executable", False)}
+    if "modified_ns" in entry:
+        info |= {"mtime": entry["modified_ns"] / 1e9, "mtime_ns": entry["modified_ns"]}
+    return info
+
+
+def _entry_info(folder: str, entry: Info) -> Info:
+    name = unicodedata.normalize("NFC", entry["name"])
+    spelling = {} if name == entry["name"] else {"spelling": entry["name"]}
+    return _info(f"{folder}/{name}", entry) | spelling
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use countdown_content::{
-    Listing, Manifest, MemorySource, Source, Wait, manifest_piece, verify_page, verify_read,
-};
+use countdown_content::{Listing, Manifest, MemorySource, Source, Wait, verify_page, verify_read};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Hash, Scope, SharePath};
@@ -46,7 +44,7 @@ pub fn to_peer(mut input: &[u8]) -> bool {
             assert!(accepts_read(&path, offset, length, known_entry, &body));
         }
         Operation::List { path, cursor } => assert!(accepts_page(&scope, &path, cursor, &body)),
-        Operation::Manifest { .. } => assert!(manifest_piece(body.into()).is_ok()),
+        Operation::Manifest { .. } => assert!(true_manifest().encoded().ends_with(&body)),
     }
     true
 }
@@ -88,9 +86,8 @@ pub fn page_proof_seeds() -> Vec<Vec<u8>> {
     lists().flat_map(|list| scopes().map(|scope| seed(scope, list.clone()))).flatten().collect()
 }
 
-/// Only the true manifest is accepted. Every input is parsed and hashed whole on the way.
+/// Only the true manifest is accepted. Every input is parsed and hashed on the way.
 pub fn manifest(input: &[u8]) -> bool {
-    drop(manifest_piece(Bytes::copy_from_slice(input)));
     let Ok(manifest) = Manifest::decode(SHARE.root, input) else { return false };
     let everything = Scope::everything();
     assert!(manifest.entries(&everything).eq(true_manifest().entries(&everything)));
@@ -98,7 +95,7 @@ pub fn manifest(input: &[u8]) -> bool {
 }
 
 pub fn manifest_seeds() -> Vec<Vec<u8>> {
-    vec![true_manifest().encoded().to_vec()]
+    vec![true_manifest().encoded()]
 }
 
 fn accepts_read(path: &SharePath, offset: u64, length: u32, known: bool, body: &[u8]) -> bool {
@@ -117,11 +114,12 @@ fn accepts_read(path: &SharePath, offset: u64, length: u32, known: bool, body: &
 
 fn accepts_page(scope: &Scope, path: &SharePath, cursor: u64, body: &[u8]) -> bool {
     let manifest = true_manifest();
-    match verify_page(SHARE.root, scope, path, cursor, body) {
+    match verify_page(SHARE.root, scope, path, cursor, body).map(|proven| proven.listing) {
         Err(_) => return false,
         Ok(Listing::File(entry)) => {
             assert_eq!(manifest.get(path), Some(countdown_content::Kind::File(entry)));
         }
+        Ok(Listing::Link(_)) => panic!("the share has no link"),
         Ok(Listing::Page { entries, .. }) => {
             for entry in entries {
                 let path = path.join(&entry.name).expect("a proven name is sound");

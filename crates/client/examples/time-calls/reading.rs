@@ -36,7 +36,7 @@ pub async fn time(admin: &Client, agent: &Client, source: &Path, out: &Path) -> 
     }
     let order =
         admin.grant_to_mirror(name("archive"), issue(vec![name("admin")], 1_000, 1)).await?;
-    let manifest = timed("manifest", admin.capability(order[0]).manifest()).await?;
+    let manifest = timed("manifest", admin.capability(order[0]).manifest(None)).await?;
     assert_eq!(manifest.version().files, files);
     Ok(())
 }

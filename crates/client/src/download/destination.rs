@@ -1,9 +1,11 @@
 //! The folder that a download writes to. Every path below it is walked one name at a time from an
 //! open folder, following no link, so that nothing can redirect a write.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -12,10 +14,11 @@ use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with,
-    statat,
+    statat, unlinkat,
 };
 use rustix::io::Errno;
 
+use super::attributes::{has_attributes, set_attributes};
 use super::{Existing, disk_refusal};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
@@ -25,7 +28,9 @@ pub(super) struct Destination {
     top: Arc<OwnedFd>,
     shown: Arc<PathBuf>,
     version: Hash,
-    existing: Existing,
+    /// The last name of each path that is not spelled in the canonical form.
+    pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
+    pub existing: Existing,
     /// The largest file that stays in the page cache.
     pub max_cached: u64,
 }
@@ -57,19 +62,33 @@ impl Destination {
         let top = fs::create_dir_all(&folder)
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
-        Ok(Self { top: Arc::new(top), shown: Arc::new(folder), version, existing, max_cached })
+        let (top, shown, spellings) = (Arc::new(top), Arc::new(folder), Arc::default());
+        Ok(Self { top, shown, version, spellings, existing, max_cached })
+    }
+
+    /// The name that `path` has on disk.
+    pub fn spelled<'a>(&'a self, path: &'a SharePath) -> &'a str {
+        self.spellings.get(path).map_or(path.name(), |spelling| spelling)
     }
 
     /// Opens the folder `path`, making it and its parents if need be.
     pub fn folder(&self, path: &SharePath) -> Result<Arc<OwnedFd>, Refusal> {
         let mut folder = self.top.clone();
-        for name in path.parts() {
+        for (above, name) in path.lineage().skip(1).zip(path.parts()) {
+            let name = self.spellings.get(above).map_or(name, |spelling| spelling);
             let open = || openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
+            let make = || match mkdirat(&folder, name, Mode::from_raw_mode(0o777)) {
+                Ok(()) | Err(Errno::EXIST) => open(),
+                Err(error) => Err(error),
+            };
             let opened = open().or_else(|error| match error {
-                Errno::NOENT => match mkdirat(&folder, name, Mode::from_raw_mode(0o777)) {
-                    Ok(()) | Err(Errno::EXIST) => open(),
-                    Err(error) => Err(error),
-                },
+                Errno::NOENT => make(),
+                Errno::LOOP | Errno::NOTDIR if self.existing == Existing::Replace => {
+                    match unlinkat(&folder, name, AtFlags::empty()) {
+                        Ok(()) | Err(Errno::NOENT | Errno::ISDIR) => make(),
+                        Err(error) => Err(error),
+                    }
+                }
                 error => Err(error),
             });
             folder = Arc::new(opened.map_err(|error| match error {
@@ -116,29 +135,54 @@ impl Destination {
         entry: FileEntry,
         before: Found,
     ) -> Result<Found, Refusal> {
-        let stat = match statat(folder, path.name(), AtFlags::SYMLINK_NOFOLLOW) {
+        let stat = match statat(folder, self.spelled(path), AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => return Ok(Found::Nothing),
             stat => stat.map_err(|error| self.refusal(path, error.into()))?,
         };
         let (kind, other) =
             (FileType::from_raw_mode(stat.st_mode), Found::Other { inode: stat.st_ino });
         if other != before && kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
-            let found = open_in(folder, path.name(), OFlags::RDONLY).and_then(|file| {
-                durable::settle(&file)?;
-                FileEntry::of_file(&file, entry.size)
-            });
-            match found {
-                Ok(found) if found == entry => return Ok(Found::Identical),
+            let found = open_in(folder, self.spelled(path), OFlags::RDONLY);
+            match found.and_then(|file| self.keep(&file, entry)) {
+                Ok(true) => return Ok(Found::Identical),
                 Err(error) if self.existing == Existing::Refuse || !durable::is_lost(&error) => {
                     return Err(self.refusal(path, error));
                 }
                 _ => {}
             }
         }
-        if self.existing == Existing::Replace && kind != FileType::Directory {
+        if self.existing == Existing::Replace {
             return Ok(other);
         }
         Err(taken(path))
+    }
+
+    /// Whether `file` can stay as the copy of `entry`. If so, it gets the entry's attributes.
+    fn keep(&self, file: &File, entry: FileEntry) -> io::Result<bool> {
+        durable::settle(file)?;
+        if FileEntry::of_file(file, entry.size)?.content() != entry.content() {
+            return Ok(false);
+        }
+        let found = file.metadata()?;
+        if has_attributes(&found, entry.attributes) {
+            Ok(true)
+        } else if found.nlink() > 1 {
+            // Its other names would change too.
+            Ok(self.existing == Existing::Refuse)
+        } else {
+            set_attributes(file, entry.attributes).map(|()| true)
+        }
+    }
+
+    /// Renames `from` to `to` in `folder`, whatever has that name.
+    pub fn replace(&self, folder: &OwnedFd, from: &str, to: &str) -> io::Result<()> {
+        match renameat(folder, from, folder, to) {
+            Err(Errno::ISDIR) => {
+                fs::remove_dir_all(format!("/proc/self/fd/{}/{to}", folder.as_raw_fd()))?;
+                Ok(renameat(folder, from, folder, to)?)
+            }
+            renamed => Ok(renamed?),
+        }
     }
 
     /// The start of the names under which `path` is assembled. It depends on the version's root
@@ -157,9 +201,14 @@ impl Destination {
         path: &SharePath,
         entry: FileEntry,
     ) -> Result<bool, Refusal> {
-        let to = path.name();
+        let to = self.spelled(path);
         let renamed = match self.existing {
-            Existing::Replace => renameat(folder, from, folder, to),
+            Existing::Replace => {
+                return self
+                    .replace(folder, from, to)
+                    .map(|()| true)
+                    .map_err(|it| self.refusal(path, it));
+            }
             Existing::Refuse => {
                 match renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
                     // NFS has no such flag, so there the check is a step of its own.
@@ -192,7 +241,7 @@ pub(super) fn open_in(folder: &OwnedFd, name: &str, flags: OFlags) -> io::Result
     Ok(openat(folder, name, flags, Mode::from_raw_mode(0o666))?.into())
 }
 
-fn taken(path: &SharePath) -> Refusal {
+pub(super) fn taken(path: &SharePath) -> Refusal {
     Refusal::BadInput(format!(
         "the destination already has a different `{path}`; move it away, or choose another \
          destination"

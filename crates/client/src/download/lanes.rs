@@ -101,7 +101,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         Ok(())
     }
 
-    /// Counts a file that another download has finished.
+    /// Counts a file that needed no fetching.
     pub fn count(&mut self, entry: FileEntry) {
         self.progress.files_done += 1;
         self.progress.bytes_done += entry.size;
@@ -118,8 +118,8 @@ impl<R: FnMut(&Progress)> Lanes<R> {
     }
 
     /// The result, once drained.
-    pub fn finish(self) -> Result<Progress, Refusal> {
-        self.skipped.map_or(Ok(self.progress), Err)
+    pub fn outcome(&self) -> Result<Progress, Refusal> {
+        self.skipped.clone().map_or(Ok(self.progress), Err)
     }
 
     async fn await_room(&mut self) -> Result<(), Refusal> {

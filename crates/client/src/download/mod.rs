@@ -1,10 +1,12 @@
 //! Copies files out of a share: in parallel, resumably, and never over something of the user's.
 
+mod attributes;
 mod destination;
 mod lanes;
+mod names;
 mod partial;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::io;
 use std::path::Path;
@@ -21,8 +23,10 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
 use self::destination::{Destination, Found, LastFolder};
 use self::lanes::Lanes;
+use self::names::HardLinks;
 use self::partial::{Opened, Partial};
 use crate::cache::interrupted;
 use crate::{Capability, Inventory};
@@ -50,13 +54,13 @@ struct Wanted {
 
 type Files = Vec<Wanted>;
 
-/// What to do about a file in the destination that differs from the share's.
+/// What to do about something in the destination that differs from the share's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Existing {
     /// Refuse the download, before any file is fetched.
     #[default]
     Refuse,
-    /// Replace it, once its replacement is verified.
+    /// Replace it, a folder with all that is in it. A file waits until its replacement is verified.
     Replace,
 }
 
@@ -154,35 +158,64 @@ impl Capability {
 
     async fn download_to(
         &self,
-        destination: Destination,
-        inventory: Inventory,
+        mut destination: Destination,
+        mut inventory: Inventory,
         mut report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
         let mut stop = pin!(stop);
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
+        destination.spellings = Arc::new(std::mem::take(&mut inventory.spellings));
+        let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
+        let hard_links = HardLinks::of(&inventory);
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
-        let mut missing = tokio::select! {
+        let (missing, further) = tokio::select! {
             biased;
             () = &mut stop => return Err(stopped()),
-            missing = survey(&destination, inventory, &mut progress, &mut report) => missing?,
+            found = survey(&destination, inventory, &hard_links, &mut progress, &mut report) => found?,
         };
 
         let mut lanes = Lanes::new(self, width as usize, progress, report);
-        loop {
-            missing = fetch(&destination, missing, &mut lanes, stop.as_mut()).await?;
-            if missing.is_empty() {
-                break;
-            }
-            sleep(BUSY_POLL).await;
+        fetch_all(&destination, missing, &mut lanes, stop.as_mut()).await?;
+        // A name that was skipped may hold other bytes.
+        if lanes.outcome().is_ok() && !further.is_empty() {
+            let mut linked: BTreeMap<_, _> =
+                further.iter().map(|it| (it.path.clone(), it.entry)).collect();
+            let to = destination.clone();
+            let unlinked = blocking(move || hard_links.make(&to, further)).await?;
+            unlinked.iter().for_each(|file| _ = linked.remove(&file.path));
+            linked.into_values().for_each(|entry| lanes.count(entry));
+            fetch_all(&destination, unlinked, &mut lanes, stop).await?;
         }
-        let finished = lanes.finish()?;
+        let to = destination.clone();
+        blocking(move || {
+            let mut last = LastFolder::default();
+            links.iter().try_for_each(|(path, link)| to.make_link(path, link, &mut last))?;
+            dates.iter().try_for_each(|(path, modified)| to.date_folder(path, *modified))
+        })
+        .await?;
+        let finished = lanes.outcome()?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
         synced.into_iter().collect::<Result<(), _>>().map(|()| finished)
     }
+}
+
+async fn fetch_all(
+    destination: &Destination,
+    mut files: Files,
+    lanes: &mut Lanes<impl FnMut(&Progress)>,
+    mut stop: Pin<&mut impl Future<Output = ()>>,
+) -> Result<(), Refusal> {
+    while !files.is_empty() {
+        files = fetch(destination, files, lanes, stop.as_mut()).await?;
+        if !files.is_empty() {
+            sleep(BUSY_POLL).await;
+        }
+    }
+    Ok(())
 }
 
 /// Fetches `files`, and returns those that another download is writing. It waits for none of them
@@ -230,13 +263,16 @@ fn stopped() -> Refusal {
     Refusal::Unavailable("the download was stopped; run it again".into())
 }
 
-/// Makes the folders, and returns the files that are not there yet. Spends nothing.
+/// Makes the folders. Returns the files that are not there yet, and the further names of files
+/// that have several. Spends nothing.
 async fn survey(
     destination: &Destination,
     inventory: Inventory,
+    hard_links: &HardLinks,
     progress: &mut Progress,
     report: &mut impl FnMut(&Progress),
-) -> Result<Files, Refusal> {
+) -> Result<(Files, Files), Refusal> {
+    let inventory = check_names(destination.clone(), inventory).await?;
     let make = |run: Vec<SharePath>| {
         let destination = destination.clone();
         blocking(move || run.iter().try_for_each(|path| destination.folder(path).map(drop)))
@@ -256,9 +292,13 @@ async fn survey(
             blocking(move || batch.into_iter().map(examine).collect::<Result<Vec<_>, _>>())
         })
         .buffered(BATCHES_AT_ONCE);
-    let mut missing = Vec::new();
+    let (mut missing, mut further) = (Vec::new(), Vec::new());
     while let Some(batch) = examined.try_next().await? {
         for file in batch {
+            if hard_links.first_name(&file).is_some() {
+                further.push(file);
+                continue;
+            }
             if file.found != Found::Identical {
                 missing.push(file);
                 continue;
@@ -268,7 +308,22 @@ async fn survey(
         }
         report(progress);
     }
-    Ok(missing)
+    Ok((missing, further))
+}
+
+async fn check_names(destination: Destination, inventory: Inventory) -> Result<Inventory, Refusal> {
+    blocking(move || {
+        // A version without times keeps no spellings either.
+        if destination.existing == Existing::Replace && inventory.is_dated() {
+            destination.respell(inventory.paths().chain(destination.spellings.keys()))?;
+        }
+        let (links, mut last) = (&inventory.links, LastFolder::default());
+        links
+            .iter()
+            .try_for_each(|(path, link)| destination.has_link(path, link, &mut last).map(drop))?;
+        Ok(inventory)
+    })
+    .await
 }
 
 /// Opens the working files of `batch`, up to and including the first that fails.
@@ -286,7 +341,7 @@ fn prepare(destination: &Destination, batch: Files) -> Vec<Result<Opened, Refusa
 /// Every folder that holds a name from `inventory`, or lies on the way to one.
 fn folders_of(inventory: &Inventory) -> Vec<SharePath> {
     let mut folders = BTreeSet::from([SharePath::root()]);
-    for path in inventory.files.iter().map(|(path, _)| path).chain(&inventory.folders) {
+    for path in inventory.paths() {
         let mut above = path.parent();
         while let Some(folder) = above.filter(|folder| !folders.contains(folder)) {
             above = folder.parent();

@@ -24,6 +24,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::Wanted;
+use super::attributes::{is_sparse, set_attributes, write_sparsely};
 use super::destination::{Destination, Found, LastFolder, open_in};
 use crate::BLOCK_BYTES;
 
@@ -152,6 +153,7 @@ impl Partial {
             let altered = format!("the partial copy of `{}` was altered; try again", self.path);
             return Err(Refusal::LocalFault(altered));
         }
+        set_attributes(&self.data, self.entry.attributes).map_err(|error| self.refusal(error))?;
         if self.entry.size > 0 {
             self.sync(usize::MAX)?;
         }
@@ -161,13 +163,13 @@ impl Partial {
     fn is_whole(&self) -> Result<bool, Refusal> {
         let found =
             self.data.metadata().and_then(|found| FileEntry::of_file(&self.data, found.len()));
-        Ok(found.map_err(|error| self.refusal(error))? == self.entry)
+        Ok(found.map_err(|error| self.refusal(error))?.content() == self.entry.content())
     }
 
     fn prepare(&self, found: &Metadata) -> io::Result<Vec<u64>> {
         let blocks = self.entry.size.div_ceil(BLOCK_BYTES);
         // First, as it also bounds the memory that a size made up by the owner can claim.
-        if let Err(error) = reserve(&self.data, found, self.entry.size) {
+        if let Err(error) = reserve(&self.data, found, self.entry) {
             // A failed reservation keeps what it got, which would leave the disk quite full.
             self.data.set_len(found.len()).ok();
             return Err(error);
@@ -199,7 +201,11 @@ impl Partial {
     fn write(&self, index: u64, bytes: &[u8]) -> io::Result<()> {
         self.blank.store(false, Ordering::Relaxed);
         let offset = index * BLOCK_BYTES;
-        self.data.write_all_at(bytes, offset)?;
+        if is_sparse(self.entry) {
+            write_sparsely(&self.data, bytes, offset)?;
+        } else {
+            self.data.write_all_at(bytes, offset)?;
+        }
         let Some(list) = &self.list else { return Ok(()) };
         let slot = LIST_HEADER.len() as u64 + index * HASH_BYTES;
         list.write_all_at(blake3::hash(bytes).as_bytes(), slot)
@@ -263,9 +269,11 @@ fn read_or_start_list(list: &File, hashes: &mut [u8]) -> io::Result<()> {
     list.write_all_at(&[LIST_HEADER, hashes].concat(), 0)
 }
 
-/// Makes `file`, which is as `found` describes it, `size` bytes long, with room for all of them.
-fn reserve(file: &File, found: &Metadata, size: u64) -> io::Result<()> {
-    let needed = size.saturating_sub(found.blocks() * 512);
+/// Makes `file`, which is as `found` describes it, as long as `entry`, with room for all its bytes.
+/// Where a sparse file has its holes is not known yet, so its room is only looked for.
+fn reserve(file: &File, found: &Metadata, entry: FileEntry) -> io::Result<()> {
+    let (size, holes) = (entry.size, if is_sparse(entry) { entry.attributes.holes } else { 0 });
+    let needed = size.saturating_sub(holes).saturating_sub(found.blocks() * 512);
     // Some file systems report no size at all, and others cannot reserve.
     let check_room = || match fstatvfs(file)? {
         disk if disk.f_blocks > 0 && needed > disk.f_bfree.saturating_mul(disk.f_frsize) => {
@@ -277,7 +285,7 @@ fn reserve(file: &File, found: &Metadata, size: u64) -> io::Result<()> {
     if needed > BLOCK_BYTES {
         check_room()?;
     }
-    if size > 0 {
+    if size > 0 && holes == 0 {
         match fallocate(file, FallocateFlags::empty(), 0, size) {
             Ok(()) if found.len() <= size => return Ok(()),
             Ok(()) => {}

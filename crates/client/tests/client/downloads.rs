@@ -111,7 +111,7 @@ async fn wrong_bytes_never_get_a_name() {
 #[tokio::test]
 async fn a_file_that_cannot_fit_is_refused_before_a_unit_is_spent() {
     let (world, folder) = (World::new(1, &[("f", 1)]), tempdir().unwrap());
-    let files = vec![(path("f"), FileEntry { size: 1 << 62, hash: Hash::default() })];
+    let files = vec![(path("f"), FileEntry::new(1 << 62, Hash::default()))];
     let huge = Inventory { files, ..Inventory::default() };
     let capability = world.capability();
     let result = capability.download_inventory(folder.path(), huge, Existing::Refuse, |_| {}).await;

@@ -247,9 +247,9 @@ async fn a_manifest_is_corrupt_only_when_every_copy_was_tried() {
     let (world, capability, first, second) = warm().await;
     world.set(first, Mood::Lying);
     world.set(second, Mood::Dead);
-    assert_eq!(capability.manifest().await.unwrap_err().outcome(), Outcome::Unavailable);
+    assert_eq!(capability.manifest(None).await.unwrap_err().outcome(), Outcome::Unavailable);
     world.set(second, Mood::Lying);
-    assert_eq!(world.capability().manifest().await.unwrap_err().outcome(), Outcome::Corrupt);
+    assert_eq!(world.capability().manifest(None).await.unwrap_err().outcome(), Outcome::Corrupt);
 }
 
 #[tokio::test(start_paused = true)]

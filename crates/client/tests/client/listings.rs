@@ -18,7 +18,7 @@ async fn a_listing_is_paid_for_once_and_then_answers_for_its_entries() {
     assert_eq!(one, other);
     assert_eq!(names(&one.unwrap()), ["x", "y"]);
     assert!(matches!(capability.stat(&path("a/x")).await, Ok(Kind::File(x)) if x.size == 1));
-    assert_eq!(capability.stat(&path("a/y")).await, Ok(Kind::Folder));
+    assert_eq!(capability.stat(&path("a/y")).await, Ok(Kind::Folder(None)));
     assert_eq!(capability.stat(&path("a/q")).await, Err(Refusal::NoSuchPath(path("a/q"))));
     assert_eq!(world.state().peers[0].requests.len(), 1);
 }

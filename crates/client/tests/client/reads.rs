@@ -148,7 +148,7 @@ async fn an_announcement_reaches_the_peer_that_then_serves() {
 async fn a_manifest_comes_from_the_next_peer_if_the_first_lies() {
     let world = World::new(2, &[("a/f", 10), ("g", 3)]);
     world.set(world.ranking().await[0], Mood::Lying);
-    assert_eq!(world.capability().manifest().await.unwrap().version().bytes, 13);
+    assert_eq!(world.capability().manifest(None).await.unwrap().version().bytes, 13);
 }
 
 #[tokio::test(start_paused = true)]

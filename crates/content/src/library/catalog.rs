@@ -1,24 +1,25 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
-use std::io;
+use std::collections::HashSet;
+use std::path::PathBuf;
 
 use countdown_model::command::Version;
-use countdown_model::{Hash, Refusal, Scope, ShareId};
+use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
 
-use super::layout::ShareDir;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
-use crate::index::Image;
+use crate::codec::Truncated;
+use crate::folder::Totals;
 use crate::source::Fault;
-use crate::{Manifest, Measure, Wait};
+use crate::{Manifest, ManifestCopy, Measure, Wait, survey};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
-pub struct Catalog(StoredVersion);
+pub struct Catalog(Box<StoredVersion>);
 
 impl Library {
     /// The catalog of a bound version. Refused as [`Refusal::NotHere`] if there is none.
     pub fn catalog(&self, share: ShareId, root: Hash) -> Result<Catalog, LibraryError> {
-        self.bound_version(share, root).map(Catalog)
+        self.bound_version(share, root).map(|version| Catalog(version.into()))
     }
 
     pub(super) fn bound_version(
@@ -27,44 +28,55 @@ impl Library {
         root: Hash,
     ) -> Result<StoredVersion, LibraryError> {
         let share_dir = self.layout.bound(share, root)?.ok_or(Refusal::NotHere)?;
-        StoredVersion::open(share_dir.clone(), root).map_err(|f| unusable(&share_dir, root, f))
+        StoredVersion::open(share_dir.clone(), root)
+            .map_err(|f| LibraryError::unusable(&share_dir.version(root), f))
     }
 
     /// The version that was last bound to `share`, if any was.
     pub fn newest(&self, share: ShareId) -> Result<Option<Version>, LibraryError> {
-        self.layout.newest(share)?.map(|root| Ok(self.manifest(share, root)?.version())).transpose()
+        let version = |root| {
+            let catalog = self.catalog(share, root)?;
+            let Totals { files, bytes, .. } = catalog.told(catalog.0.totals())?;
+            Ok(Version { root, files, bytes })
+        };
+        self.layout.newest(share)?.map(version).transpose()
     }
 
     /// The whole manifest of a bound version. Refused as [`Refusal::NotHere`] if there is none.
     pub fn manifest(&self, share: ShareId, root: Hash) -> Result<Manifest, LibraryError> {
-        let catalog = self.catalog(share, root)?;
-        let index = catalog.0.index(Wait::Yes);
-        let encoded = index.image.at(0, catalog.encoded_bytes() as usize);
-        catalog.told(encoded.and_then(|encoded| Ok(Manifest::decode(root, &encoded)?)))
+        let (catalog, mut copy) = (self.catalog(share, root)?, ManifestCopy::new(root, None));
+        let mut read = || {
+            for folder in catalog.0.folders(&mut HashSet::new(), 0) {
+                let mut encoded = Vec::new();
+                folder?.folder.write(&mut encoded);
+                if let Some(manifest) = copy.add(&encoded)? {
+                    return Ok(manifest);
+                }
+            }
+            Err(Truncated.into())
+        };
+        catalog.told(read())
     }
 }
 
 impl Catalog {
     /// See [`Manifest::first_unmatched`].
     pub fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, LibraryError> {
-        self.told(self.0.index(Wait::Yes).first_unmatched(scope))
+        self.told(self.0.top(Wait::Yes).and_then(|top| survey::first_unmatched(top, scope)))
     }
 
     /// See [`Manifest::measure`].
     pub fn measure(&self, scope: &Scope) -> Result<Measure, LibraryError> {
-        self.told(self.0.index(Wait::Yes).measure(scope))
+        self.told(self.0.top(Wait::Yes).and_then(|top| survey::measure(top, scope)))
     }
 
-    /// The length of [`Manifest::encoded`].
-    pub fn encoded_bytes(&self) -> u64 {
-        self.0.index(Wait::Yes).header.encoded_bytes()
+    /// Where this device has the bytes of the file `path`, if it does.
+    pub fn place_of(&self, path: &SharePath) -> Result<Option<PathBuf>, LibraryError> {
+        Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
 
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
-        result.map_err(|fault| unusable(&self.0.share_dir, self.0.root, fault))
+        result
+            .map_err(|fault| LibraryError::unusable(&self.0.share_dir.version(self.0.root), fault))
     }
-}
-
-fn unusable(share_dir: &ShareDir, root: Hash, fault: Fault) -> LibraryError {
-    LibraryError::store(&share_dir.version(root))(io::Error::other(fault))
 }

@@ -1,5 +1,6 @@
 //! Checks that the copies of a version are still there, and still right, before a holder asks.
 
+use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -7,8 +8,10 @@ use countdown_host::durable;
 use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
 use rayon::prelude::*;
 
+use super::copy::FileCopy;
+use super::layout::TREES;
 use super::served_file::ServedFile;
-use super::stored_version::{FileCopy, StoredVersion};
+use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, on_own_threads, problems};
 use crate::range::Blocks;
 use crate::source::Fault;
@@ -34,13 +37,13 @@ impl Library {
     /// when it was hashed. Reads no file, and changes nothing.
     pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
         let Ok(version) = self.bound_version(share, root) else { return false };
-        let Ok(packs) = version.share_dir.packs() else { return false };
-        let is_held = |path: Result<SharePath, Fault>| {
-            let Ok(path) = path else { return false };
+        let Ok(packs) = version.share_dir.packs(&TREES) else { return false };
+        let is_held = |file: Result<(SharePath, Option<FileCopy>), Fault>| {
+            let Ok((path, copy)) = file else { return false };
             let is_intact = |copy: FileCopy| copy.has_tree(&packs) && copy.is_untouched(&path);
-            !scope.covers(&path) || version.copy_of(&path).ok().flatten().is_some_and(is_intact)
+            !scope.covers(&path) || copy.is_some_and(is_intact)
         };
-        on_own_threads(THREADS, || version.files(0).par_bridge().all(is_held))
+        on_own_threads(THREADS, || version.files(&mut HashSet::new(), 0).par_bridge().all(is_held))
     }
 
     /// Reads the version's copies from their disks, past the page cache, and withdraws those that
@@ -59,7 +62,8 @@ impl Library {
             Pass::Slow { start } => (1, start),
         };
         let (version, failures) = (self.bound_version(share, root)?, AtomicU64::new(0));
-        let parts = version.files(start).flat_map(|path| parts_of(&version, path, start));
+        let mut seen = HashSet::new();
+        let parts = version.files(&mut seen, start).flat_map(|file| parts_of(file, start));
         let check = |part: Result<Part, Fault>| {
             let part = part.map_err(|fault| {
                 problems::withdraw(&version.share_dir, root, &SharePath::root(), (0, 0), &fault);
@@ -94,7 +98,13 @@ impl Library {
         // Whoever holds the lock is about to clear the notes that it started with, and any others.
         let _alone = version.share_dir.lock()?;
         let newest = self.layout.newest(share)?.unwrap_or(version.root);
-        if self.bound_version(share, newest)?.copy_of(path).ok().flatten().as_ref() == Some(copy) {
+        if self
+            .bound_version(share, newest)?
+            .copy_of(path)
+            .ok()
+            .flatten()
+            .is_some_and(|it| it.spot == copy.spot)
+        {
             problems::record(&version.share_dir, newest, path, range, fault)
                 .map_err(LibraryError::store(&version.share_dir.withdrawn()))?;
         }
@@ -146,16 +156,14 @@ impl Part {
     }
 }
 
-/// The parts of the file at `path`, if this device has a copy.
+/// The parts of a file, if this device has a copy.
 fn parts_of(
-    version: &StoredVersion,
-    path: Result<SharePath, Fault>,
+    file: Result<(SharePath, Option<FileCopy>), Fault>,
     start: u64,
 ) -> Vec<Result<Part, Fault>> {
-    let (path, copy) = match path.and_then(|path| Ok(version.copy_of(&path)?.map(|it| (path, it))))
-    {
-        Ok(Some(found)) => found,
-        Ok(None) => return Vec::new(),
+    let (path, copy) = match file {
+        Ok((path, Some(copy))) => (path, copy),
+        Ok((_, None)) => return Vec::new(),
         Err(fault) => return vec![Err(fault)],
     };
     let parts = copy.entry.size.div_ceil(PART_BYTES);

@@ -10,10 +10,11 @@
 
 use countdown_model::{Refusal, ShareId, SharePath};
 
+use super::copy::FileCopy;
 use super::layout::ShareDir;
 use super::problems::{self, Note, Problem};
 use super::served_file::ServedFile;
-use super::stored_version::{FileCopy, StoredVersion};
+use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::Wait;
 use crate::range::Blocks;
@@ -126,7 +127,7 @@ impl Library {
         let newest = self.newest_after(share, version);
         if let Some(newest) = &newest
             && let Ok(Some(copy)) = newest.copy_of(wanted.path)
-            && copy.entry == wanted.file
+            && copy.entry.content() == wanted.file.content()
             && let Ok(file) = read(newest, &copy)
         {
             return Ok(Search::Found(file));
@@ -139,7 +140,10 @@ impl Library {
 
 /// Whether the change from `old` to the `newest` version explains why `old` cannot be read.
 fn supersedes(newest: &StoredVersion, path: &SharePath, old: &FileCopy) -> bool {
-    let changed = newest.entry_of(path).is_ok_and(|entry| entry != Some(old.entry));
-    let overwritten = matches!(newest.copy_of(path), Ok(Some(new)) if new.folder == old.folder);
+    let changed = newest
+        .entry_of(path)
+        .is_ok_and(|entry| entry.map(|it| it.content()) != Some(old.entry.content()));
+    let overwritten =
+        matches!(newest.copy_of(path), Ok(Some(new)) if new.spot.folder == old.spot.folder);
     changed && (overwritten || old.is_gone(path))
 }

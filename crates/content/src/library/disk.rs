@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxAttrib
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::source::Fault;
-use crate::{Unserved, Wait};
+use crate::{Attributes, BLOCK_BYTES, Modified, Unserved, Wait};
 
 /// A shared folder. The kernel keeps every lookup inside it, so there is no check to race with.
 pub(super) struct Tree(OwnedFd);
@@ -33,12 +33,18 @@ impl Tree {
 }
 
 /// What the file system says of a file, without reading it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) struct Status {
     pub kind: FileType,
     pub size: u64,
     /// Changes whenever the file is written or replaced, even if its modification time is put back.
     pub stamp: u64,
+    /// Stays as it is when the file gets another name, as a mirror's downloads do.
+    pub linkable_stamp: u64,
+    pub modified: Modified,
+    disk_bytes: u64,
+    executable: bool,
+    hard_linked: bool,
     /// Whether a file system is mounted here. Linux says so from 5.8 on.
     pub is_mount: bool,
 }
@@ -48,19 +54,39 @@ impl Status {
         Self::within(file, "")
     }
 
-    pub fn within(folder: impl AsFd, name: &str) -> io::Result<Self> {
+    pub fn within(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
         let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
         let status = rustix::fs::statx(folder, name, flags, StatxFlags::BASIC_STATS)?;
         let mut hasher = blake3::Hasher::new();
         hasher.update(&status.stx_ino.to_le_bytes()).update(&status.stx_size.to_le_bytes());
-        for time in [status.stx_mtime, status.stx_ctime] {
+        let [linkable_stamp, stamp] = [status.stx_mtime, status.stx_ctime].map(|time| {
             hasher.update(&time.tv_sec.to_le_bytes()).update(&time.tv_nsec.to_le_bytes());
-        }
-        let mut stamp = [0; 8];
-        hasher.finalize_xof().fill(&mut stamp);
-        let kind = FileType::from_raw_mode(status.stx_mode.into());
-        let is_mount = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT);
-        Ok(Self { kind, size: status.stx_size, stamp: u64::from_le_bytes(stamp), is_mount })
+            let hash = hasher.finalize();
+            u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
+        });
+        Ok(Self {
+            kind: FileType::from_raw_mode(status.stx_mode.into()),
+            size: status.stx_size,
+            stamp,
+            linkable_stamp,
+            modified: Modified::new(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
+            disk_bytes: status.stx_blocks.saturating_mul(512),
+            executable: status.stx_mode & 0o100 != 0,
+            hard_linked: status.stx_nlink > 1,
+            is_mount: status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+        })
+    }
+
+    pub fn is_stamped(&self, stamp: u64) -> bool {
+        stamp == self.stamp || stamp == self.linkable_stamp
+    }
+
+    pub fn attributes(&self) -> Attributes {
+        let Self { executable, hard_linked, .. } = *self;
+        // Less than a block is no hole: some file systems keep a small file in its inode.
+        let holes = self.size.saturating_sub(self.disk_bytes);
+        let holes = if holes < BLOCK_BYTES { 0 } else { holes };
+        Attributes { modified: Some(self.modified), executable, hard_linked, holes }
     }
 }
 

@@ -10,13 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use countdown_host::durable;
 use countdown_model::Hash;
+use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustix::fs::FileType;
 use tempfile::NamedTempFile;
 
+use super::copy::{FileCopy, Spot, is_gone};
 use super::disk::{Status, Tree};
-use super::layout::{self, ShareDir};
+use super::layout::{self, ShareDir, TREES};
 use super::scan::Item;
-use super::stored_version::{FileCopy, PACK};
 use super::{LibraryError, Origin, Progress};
 use crate::FileEntry;
 use crate::codec::Format;
@@ -36,13 +38,34 @@ const SYNC_BYTES: u64 = 2 << 20;
 impl FileEntry {
     /// Hashes the first `size` bytes of `file`, on all cores.
     pub fn of_file(file: &File, size: u64) -> io::Result<Self> {
-        Ok(Self { size, hash: hash_file(file, size, |error| error, |_, _, _| Ok(()))? })
+        Ok(Self::new(size, hash_file(file, size, |error| error, |_, _, _| Ok(()))?))
     }
 }
 
+/// A file to hash.
+pub(super) struct Job<'a> {
+    pub folder: &'a Arc<Path>,
+    /// That folder, if it is open.
+    pub tree: Option<&'a Tree>,
+    pub item: &'a mut Item,
+}
+
+/// A file that has no copy.
+pub(super) struct Failure {
+    pub place: PathBuf,
+    /// `None` if it changed while it was being hashed.
+    pub cause: Option<io::Error>,
+}
+
+/// Why hashing a file ended early.
+enum Stop {
+    Changed,
+    Unreadable(io::Error),
+    Library(LibraryError),
+}
+
 pub(super) struct Hasher<'a> {
-    folder: &'a Arc<Path>,
-    tree: &'a Tree,
+    origin: Origin,
     pack: NamedTempFile,
     pack_number: u32,
     pack_path: PathBuf,
@@ -59,15 +82,14 @@ impl<'a> Hasher<'a> {
     pub fn new(
         share_dir: &ShareDir,
         pack_number: u32,
-        folder: &'a Arc<Path>,
-        tree: &'a Tree,
+        origin: Origin,
         progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, LibraryError> {
-        let pack_path = share_dir.pack(pack_number);
-        let pack = layout::draft(&pack_path, &PACK).map_err(LibraryError::store(&pack_path))?;
+        let pack_path = share_dir.pack(&TREES, pack_number);
+        let pack =
+            layout::draft(&pack_path, &TREES.format).map_err(LibraryError::store(&pack_path))?;
         Ok(Self {
-            folder,
-            tree,
+            origin,
             pack,
             pack_number,
             pack_path,
@@ -80,29 +102,37 @@ impl<'a> Hasher<'a> {
         })
     }
 
-    /// Fills in every copy that is `None`, and returns the bytes that took. The first error ends the
-    /// work, unless it is `tolerated`, which leaves that copy out.
+    /// Gives each job's item its copy. Returns the bytes that took, and the files that changed
+    /// meanwhile or gave a `tolerated` error. Any other error ends the work.
     pub fn run(
         mut self,
-        files: &mut [(Item, Option<FileCopy>)],
-        origin: Origin,
-        tolerated: fn(&LibraryError) -> bool,
-    ) -> Result<u64, LibraryError> {
-        let unknown = files.iter_mut().filter(|(_, copy)| copy.is_none());
+        jobs: Vec<Job>,
+        tolerated: fn(&io::Error) -> bool,
+    ) -> Result<(u64, Vec<Failure>), LibraryError> {
+        self.totals.total_files = jobs.len() as u64;
+        self.totals.total_bytes = jobs.iter().map(|job| job.item.status.size).sum();
         let (mut small, mut large): (Vec<_>, Vec<_>) =
-            unknown.partition(|(item, _)| item.status.size <= TASK_GROUPS * GROUP_BYTES);
-        self.totals.total_files = (small.len() + large.len()) as u64;
-        self.totals.total_bytes =
-            small.iter().chain(&large).map(|(item, _)| item.status.size).sum();
+            jobs.into_iter().partition(|job| job.item.status.size <= TASK_GROUPS * GROUP_BYTES);
         self.advance(0, 0);
+        let failures = Mutex::new(Vec::new());
         for batch in large.chunks_mut(LARGE_FILES_AT_ONCE).chain([&mut small[..]]) {
-            batch.par_iter_mut().try_for_each(|(item, copy)| {
-                match self.hash(item, origin) {
-                    Ok(hashed) => *copy = Some(hashed),
-                    Err(error) if tolerated(&error) => {}
-                    Err(error) => return Err(error),
-                }
+            batch.par_iter_mut().try_for_each(|job| {
+                let hashed = self.hash(job);
                 self.advance(1, 0);
+                let place = || job.folder.join(job.item.on_disk());
+                let cause = match hashed {
+                    Ok(copy) => {
+                        job.item.copy = copy.map(Box::new);
+                        return Ok(());
+                    }
+                    Err(Stop::Changed) => None,
+                    Err(Stop::Unreadable(error)) if tolerated(&error) => Some(error),
+                    Err(Stop::Unreadable(error)) => {
+                        return Err(LibraryError::unreadable(&place())(error));
+                    }
+                    Err(Stop::Library(error)) => return Err(error),
+                };
+                failures.lock().push(Failure { place: place(), cause });
                 Ok(())
             })?;
         }
@@ -110,34 +140,53 @@ impl<'a> Hasher<'a> {
             layout::commit(self.pack, &self.pack_path)
                 .map_err(LibraryError::store(&self.pack_path))?;
         }
-        Ok(self.totals.total_bytes)
+        Ok((self.totals.total_bytes, failures.into_inner()))
     }
 
-    fn hash(&self, item: &Item, origin: Origin) -> Result<FileCopy, LibraryError> {
-        let size = item.status.size;
-        let file = self.tree.entry(item.on_disk()).map_err(|error| self.failed(item, error))?;
-        let tree = FileTree::of(size);
+    /// Takes the file as it is now, whatever the scan saw. `None` if it is no longer there.
+    fn hash(&self, Job { folder, tree, item }: &Job) -> Result<Option<FileCopy>, Stop> {
+        let is_here = tree.is_some();
+        let opened = match tree {
+            Some(tree) => tree.entry(item.on_disk()),
+            None => Tree::open(folder).and_then(|tree| tree.entry(item.on_disk())),
+        };
+        let file = match opened {
+            Err(error) if is_gone(&error) => return Ok(None),
+            opened => opened?,
+        };
+        let status = Status::of(&file)?;
+        if status.kind != FileType::RegularFile {
+            return Ok(None);
+        }
+        let (size, tree) = (status.size, FileTree::of(status.size));
         let tree_at = self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed);
-        let failed = |error| self.failed(item, error);
-        if origin == Origin::Unknown {
-            durable::settle(&file).map_err(failed)?;
+        // Nothing is known of a file in another folder.
+        if self.origin == Origin::Unknown || !is_here {
+            durable::settle(&file)?;
         }
         let keep = |group, tiles: &[u8], hashed| {
             self.advance(0, hashed);
-            self.store(tree_at + tree.offset_of(group), tiles)
+            self.store(tree_at + tree.offset_of(group), tiles).map_err(Stop::Library)
         };
-        let hash = hash_file(&file, size, failed, keep)?;
-        if Status::of(&file).map_err(failed)? != item.status {
-            return Err(LibraryError::Changed(self.folder.join(item.on_disk())));
+        let hash = hash_file(&file, size, Stop::from, keep)?;
+        if Status::of(&file)?.stamp != status.stamp {
+            return Err(Stop::Changed);
         }
-        Ok(FileCopy {
-            entry: FileEntry { size, hash },
-            folder: self.folder.clone(),
-            stamp: item.status.stamp,
+        let spot = Spot {
+            folder: Arc::clone(folder),
+            spelling: item.spelling.clone(),
+            stamp: if self.origin == Origin::Download {
+                status.linkable_stamp
+            } else {
+                status.stamp
+            },
             pack: self.pack_number,
             tree_at,
-            spelling: item.spelling.clone(),
-        })
+        };
+        Ok(Some(FileCopy {
+            entry: FileEntry { size, hash, attributes: status.attributes() },
+            spot,
+        }))
     }
 
     fn store(&self, offset: u64, tiles: &[u8]) -> Result<(), LibraryError> {
@@ -149,14 +198,6 @@ impl<'a> Hasher<'a> {
         Ok(())
     }
 
-    fn failed(&self, item: &Item, cause: io::Error) -> LibraryError {
-        let path = self.folder.join(item.on_disk());
-        match cause.kind() {
-            ErrorKind::UnexpectedEof | ErrorKind::NotFound => LibraryError::Changed(path),
-            _ => LibraryError::Unreadable { path, cause },
-        }
-    }
-
     fn advance(&self, files: u64, bytes: u64) {
         let files = self.files.fetch_add(files, Relaxed) + files;
         (self.progress)(Progress {
@@ -164,6 +205,16 @@ impl<'a> Hasher<'a> {
             bytes: self.bytes.fetch_add(bytes, Relaxed) + bytes,
             ..self.totals
         });
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == ErrorKind::UnexpectedEof {
+            Self::Changed
+        } else {
+            Self::Unreadable(error)
+        }
     }
 }
 

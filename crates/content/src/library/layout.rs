@@ -4,7 +4,8 @@
 //! ```text
 //! key                          the secret behind the salts of what this device shares
 //! shares/NAME/lock             held while NAME is shared or adopted
-//! shares/NAME/ROOT.version     a manifest, and where each of its files is
+//! shares/NAME/ROOT.version     where the version's top folder is
+//! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
 //! shares/NAME/mounts           the disks that were mounted inside its folder
@@ -27,6 +28,19 @@ use crate::codec::Format;
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
 const POINTER: Format = Format { magic: *b"CNTDNPTR", version: 1 };
 const DRAFT_PREFIX: &str = ".draft-";
+
+/// The trees of files' hashes.
+pub(super) const TREES: Packs =
+    Packs { suffix: ".trees", format: Format { magic: *b"CNTDNTRE", version: 1 } };
+/// The heads and chunks of folders.
+pub(super) const FOLDERS: Packs =
+    Packs { suffix: ".folders", format: Format { magic: *b"CNTDNDIR", version: 1 } };
+
+/// A kind of numbered file, of which a run writes at most one.
+pub(super) struct Packs {
+    suffix: &'static str,
+    pub format: Format,
+}
 
 pub(super) struct Layout {
     dir: PathBuf,
@@ -86,6 +100,12 @@ impl Layout {
         read_root(&self.binding(share, "newest"))
     }
 
+    /// The versions that are bound to `share`. Looks at every binding.
+    pub fn roots(&self, share: ShareId) -> Result<Vec<Hash>, LibraryError> {
+        let (names, prefix) = (names_in(&self.dir.join("bound"))?, format!("{share}-"));
+        Ok(names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect())
+    }
+
     /// A share that `root` is bound to. Looks at every binding.
     pub fn share_of(&self, root: Hash) -> Result<Option<ShareId>, LibraryError> {
         let (names, suffix) = (names_in(&self.dir.join("bound"))?, format!("-{root}"));
@@ -112,13 +132,13 @@ impl ShareDir {
         self.dir.join(format!("{root}.version"))
     }
 
-    pub fn pack(&self, number: u32) -> PathBuf {
-        self.dir.join(format!("{number}.trees"))
+    pub fn pack(&self, kind: &Packs, number: u32) -> PathBuf {
+        self.dir.join(format!("{number}{}", kind.suffix))
     }
 
     /// The numbers of its packs, sorted.
-    pub fn packs(&self) -> Result<Vec<u32>, LibraryError> {
-        let number = |name: &String| name.strip_suffix(".trees")?.parse().ok();
+    pub fn packs(&self, kind: &Packs) -> Result<Vec<u32>, LibraryError> {
+        let number = |name: &String| name.strip_suffix(kind.suffix)?.parse().ok();
         let mut packs: Vec<u32> = names_in(&self.dir)?.iter().filter_map(number).collect();
         packs.sort_unstable();
         Ok(packs)
@@ -145,6 +165,11 @@ impl ShareDir {
 pub(super) fn draft(path: &Path, format: &Format) -> io::Result<NamedTempFile> {
     let mut draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, path.with_file_name(""))?;
     draft.write_all(&format.header()).map(|()| draft)
+}
+
+/// The number that follows the sorted `packs`.
+pub(super) fn next_number(packs: &[u32]) -> u32 {
+    packs.last().map_or(0, |last| last.saturating_add(1))
 }
 
 pub(super) fn is_draft(name: &str) -> bool {

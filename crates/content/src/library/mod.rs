@@ -1,34 +1,42 @@
 //! The shares that one device holds. Their files stay where they are; the library keeps what it
 //! takes to find and prove them.
 
+mod adopting;
 mod catalog;
 mod check;
 mod copies;
+mod copy;
 mod disk;
+mod excludes;
+mod format1;
 mod hashing;
-mod ingest;
 mod layout;
-mod paged;
 mod problems;
+mod run;
 mod scan;
 mod serve;
 mod served_file;
+mod sharing;
 mod shrink;
+mod stored_folder;
 mod stored_version;
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fmt, io};
 
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath, escape};
 
 pub use self::catalog::Catalog;
 pub use self::check::Pass;
+pub use self::excludes::Excludes;
 use self::layout::Layout;
 pub use self::problems::Problem;
+pub use self::sharing::ShareOptions;
 pub use self::shrink::Loss;
 use crate::FileEntry;
+use crate::source::Fault;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
 ///
@@ -56,16 +64,28 @@ pub struct Shared {
     pub version: Version,
     /// Show these to the owner.
     pub left_out: Vec<LeftOut>,
+    /// These too. Empty without [`ShareOptions::skip_unshareable`].
+    pub skipped: Vec<Unshareable>,
+    /// The first item of [`ShareOptions::only`] that is not on disk and was not in the share.
+    pub unmatched: Option<String>,
     /// The bytes that were new or changed.
     pub hashed_bytes: u64,
 }
 
-/// Something in a shared folder that is neither a file nor a folder.
+/// Something in a shared folder that no share can hold.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LeftOut {
     pub path: SharePath,
-    /// Such as "a symbolic link".
+    /// Such as "a named pipe".
     pub what: &'static str,
+}
+
+/// Something in a shared folder that its owner has to mend or leave out.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unshareable {
+    pub path: PathBuf,
+    /// Safe to print.
+    pub why: String,
 }
 
 /// The result of [`Library::adopt`].
@@ -94,15 +114,12 @@ enum Origin {
 pub enum LibraryError {
     #[error("cannot read `{}`: {cause}", shown(.path))]
     Unreadable { path: PathBuf, cause: io::Error },
-    #[error("the name {0:?} is not valid UTF-8; rename it, or move it out of the folder")]
-    NotUtf8(PathBuf),
-    #[error(
-        "`{}` and `{}` in `{}` differ only in Unicode form; rename one of them",
-        .first.escape_default(), .second.escape_default(), shown(.folder)
-    )]
-    SameName { folder: PathBuf, first: String, second: String },
-    #[error("`{}` changed while it was being hashed; try again when nothing writes to it", shown(.0))]
-    Changed(PathBuf),
+    #[error("cannot share {}", listed(.0))]
+    Unshareable(Vec<Unshareable>),
+    #[error("the folder has lost so much that a disk may be missing")]
+    Shrunk(Loss),
+    #[error("this device cannot build on the share's newest version; share the whole folder once")]
+    NoBase,
     #[error("`{}` holds this device's own data, which must stay private; choose another folder", shown(.0))]
     HoldsLibrary(PathBuf),
     #[error("cannot use `{}` in the library: {cause}", shown(.path))]
@@ -132,7 +149,27 @@ impl Library {
     }
 }
 
+impl Unshareable {
+    fn new(path: PathBuf, why: impl Into<String>) -> Self {
+        Self { path, why: why.into() }
+    }
+
+    fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
+        Self::new(path, format!("it cannot be read: {cause}"))
+    }
+}
+
+impl fmt::Display for Unshareable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`{}`: {}", shown(&self.path), self.why)
+    }
+}
+
 impl LibraryError {
+    fn unusable(path: &Path, fault: Fault) -> Self {
+        Self::store(path)(io::Error::other(fault))
+    }
+
     fn store<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
         move |cause| Self::Store { path: path.into(), cause: cause.into() }
     }
@@ -165,5 +202,10 @@ fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T
 }
 
 fn shown(path: &Path) -> String {
-    escape(&path.to_string_lossy()).into_owned()
+    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
+    chunks.map(|it| format!("{}{}", escape(it.valid()), it.invalid().escape_ascii())).collect()
+}
+
+fn listed(all: &[Unshareable]) -> String {
+    all.iter().map(Unshareable::to_string).collect::<Vec<_>>().join("; ")
 }

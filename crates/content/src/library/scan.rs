@@ -1,46 +1,87 @@
-//! Finds what a folder holds, without reading any file.
+//! Finds what a folder holds, without reading any file. Whatever goes away meanwhile was not there.
 
-use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use countdown_model::{Scope, SharePath};
 use rayon::prelude::*;
 use rustix::fs::{Dir, FileType};
-use unicode_normalization::UnicodeNormalization;
+use rustix::io::Errno;
 
-use super::disk::{Status, Tree};
-use super::{LeftOut, LibraryError};
+use super::copy::{FileCopy, is_gone};
+use super::disk::{Status, Tree, blames_the_path};
+use super::{Excludes, LeftOut, LibraryError, Unshareable};
+use crate::row::canonical;
+use crate::{Link, Modified};
 
-/// Something on disk.
+#[derive(Default)]
+pub(super) struct Scan {
+    /// Each precedes those in it.
+    pub folders: Vec<ScannedFolder>,
+    pub left_out: Vec<LeftOut>,
+    pub unshareable: Vec<Unshareable>,
+}
+
+pub(super) struct ScannedFolder {
+    pub path: SharePath,
+    pub modified: Modified,
+    /// Sorted by name.
+    pub items: Vec<Item>,
+}
+
+/// A file, a folder or a link on disk.
 pub(super) struct Item {
     pub path: SharePath,
     /// Its path on disk, if that is not `path`.
     pub spelling: Option<Box<str>>,
     pub status: Status,
+    pub link: Option<Link>,
+    /// Of a file, once it is hashed.
+    pub copy: Option<Box<FileCopy>>,
+}
+
+pub(super) struct Scanner<'a> {
+    pub folder: &'a Path,
+    pub tree: &'a Tree,
+    /// Other names are not looked at.
+    pub only: &'a Scope,
+    pub excludes: &'a Excludes,
+}
+
+/// What one name in a folder turned out to be.
+enum Seen {
+    Item(Item),
+    LeftOut(LeftOut),
+    Unshareable(Unshareable),
+    Nothing,
 }
 
 impl Item {
     pub fn on_disk(&self) -> &str {
         self.spelling.as_deref().unwrap_or(self.path.as_str())
     }
+
+    /// Its own name on disk.
+    pub fn spelled(&self) -> &str {
+        self.on_disk().rsplit('/').next().unwrap_or_default()
+    }
+
+    pub fn is_file(&self) -> bool {
+        self.status.kind == FileType::RegularFile
+    }
 }
 
-#[derive(Default)]
-pub(super) struct Scan {
-    pub files: Vec<Item>,
-    pub folders: Vec<SharePath>,
-    /// The folders on which a file system is mounted.
-    pub mounts: Vec<SharePath>,
-    pub left_out: Vec<LeftOut>,
-}
+impl Scan {
+    pub fn items(&self) -> impl Iterator<Item = &Item> {
+        self.folders.iter().flat_map(|folder| &folder.items)
+    }
 
-pub(super) struct Scanner<'a> {
-    pub folder: &'a Path,
-    pub tree: &'a Tree,
-    /// A mirror looks only at this, and other names are none of its business. An owner shares all.
-    pub only: Option<&'a Scope>,
+    pub fn files(&self) -> impl Iterator<Item = &Item> {
+        self.items().filter(|item| item.is_file())
+    }
 }
 
 impl Scanner<'_> {
@@ -50,86 +91,144 @@ impl Scanner<'_> {
         let mut level = vec![(SharePath::root(), String::new())];
         while !level.is_empty() {
             let listed = level.par_iter().map(|(path, on_disk)| self.list(path, on_disk));
-            let listed: Vec<Vec<Item>> = listed.collect::<Result<_, _>>()?;
-            scan.folders.extend(level.drain(..).map(|(path, _)| path));
-            for item in listed.into_iter().flatten() {
-                match item.status.kind {
-                    FileType::RegularFile => scan.files.push(item),
-                    FileType::Directory => {
-                        scan.mounts.extend(item.status.is_mount.then(|| item.path.clone()));
-                        level.push((item.path.clone(), item.on_disk().into()));
+            let listed: Vec<_> = listed.collect::<Result<_, _>>()?;
+            for ((path, _), (modified, seen)) in std::mem::take(&mut level).into_iter().zip(listed)
+            {
+                let mut items = Vec::with_capacity(seen.len());
+                for seen in seen {
+                    match seen {
+                        Seen::Item(item) => items.push(item),
+                        Seen::LeftOut(left_out) => scan.left_out.push(left_out),
+                        Seen::Unshareable(unshareable) => scan.unshareable.push(unshareable),
+                        Seen::Nothing => {}
                     }
-                    other => scan.left_out.push(LeftOut { path: item.path, what: describe(other) }),
                 }
+                let below = items.iter().filter(|item| item.status.kind == FileType::Directory);
+                level.extend(below.map(|item| (item.path.clone(), item.on_disk().into())));
+                scan.folders.extend(modified.map(|modified| ScannedFolder {
+                    path,
+                    modified,
+                    items,
+                }));
             }
         }
         scan.left_out.sort();
         Ok(scan)
     }
 
-    fn list(&self, path: &SharePath, on_disk: &str) -> Result<Vec<Item>, LibraryError> {
+    /// The folder's time, unless it cannot be listed, and what was seen.
+    fn list(
+        &self,
+        path: &SharePath,
+        on_disk: &str,
+    ) -> Result<(Option<Modified>, Vec<Seen>), LibraryError> {
         let place = self.folder.join(on_disk);
-        let dir = self.tree.entry(on_disk).map_err(LibraryError::unreadable(&place))?;
-        let mut names = Vec::new();
-        for entry in Dir::read_from(&dir).map_err(LibraryError::unreadable(&place))? {
-            let entry = entry.map_err(LibraryError::unreadable(&place))?;
-            let name = match entry.file_name().to_str() {
+        let open = || -> io::Result<_> {
+            let dir = self.tree.entry(on_disk)?;
+            Ok((Status::of(&dir)?.modified, self.names(path, &place, &dir)?, dir))
+        };
+        let (modified, (names, mut seen), dir) = match open() {
+            Ok(opened) => opened,
+            Err(error) if path.is_root() => return Err(LibraryError::unreadable(&place)(error)),
+            Err(error) => return Ok((None, vec![failed(&place, error)?])),
+        };
+        let look = |(path, name): (SharePath, String)| {
+            let spelled =
+                if on_disk.is_empty() { name.clone() } else { format!("{on_disk}/{name}") };
+            self.look(&dir, path, &name, spelled).or_else(|error| failed(&place.join(name), error))
+        };
+        let looked = names.into_par_iter().with_min_len(4096).map(look);
+        let mut looked: Vec<Seen> = looked.collect::<Result<_, _>>()?;
+        let is_twin = |a: &Seen, b: &Seen| matches!((a, b), (Seen::Item(a), Seen::Item(b)) if a.path == b.path);
+        for twins in looked.chunk_by_mut(is_twin).filter(|twins| twins.len() > 1) {
+            seen.push(same_name(&place, twins));
+        }
+        looked.append(&mut seen);
+        Ok((Some(modified), looked))
+    }
+
+    /// The names to look at, sorted by their paths, and those that can have no path.
+    fn names(&self, path: &SharePath, place: &Path, dir: &File) -> io::Result<Named> {
+        let (mut names, mut unnamed, whole) = (Vec::new(), Vec::new(), self.only.covers(path));
+        for entry in Dir::read_from(dir)? {
+            let entry = entry?;
+            let why = match entry.file_name().to_str() {
                 Ok("." | "..") => continue,
-                Ok(name) => name,
-                Err(_) if self.only.is_some() => continue,
-                Err(_) => {
-                    let name = OsStr::from_bytes(entry.file_name().to_bytes());
-                    return Err(LibraryError::NotUtf8(place.join(name)));
-                }
+                Ok(name) => match path.join(&canonical(name).0) {
+                    Ok(child) if whole || self.only.reveals(&child) => {
+                        names.push((child, name.to_owned()));
+                        continue;
+                    }
+                    Ok(_) => continue,
+                    Err(_) => "its path is too long",
+                },
+                Err(_) => "its name is not valid UTF-8",
             };
-            let child = if name.is_ascii() {
-                path.join(name)
-            } else {
-                path.join(&name.nfc().collect::<String>())
-            };
-            let too_long = |refusal| {
-                LibraryError::unreadable(&place.join(name))(std::io::Error::other(refusal))
-            };
-            let child = child.map_err(too_long)?;
-            if self.only.is_none_or(|scope| scope.reveals(&child)) {
-                names.push((child, name.to_owned()));
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            let is_folder = || is_folder(dir, entry.file_name());
+            if whole && !self.excludes.exclude(Path::new(path.as_str()).join(name), is_folder()) {
+                unnamed.push(Seen::Unshareable(Unshareable::new(place.join(name), why)));
             }
         }
         names.sort_unstable();
-        if let Some([(_, first), (_, second)]) = names.array_windows().find(|[a, b]| a.0 == b.0) {
-            return Err(LibraryError::SameName {
-                folder: place,
-                first: first.clone(),
-                second: second.clone(),
-            });
+        Ok((names, unnamed))
+    }
+
+    fn look(&self, dir: &File, path: SharePath, name: &str, on_disk: String) -> io::Result<Seen> {
+        let status = Status::within(dir, name);
+        let is_folder = status.as_ref().is_ok_and(|it| it.kind == FileType::Directory);
+        if self.excludes.exclude(path.as_str(), is_folder) {
+            return Ok(Seen::Nothing);
         }
-        let item = |(path, name): (SharePath, String)| {
-            let status = match Status::within(&dir, &name) {
-                Ok(status) => status,
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    return Some(Err(LibraryError::unreadable(&place.join(name))(error)));
-                }
-                Err(_) => {
-                    return self
-                        .only
-                        .is_none()
-                        .then(|| Err(LibraryError::Changed(place.join(name))));
-                }
-            };
-            let spelling = if on_disk.is_empty() { name } else { format!("{on_disk}/{name}") };
-            let spelling = (spelling != path.as_str()).then(|| spelling.into());
-            Some(Ok(Item { path, spelling, status }))
+        let status = status?;
+        let link = match status.kind {
+            FileType::RegularFile | FileType::Directory => Ok(None),
+            FileType::Symlink => match rustix::fs::readlinkat(dir, name, Vec::new()) {
+                Err(Errno::INVAL) => return Ok(Seen::Nothing),
+                target => match target?.to_str() {
+                    Ok(target) => Link::new(&path, target, status.modified).map(Some),
+                    Err(_) => Err("a link to a name that is not valid UTF-8"),
+                },
+            },
+            FileType::Fifo => Err("a named pipe"),
+            FileType::Socket => Err("a socket"),
+            FileType::BlockDevice | FileType::CharacterDevice => Err("a device"),
+            FileType::Unknown => Err("a special file"),
         };
-        names.into_par_iter().with_min_len(4096).filter_map(item).collect()
+        let spelling = (on_disk != path.as_str()).then(|| on_disk.into());
+        Ok(match link {
+            Ok(link) => Seen::Item(Item { path, spelling, status, link, copy: None }),
+            Err(what) => Seen::LeftOut(LeftOut { path, what }),
+        })
     }
 }
 
-fn describe(kind: FileType) -> &'static str {
-    match kind {
-        FileType::Symlink => "a symbolic link",
-        FileType::Fifo => "a named pipe",
-        FileType::Socket => "a socket",
-        FileType::BlockDevice | FileType::CharacterDevice => "a device",
-        _ => "a special file",
+type Named = (Vec<(SharePath, String)>, Vec<Seen>);
+
+/// A fault of the machine ends the scan. One of a single name does not.
+fn failed(place: &Path, error: io::Error) -> Result<Seen, LibraryError> {
+    if is_gone(&error) {
+        Ok(Seen::Nothing)
+    } else if blames_the_path(&error) {
+        Ok(Seen::Unshareable(Unshareable::unreadable(place.into(), &error)))
+    } else {
+        Err(LibraryError::unreadable(place)(error))
     }
+}
+
+/// Takes out items that differ only in Unicode form.
+fn same_name(folder: &Path, twins: &mut [Seen]) -> Seen {
+    let (mut names, mut first) = (Vec::new(), None);
+    for twin in twins {
+        if let Seen::Item(item) = std::mem::replace(twin, Seen::Nothing) {
+            names.push(format!("`{}`", item.spelled().escape_default()));
+            first.get_or_insert(folder.join(item.spelled()));
+        }
+    }
+    let why = format!("{} differ only in Unicode form", names.join(" and "));
+    Seen::Unshareable(Unshareable::new(first.unwrap_or_default(), why))
+}
+
+fn is_folder(dir: &File, name: &CStr) -> bool {
+    Status::within(dir, name).is_ok_and(|status| status.kind == FileType::Directory)
 }

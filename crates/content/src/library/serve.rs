@@ -1,6 +1,8 @@
 //! Answers from the library's files, through two caches that all libraries in a process share.
 
-use std::sync::{Arc, LazyLock};
+use std::collections::HashSet;
+use std::sync::{Arc, LazyLock, Once};
+use std::time::Duration;
 
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
@@ -8,7 +10,6 @@ use countdown_model::{Hash, Refusal, ShareId, SharePath};
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
 
-use super::paged::Paged;
 use super::served_file::{MAX_TREE_MEMORY, ServedFile};
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
@@ -25,15 +26,18 @@ struct Key {
     root: Hash,
 }
 
-/// Each holds one descriptor, and the pages of its manifest that have been touched.
+/// Each holds one descriptor, and the folders of its manifest that have been touched.
 static VERSIONS: LazyLock<Cache<Key, Arc<StoredVersion>>> = LazyLock::new(|| bounded(16, 1024));
 /// By path. Each holds one descriptor, and shares a second with the other files of its pack.
 static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
     LazyLock::new(|| bounded(6, 4096));
 
-/// Past this, all manifest pages are dropped, to be loaded again as they are needed. It holds two
-/// whole versions of a million files.
+/// Past this, all folders are dropped, to be loaded again as they are needed. It holds a whole
+/// version of a million files.
 const MAX_MANIFEST_MEMORY: usize = 320 << 20;
+/// The files of a version are closed once none of them was read for one to two times this long.
+/// Until then their disk cannot be unmounted, and a deleted one keeps its room.
+const IDLE: Duration = Duration::from_secs(2);
 
 /// A cache of at most `most` items, and at most one for every `divisor` descriptors allowed.
 fn bounded<K: Eq + std::hash::Hash, V: Clone>(divisor: u64, most: u64) -> Cache<K, V> {
@@ -63,7 +67,7 @@ impl Source for Library {
         let answered = self.version(key, wait).and_then(|version| {
             let read =
                 |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &version, wanted, wait, out);
-            source::answer(&version.index(wait), &admitted, out, read)
+            source::answer(version.top(wait)?, &admitted, out, read)
         });
         answered
             .inspect_err(|fault| self.note_damaged_record(key, fault))
@@ -74,7 +78,10 @@ impl Source for Library {
 impl Library {
     /// With [`Wait::Yes`], notices that the version was stored or replaced by another process.
     fn version(&self, key: Key, wait: Wait) -> Result<Arc<StoredVersion>, Fault> {
-        if wait == Wait::Yes && Paged::loaded_bytes() > MAX_MANIFEST_MEMORY {
+        if wait == Wait::Yes
+            && StoredVersion::memory_used() > MAX_MANIFEST_MEMORY
+            && VERSIONS.iter().map(|(_, it)| it.memory()).sum::<usize>() > MAX_MANIFEST_MEMORY
+        {
             VERSIONS.clear();
         }
         match VERSIONS.get(&key) {
@@ -111,6 +118,8 @@ impl Library {
             return Err(Unserved::WouldBlock.into());
         }
         FILES.insert(name, Arc::new(self.open_and_read(key.share, version, wanted, out)?));
+        static CLOSER: Once = Once::new();
+        CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
         Ok(())
     }
 
@@ -131,6 +140,18 @@ impl Library {
             && problems::find(&share_dir, key.root, &SharePath::root()).is_none()
         {
             problems::withdraw(&share_dir, key.root, &SharePath::root(), (0, 0), fault);
+        }
+    }
+}
+
+/// A version that is being read keeps all its files, as opening one again means checking it afresh.
+fn close_idle_files() {
+    loop {
+        std::thread::sleep(IDLE);
+        let (read, unread): (Vec<_>, Vec<_>) = FILES.iter().partition(|(_, it)| it.take_was_read());
+        let in_use: HashSet<Key> = read.into_iter().map(|((key, _), _)| key).collect();
+        for (name, _) in unread.iter().filter(|((key, _), _)| !in_use.contains(key)) {
+            FILES.remove(name);
         }
     }
 }

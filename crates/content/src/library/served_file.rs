@@ -1,15 +1,15 @@
 //! A shared file that is open to be served.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use countdown_model::SharePath;
 
+use super::copy::FileCopy;
 use super::disk::OpenFile;
-use super::stored_version::{FileCopy, StoredVersion};
-use crate::file_tree::FileTree;
+use super::stored_version::StoredVersion;
 use crate::range::Blocks;
 use crate::source::Fault;
 use crate::verified_tree::{ReadAt, VerifiedTree};
@@ -28,26 +28,28 @@ pub(super) struct ServedFile {
     checked: VerifiedTree,
     opened: Instant,
     seen_live_ms: AtomicU64,
+    was_read: AtomicBool,
 }
 
 impl ServedFile {
     pub fn open(version: &StoredVersion, copy: &FileCopy, path: &SharePath) -> Result<Self, Fault> {
         let data = OpenFile::new(copy.open(path)?)?;
-        let has_tree = FileTree::of(copy.entry.size).stored_bytes() > 0;
-        let pack = has_tree.then(|| version.pack(copy.pack)).transpose()?;
+        let pack = (copy.tree_bytes() > 0).then(|| version.pack(copy.spot.pack)).transpose()?;
         Ok(Self {
             data,
             pack,
-            tree_at: copy.tree_at,
+            tree_at: copy.spot.tree_at,
             checked: VerifiedTree::new(copy.entry),
             opened: Instant::now(),
             seen_live_ms: 0.into(),
+            was_read: true.into(),
         })
     }
 
     /// Leaves `out` as it was on any error.
     pub fn read(&self, blocks: &Blocks, wait: Wait, out: &mut Vec<u8>) -> Result<(), Fault> {
         self.require_live()?;
+        self.was_read.store(true, Relaxed);
         self.read_open(blocks, wait, out)
     }
 
@@ -57,6 +59,11 @@ impl ServedFile {
         scratch.clear();
         let data = |offset, blocks: &mut [u8]| Ok(self.data.read_from_disk(offset, blocks)?);
         blocks.write(&self.checked, data, self.tree(Wait::Yes), scratch)
+    }
+
+    /// Whether it was read since this was last asked, give or take [`RECHECK_LIVE_MS`].
+    pub fn take_was_read(&self) -> bool {
+        self.was_read.swap(false, Relaxed)
     }
 
     pub fn entry(&self) -> FileEntry {

@@ -1,13 +1,14 @@
 //! Tells a folder whose disk is not mounted from one whose files were deleted on purpose.
 
-use countdown_model::SharePath;
 use countdown_model::command::Version;
+use countdown_model::{Scope, SharePath};
 
 use super::LibraryError;
 use super::layout::{self, ShareDir};
 use super::scan::Scan;
 use super::stored_version::StoredVersion;
 use crate::codec::{Format, Reader};
+use crate::folder::Totals;
 use crate::source::Fault;
 
 const MOUNTS: Format = Format { magic: *b"CNTDNMNT", version: 1 };
@@ -28,33 +29,51 @@ pub enum Loss {
 }
 
 /// The first sign that `scan` lacks a disk. Files that were renamed or moved are no loss.
+///
+/// It has looked at `only`, and `kept` is what stays besides.
 pub(super) fn loss(
     share_dir: &ShareDir,
     newest: Version,
     scan: &Scan,
+    only: &Scope,
+    kept: Totals,
 ) -> Result<Option<Loss>, LibraryError> {
     for (mount, before) in mounts(share_dir)? {
-        if !scan.mounts.contains(&mount) && is_under_half(files_in(scan, &mount), before) {
+        let is_mounted = || scan.items().any(|it| it.status.is_mount && it.path == mount);
+        if only.reveals(&mount) && !is_mounted() && is_under_half(files_in(scan, &mount), before) {
             return Ok(Some(Loss::Disk(mount)));
         }
     }
-    let (files, bytes) =
-        (scan.files.len() as u64, scan.files.iter().map(|it| it.status.size).sum());
+    let files = kept.files + scan.files().count() as u64;
+    let bytes = kept.bytes + scan.files().map(|it| it.status.size).sum::<u64>();
     if is_under_half(files, newest.files) {
         return Ok(Some(Loss::Files { before: newest.files, now: files }));
     }
     // Files that were only made smaller are no loss either, if this device can tell.
-    let were_kept =
-        || bytes_kept(share_dir, newest, scan).is_ok_and(|it| !is_under_half(it, newest.bytes));
+    let were_kept = || {
+        bytes_kept(share_dir, newest, scan)
+            .is_ok_and(|it| !is_under_half(kept.bytes + it, newest.bytes))
+    };
     let has_shrunk = is_under_half(bytes, newest.bytes) && !were_kept();
     Ok(has_shrunk.then_some(Loss::Bytes { before: newest.bytes, now: bytes }))
 }
 
-/// Records the disks inside the folder, and how many files each holds.
-pub(super) fn note_mounts(share_dir: &ShareDir, scan: &Scan) -> Result<(), LibraryError> {
+/// Records the disks inside the folder, and how many files each holds. What is known of those that
+/// the scan did not see whole stays as it is.
+pub(super) fn note_mounts(
+    share_dir: &ShareDir,
+    scan: &Scan,
+    only: &Scope,
+) -> Result<(), LibraryError> {
+    let before = mounts(share_dir).unwrap_or_default();
+    let unseen = before.iter().filter(|(mount, _)| !only.covers(mount)).cloned();
+    let seen =
+        scan.items().filter(|it| it.status.is_mount && !it.is_file() && only.covers(&it.path));
+    let now: Vec<_> =
+        unseen.chain(seen.map(|it| (it.path.clone(), files_in(scan, &it.path)))).collect();
     let (path, mut body) = (share_dir.mounts(), Vec::new());
-    for mount in &scan.mounts {
-        body.extend(files_in(scan, mount).to_le_bytes());
+    for (mount, files) in &now {
+        body.extend(files.to_le_bytes());
         body.extend((mount.as_str().len() as u32).to_le_bytes());
         body.extend(mount.as_str().as_bytes());
     }
@@ -77,11 +96,11 @@ fn mounts(share_dir: &ShareDir) -> Result<Vec<(SharePath, u64)>, LibraryError> {
 /// The bytes that `newest` has at paths that are still files.
 fn bytes_kept(share_dir: &ShareDir, newest: Version, scan: &Scan) -> Result<u64, Fault> {
     let version = StoredVersion::open(share_dir.clone(), newest.root)?;
-    scan.files.iter().map(|it| Ok(version.entry_of(&it.path)?.map_or(0, |entry| entry.size))).sum()
+    scan.files().map(|it| Ok(version.entry_of(&it.path)?.map_or(0, |entry| entry.size))).sum()
 }
 
 fn files_in(scan: &Scan, folder: &SharePath) -> u64 {
-    scan.files.iter().filter(|item| item.path.is_within(folder)).count() as u64
+    scan.files().filter(|item| item.path.is_within(folder)).count() as u64
 }
 
 fn is_under_half(now: u64, before: u64) -> bool {

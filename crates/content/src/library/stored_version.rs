@@ -1,167 +1,182 @@
-//! One version as this device holds it.
-//!
-//! ```text
-//! image     the manifest, with its hashes
-//! copies    36 bytes a node: the folder that has the file, if any, its stamp, and where its tree is
-//! texts     those folders, and each path that the disk spells in another Unicode form
-//! ```
+//! One version as this device holds it: a small file that names its top folder. Folders are loaded
+//! as they are touched, so opening a version costs the same however large it is.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use countdown_model::{Hash, SharePath};
 use parking_lot::Mutex;
-use rustix::fs::FileType;
-use rustix::io::Errno;
 
-use super::disk::{OpenFile, Status, Tree};
-use super::layout::{self, ShareDir};
-use super::paged::{Paged, Pages};
+use super::LibraryError;
+use super::copy::FileCopy;
+use super::disk::OpenFile;
+use super::format1::{self, Image};
+use super::layout::{self, ShareDir, TREES};
+use super::stored_folder::{Address, Below, Held, Place, StoredFolder};
 use crate::codec::{Format, Reader};
-use crate::file_tree::FileTree;
-use crate::index::{Body, HEADER_BYTES, Header, Image, Index};
+use crate::folder::{Folder, Totals};
+use crate::row::Target;
 use crate::source::Fault;
-use crate::{FileEntry, Manifest, Wait};
+use crate::tree::{At, Node};
+use crate::{FileEntry, Unserved, Wait};
 
-const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 1 };
-pub(super) const PACK: Format = Format { magic: *b"CNTDNTRE", version: 1 };
-const COPY_BYTES: usize = 36;
+const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 2 };
+
+static MEMORY_USED: AtomicUsize = AtomicUsize::new(0);
 
 pub(super) struct StoredVersion {
     pub share_dir: ShareDir,
     pub root: Hash,
-    header: Header,
-    file: Paged,
+    /// Held open, so that no other file gets its inode.
+    file: File,
+    top: Arc<Below>,
+    format1: Option<Image>,
+    memory: AtomicUsize,
     /// Kept open by the open files that use them.
     packs: Mutex<BTreeMap<u32, Weak<OpenFile>>>,
 }
 
-/// This device's copy of one file.
-#[derive(Clone, PartialEq)]
-pub(super) struct FileCopy {
-    pub entry: FileEntry,
-    /// The top of the folder that it is in. Canonical when it was hashed.
-    pub folder: Arc<Path>,
-    pub stamp: u64,
-    pub pack: u32,
-    pub tree_at: u64,
-    /// Its path on disk, if that is not its path in the share.
-    pub spelling: Option<Box<str>>,
+/// A handle on one folder of a [`StoredVersion`].
+#[derive(Clone, Copy)]
+pub(super) struct Handle<'a> {
+    version: &'a StoredVersion,
+    pub stored: &'a StoredFolder,
+    wait: Wait,
 }
 
 impl StoredVersion {
-    /// Records where `copies` of `manifest`'s files are.
-    pub fn write(
-        share_dir: &ShareDir,
-        manifest: &Manifest,
-        copies: &[(SharePath, FileCopy)],
-    ) -> io::Result<()> {
-        let index = manifest.index();
-        let mut records = vec![0; index.header.nodes as usize * COPY_BYTES];
-        let (mut texts, mut folders) = (Texts::default(), BTreeMap::new());
-        for (path, copy) in copies {
-            let Some(found) = index.find(path).map_err(io::Error::other)? else { continue };
-            let folder = copy.folder.as_os_str();
-            let fields: [&[u8]; 5] = [
-                &folders
-                    .entry(folder)
-                    .or_insert_with(|| texts.add(folder.as_bytes()))
-                    .to_le_bytes(),
-                &copy
-                    .spelling
-                    .as_ref()
-                    .map_or(NO_TEXT, |path| texts.add(path.as_bytes()))
-                    .to_le_bytes(),
-                &copy.stamp.to_le_bytes(),
-                &copy.pack.to_le_bytes(),
-                &copy.tree_at.to_le_bytes(),
-            ];
-            records[found.node.number as usize * COPY_BYTES..][..COPY_BYTES]
-                .copy_from_slice(&fields.concat());
-        }
-        let content = manifest.image().chain(&records[..]).chain(&texts.0[..]);
-        Paged::write(&share_dir.version(manifest.root()), &FORMAT, content)
+    /// Records the version whose top folder is stored at `top`.
+    pub fn write(share_dir: &ShareDir, root: Hash, top: Address) -> Result<(), LibraryError> {
+        let ((place, totals), mut body) = (top.stored(), Vec::new());
+        place.write(&mut body);
+        totals.write(&mut body);
+        body.extend(blake3::keyed_hash(&root.0, &body).as_bytes());
+        layout::write(&share_dir.version(root), &FORMAT, &body)
     }
 
-    /// Reads a few pages, however large the version is.
     pub fn open(share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
-        let file = Paged::open(&share_dir.version(root), &FORMAT)?;
-        let image = Pages(&file, Wait::Yes);
-        let header = Header::read(&image.at(0, HEADER_BYTES)?)?;
-        if (Index { header: &header, image }).root()? != root {
-            return Err(Fault::damaged("the library's record is of another version"));
+        let (mut file, mut header) = (File::open(share_dir.version(root))?, [0; Format::BYTES]);
+        file.read_exact(&mut header)?;
+        let (top, format1, is_sound) = if format1::FORMAT.body(&header).is_ok() {
+            let image = Image::open(file.try_clone()?)?;
+            let is_sound = image.root()? == root;
+            (Address::Format1(0), Some(image), is_sound)
+        } else {
+            FORMAT.body(&header).map_err(Fault::damaged)?;
+            let mut body = Vec::new();
+            file.read_to_end(&mut body)?;
+            let (body, sum) = body.split_at(body.len().saturating_sub(blake3::OUT_LEN));
+            (Address::read(&mut Reader(body))?, None, blake3::keyed_hash(&root.0, body) == *sum)
+        };
+        if !is_sound {
+            return Err(Fault::damaged("the library's record of this version is damaged"));
         }
-        Ok(Self { share_dir, root, header, file, packs: Mutex::default() })
+        let (top, memory, packs) = (Below::new(top), AtomicUsize::new(0), Mutex::default());
+        Ok(Self { share_dir, root, file, top, format1, memory, packs })
     }
 
-    /// False once the version has been shared or adopted again.
+    /// The memory that the loaded folders of all versions take in this process.
+    pub fn memory_used() -> usize {
+        MEMORY_USED.load(Relaxed)
+    }
+
+    pub fn memory(&self) -> usize {
+        self.memory.load(Relaxed)
+    }
+
+    pub fn is_in_format_1(&self) -> bool {
+        self.format1.is_some()
+    }
+
+    /// False once the version has been shared or adopted again, or forgotten.
     pub fn is_current(&self) -> bool {
-        self.file.is_at(&self.share_dir.version(self.root))
+        let (open, named) = (self.file.metadata(), self.share_dir.version(self.root).metadata());
+        open.is_ok_and(|open| named.is_ok_and(|named| open.ino() == named.ino()))
     }
 
-    pub fn index(&self, wait: Wait) -> Index<'_, Pages<'_>> {
-        Index { header: &self.header, image: Pages(&self.file, wait) }
+    pub fn top(&self, wait: Wait) -> Result<Handle<'_>, Fault> {
+        self.handle(&self.top, wait, || Ok(SharePath::root()))
     }
 
-    /// Reads the whole record, to see that none of it is damaged.
-    pub fn check_record(&self) -> Result<(), Fault> {
-        self.file.load_all()
+    pub fn totals(&self) -> Result<Totals, Fault> {
+        self.totals_of(self.top.address)
     }
 
-    /// The path of every file. `start` picks the entry with which each folder begins.
-    pub fn files(&self, start: u64) -> impl Iterator<Item = Result<SharePath, Fault>> + Send {
-        let mut waiting = vec![(0, Arc::new(SharePath::root()))];
+    /// The folder at `path`, if there is one.
+    pub fn folder(&self, path: &SharePath) -> Result<Option<&StoredFolder>, Fault> {
+        Ok(self.top(Wait::Yes)?.folder_at(path)?.map(|handle| handle.stored))
+    }
+
+    /// Reads every folder in turn, and keeps none. It skips those in `seen` with all below them,
+    /// and adds the others to it. `start` picks the subfolder with which each folder begins.
+    pub fn folders<'a>(
+        &'a self,
+        seen: &'a mut HashSet<Place>,
+        start: u64,
+    ) -> impl Iterator<Item = Result<StoredFolder, Fault>> + Send + 'a {
+        let mut waiting = vec![(self.top.address, SharePath::root())];
         let mut next = move || {
-            let index = self.index(Wait::Yes);
-            while let Some((number, parent)) = waiting.pop() {
-                let node = index.node(number)?;
-                let name = index.name(&node)?;
-                let path = match str::from_utf8(&name).map_err(Fault::damaged)? {
-                    _ if number == 0 => SharePath::root(),
-                    name => parent.join(name).map_err(Fault::damaged)?,
-                };
-                let Body::Folder(folder) = node.body else { return Ok(Some(path)) };
-                let (path, entries) = (Arc::new(path), u64::from(folder.entries));
-                let entry = |at| folder.first + ((start % entries + at) % entries) as u32;
-                waiting.extend((0..entries).rev().map(|at| (entry(at), path.clone())));
+            while let Some((address, path)) = waiting.pop() {
+                if matches!(address, Address::Stored(place, _) if !seen.insert(place)) {
+                    continue;
+                }
+                let (folder, first) = (self.load(address, path)?, waiting.len());
+                for (row, held) in folder.folder.rows.iter().zip(&folder.held) {
+                    if let Held::Folder(below) = held {
+                        waiting.push((below.address, folder.path.join(&row.name)?));
+                    }
+                }
+                let count = (waiting.len() - first).max(1) as u64;
+                waiting[first..].rotate_left((start % count) as usize);
+                waiting[first..].reverse();
+                return Ok(Some(folder));
             }
             Ok(None)
         };
         std::iter::from_fn(move || next().transpose())
     }
 
+    /// Every file in [`Self::folders`], with its copy if this device has one. `start` also picks
+    /// the file with which each folder begins.
+    pub fn files<'a>(
+        &'a self,
+        seen: &'a mut HashSet<Place>,
+        start: u64,
+    ) -> impl Iterator<Item = Result<(SharePath, Option<FileCopy>), Fault>> + Send + 'a {
+        self.folders(seen, start).flat_map(move |folder| {
+            let folder = match folder {
+                Ok(folder) => folder,
+                Err(fault) => return vec![Err(fault)],
+            };
+            let (rows, count) = (&folder.folder.rows, folder.held.len() as u64);
+            let positions = (0..count).map(|at| ((start % count + at) % count) as usize);
+            let files = positions.filter(|at| matches!(rows[*at].target, Target::File(_)));
+            files.map(|at| Ok((folder.path.join(&rows[at].name)?, folder.copy(at)))).collect()
+        })
+    }
+
+    /// Reads the whole record, to see that none of it is damaged.
+    pub fn check_record(&self) -> Result<(), Fault> {
+        self.folders(&mut HashSet::new(), 0).try_for_each(|folder| folder.map(drop))
+    }
+
     /// The file at `path`, whether or not this device has a copy.
     pub fn entry_of(&self, path: &SharePath) -> Result<Option<FileEntry>, Fault> {
-        Ok(match self.index(Wait::Yes).find(path)?.map(|found| found.node.body) {
-            Some(Body::File(entry)) => Some(entry),
+        Ok(match self.top(Wait::Yes)?.find(path)?.map(|found| found.at) {
+            Some(At::Leaf(Target::File(entry))) => Some(*entry),
             _ => None,
         })
     }
 
     /// The copy of the file at `path`, if this device was found to have one.
     pub fn copy_of(&self, path: &SharePath) -> Result<Option<FileCopy>, Fault> {
-        let index = self.index(Wait::Yes);
-        let Some(found) = index.find(path)? else { return Ok(None) };
-        let Body::File(entry) = found.node.body else { return Ok(None) };
-        let offset = self.header.image_bytes() + u64::from(found.node.number) * COPY_BYTES as u64;
-        let record = index.image.at(offset, COPY_BYTES)?;
-        let mut record = Reader(&record);
-        let Some(folder) = self.text(record.u64()?)? else { return Ok(None) };
-        let spelling = self.text(record.u64()?)?.map(|path| String::from_utf8(path.into()));
-        Ok(Some(FileCopy {
-            entry,
-            folder: Path::new(OsStr::from_bytes(&folder)).into(),
-            spelling: spelling.transpose().map_err(Fault::damaged)?.map(Box::from),
-            stamp: record.u64()?,
-            pack: record.u32()?,
-            tree_at: record.u64()?,
-        }))
+        let found = self.top(Wait::Yes)?.find(path)?;
+        let last = found.and_then(|found| found.trail.last().copied());
+        Ok(last.and_then(|(folder, position)| folder.stored.copy(position)))
     }
 
     pub fn pack(&self, number: u32) -> io::Result<Arc<OpenFile>> {
@@ -169,57 +184,89 @@ impl StoredVersion {
         if let Some(pack) = packs.get(&number).and_then(Weak::upgrade) {
             return Ok(pack);
         }
-        let pack = Arc::new(OpenFile::new(layout::open(&self.share_dir.pack(number), &PACK)?)?);
+        let file = layout::open(&self.share_dir.pack(&TREES, number), &TREES.format)?;
+        let pack = Arc::new(OpenFile::new(file)?);
         packs.insert(number, Arc::downgrade(&pack));
         Ok(pack)
     }
 
-    fn text(&self, text: u64) -> Result<Option<Cow<'_, [u8]>>, Fault> {
-        let start = self.header.image_bytes() + u64::from(self.header.nodes) * COPY_BYTES as u64;
-        let read = || self.file.at(start + (text >> 16), usize::from(text as u16), Wait::Yes);
-        (text != NO_TEXT).then(read).transpose()
+    fn handle<'a>(
+        &'a self,
+        below: &'a Below,
+        wait: Wait,
+        path: impl FnOnce() -> Result<SharePath, Fault>,
+    ) -> Result<Handle<'a>, Fault> {
+        let stored = match below.loaded.get() {
+            Some(stored) => stored,
+            None if wait == Wait::No => return Err(Unserved::WouldBlock.into()),
+            None => {
+                // Many reads may wait for one large folder, which only the first of them loads.
+                let _turn = below.loading.lock();
+                if below.loaded.get().is_none() {
+                    let folder = self.load(below.address, path()?)?;
+                    self.memory.fetch_add(folder.memory(), Relaxed);
+                    MEMORY_USED.fetch_add(folder.memory(), Relaxed);
+                    below.loaded.get_or_init(|| folder);
+                }
+                below.loaded.wait()
+            }
+        };
+        Ok(Handle { version: self, stored, wait })
+    }
+
+    fn load(&self, address: Address, path: SharePath) -> Result<StoredFolder, Fault> {
+        match address {
+            Address::Stored(head, _) => StoredFolder::load(&self.share_dir, head, path),
+            Address::Format1(number) => self.image().load(number, path),
+        }
+    }
+
+    fn totals_of(&self, address: Address) -> Result<Totals, Fault> {
+        match address {
+            Address::Stored(_, totals) => Ok(totals),
+            Address::Format1(number) => self.image().totals(number),
+        }
+    }
+
+    fn image(&self) -> &Image {
+        self.format1.as_ref().expect("only an image gives addresses in itself")
     }
 }
 
-impl FileCopy {
-    /// Opens the copy of the file that the share calls `path`.
-    pub fn open(&self, path: &SharePath) -> io::Result<File> {
-        Tree::open(&self.folder)?.entry(self.spelling.as_deref().unwrap_or(path.as_str()))
+impl Drop for StoredVersion {
+    fn drop(&mut self) {
+        MEMORY_USED.fetch_sub(self.memory(), Relaxed);
     }
+}
 
-    /// Whether its file is on disk as it was when it was hashed.
-    pub fn is_untouched(&self, path: &SharePath) -> bool {
-        self.open(path).and_then(|file| Status::of(&file)).is_ok_and(|it| it.stamp == self.stamp)
-    }
-
-    /// Whether its tree, if it needs one, is among the sorted `packs`.
-    pub fn has_tree(&self, packs: &[u32]) -> bool {
-        FileTree::of(self.entry.size).stored_bytes() == 0 || packs.binary_search(&self.pack).is_ok()
-    }
-
-    /// Whether no file has its name any more.
-    pub fn is_gone(&self, path: &SharePath) -> bool {
-        match self.open(path).and_then(|file| Status::of(&file)) {
-            Ok(status) => status.kind != FileType::RegularFile,
-            Err(error) => matches!(
-                Errno::from_io_error(&error),
-                Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO)
-            ),
+impl<'a> Handle<'a> {
+    fn subfolder(self, position: usize) -> &'a Below {
+        match &self.stored.held[position] {
+            Held::Folder(below) => below,
+            _ => unreachable!("each row of a folder has an address"),
         }
     }
 }
 
-/// Paths, each named by its offset and, in the low 16 bits, its length.
-#[derive(Default)]
-struct Texts(Vec<u8>);
+impl<'a> Node<'a> for Handle<'a> {
+    fn folder(self) -> &'a Folder {
+        &self.stored.folder
+    }
 
-const NO_TEXT: u64 = 0;
+    /// Hashing a large folder takes too long for a thread of reads.
+    fn hashed(self) -> Result<&'a Folder, Fault> {
+        if self.wait == Wait::No && !self.folder().is_hashed() {
+            return Err(Unserved::WouldBlock.into());
+        }
+        Ok(self.folder())
+    }
 
-impl Texts {
-    /// The kernel has accepted `path`, so it is at most 4 KiB long.
-    fn add(&mut self, path: &[u8]) -> u64 {
-        let text = (self.0.len() as u64) << 16 | path.len() as u64;
-        self.0.extend(path);
-        text
+    fn below(self, position: usize) -> Result<Self, Fault> {
+        let path = || Ok(self.stored.path.join(&self.folder().rows[position].name)?);
+        self.version.handle(self.subfolder(position), self.wait, path)
+    }
+
+    fn totals_below(self, position: usize) -> Result<Totals, Fault> {
+        self.version.totals_of(self.subfolder(position).address)
     }
 }

@@ -130,7 +130,7 @@ fn a_damaged_file_is_withdrawn_whole_until_it_is_repaired_and_shared_again() {
     assert_eq!(holder.cat("b").unwrap(), "fine");
 
     device.write("a", &bytes);
-    assert_eq!(device.publish().0.version.root, holder.terms.root);
+    assert_eq!(device.publish().0.hashed_bytes, 100_000);
     assert_eq!(holder.cat("a").unwrap(), bytes);
     assert_eq!(device.withdrawn(), [""; 0]);
 }
@@ -224,8 +224,12 @@ fn a_damaged_record_is_never_taken_for_a_missing_file_and_is_rebuilt() {
     );
     let holder = device.publish().1;
     let record = device.stored(&format!("{}.version", holder.terms.root));
-    for offset in (0..fs::metadata(&record).unwrap().len()).step_by(9000) {
-        flip(&record, offset);
+    for (round, offset) in [12, 9000, 18_000, 27_000, 20, 0].into_iter().enumerate() {
+        // Each repair stores the folder in a new pack.
+        flip(
+            &if round < 4 { device.stored(&format!("{round}.folders")) } else { record.clone() },
+            offset,
+        );
         let holder = device.restarted(&holder);
         let failed: Vec<_> =
             names.iter().filter(|name| holder.cat(name) != Ok(name.to_string().into())).collect();

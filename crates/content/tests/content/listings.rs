@@ -100,7 +100,7 @@ proptest! {
             for entry in pages.into_iter().flatten() {
                 let child = folder.join(&entry.name).unwrap();
                 prop_assert!(holder.terms.scope.reveals(&child));
-                if entry.kind == Kind::Folder { folders.push(child) } else { seen.push(child.to_string()) }
+                if entry.kind.is_folder() { folders.push(child) } else { seen.push(child.to_string()) }
             }
         }
         seen.sort();

@@ -7,3 +7,4 @@ mod manifests;
 mod reads;
 mod sharing;
 mod support;
+mod versions;

@@ -30,13 +30,52 @@ fn a_path_cannot_be_both_a_file_and_a_folder_or_come_twice() {
 
 #[test]
 fn unsafe_names_are_refused_when_parsed_whatever_the_root() {
-    for bad in ["../x", "/x", "a//b", "a/b", "..", ".", "a\0b", "e\u{301}"] {
+    for bad in ["../x", "/x", "a//b", "a/b", "..", ".", "a\0b"] {
         let good = "z".repeat(bad.len());
         let manifest = build(1, &[&good], &[]).unwrap();
-        let encoded =
-            [manifest.encoded().strip_suffix(good.as_bytes()).unwrap(), bad.as_bytes()].concat();
+        let mut encoded = manifest.encoded();
+        // After the folder's length, key and time, and the name's length.
+        encoded[8 + 32 + 1 + 2..][..bad.len()].copy_from_slice(bad.as_bytes());
         let refusal = Manifest::decode(manifest.root(), &encoded).unwrap_err();
         assert!(refusal.to_string().contains("is not a name"), "{bad:?}: {refusal}");
+    }
+}
+
+#[test]
+fn a_link_that_could_lead_out_is_refused_when_parsed_whatever_the_root() {
+    let device = Device::with(&[]);
+    std::os::unix::fs::symlink("zzzz", device.folder.join("link")).unwrap();
+    let holder = device.publish().1;
+    let root = holder.terms.root;
+    for bad in ["/etc", "../x", "a/.."] {
+        let plant = |mut bytes: Vec<u8>| {
+            let at = bytes.windows(4).position(|it| it == b"zzzz").unwrap();
+            bytes[at..at + 4].copy_from_slice(bad.as_bytes());
+            bytes
+        };
+        let encoded = plant(device.library.manifest(SHARE, root).unwrap().encoded());
+        assert!(Manifest::decode(root, &encoded).unwrap_err().to_string().contains("lead out"));
+        for listed in ["", "link"] {
+            let page = plant(holder.ask(&list(listed, 0)).unwrap().into());
+            assert!(
+                holder.verify_page(listed, 0, &page).unwrap_err().to_string().contains("lead out")
+            );
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_changes_a_time_a_spelling_or_a_link() {
+    let device = Device::with(&[("e\u{301}/a\u{301}", b"x")]);
+    std::os::unix::fs::symlink("../up", device.folder.join("e\u{301}/link")).unwrap();
+    let holder = device.publish().1;
+    for listed in ["", "\u{e9}", "\u{e9}/\u{e1}", "\u{e9}/link"] {
+        let verify = |body: &[u8]| {
+            verify_page(holder.terms.root, &holder.terms.scope, &path(listed), 0, body)
+        };
+        let body = holder.ask(&list(listed, 0)).unwrap();
+        let right = verify(&body).unwrap();
+        assert!(mutations(&body).filter_map(|body| verify(&body).ok()).all(|it| it == right));
     }
 }
 
@@ -44,8 +83,8 @@ fn unsafe_names_are_refused_when_parsed_whatever_the_root() {
 fn a_changed_manifest_is_refused_or_means_the_same() {
     let manifest = build(1, &["a/b", "a/c", "d"], &["e/f"]).unwrap();
     let entries = |manifest: &Manifest| manifest.entries(&Scope::everything()).collect::<Vec<_>>();
-    assert_eq!(entries(&Manifest::decode(manifest.root(), manifest.encoded()).unwrap()).len(), 7);
-    for encoded in mutations(manifest.encoded()) {
+    assert_eq!(entries(&Manifest::decode(manifest.root(), &manifest.encoded()).unwrap()).len(), 6);
+    for encoded in mutations(&manifest.encoded()) {
         if let Ok(decoded) = Manifest::decode(manifest.root(), &encoded) {
             assert_eq!(entries(&decoded), entries(&manifest));
         }
@@ -53,34 +92,23 @@ fn a_changed_manifest_is_refused_or_means_the_same() {
 }
 
 #[test]
-fn another_root_or_an_unknown_format_is_refused_clearly() {
+fn another_root_is_refused_clearly() {
     let (manifest, other) = (build(1, &["a"], &[]).unwrap(), build(1, &["b"], &[]).unwrap());
     assert_eq!(
-        Manifest::decode(other.root(), manifest.encoded()).unwrap_err().outcome(),
+        Manifest::decode(other.root(), &manifest.encoded()).unwrap_err().outcome(),
         Outcome::Corrupt
-    );
-    let mut encoded = manifest.encoded().to_vec();
-    encoded[8] = 9;
-    assert!(
-        Manifest::decode(manifest.root(), &encoded)
-            .unwrap_err()
-            .to_string()
-            .contains("format version 9")
     );
 }
 
 #[test]
 fn only_a_mirror_may_copy_the_manifest_and_it_comes_in_pieces() {
-    let mut holder = Holder::of_names((0..30_000).map(|n| format!("f{n}")));
+    let mut holder = Holder::of_names((0..30_000).map(|n| format!("d{}/e/f{n}", n % 7)));
     assert!(matches!(holder.ask(&Operation::Manifest { offset: 0 }), Err(Refusal::Denied(_))));
     holder.terms.for_mirror = true;
-    let piece = |offset| {
-        holder.ask(&Operation::Manifest { offset }).map(|body| manifest_piece(body).unwrap())
-    };
-    let (first, second) = (piece(0).unwrap(), piece(MIB as u64).unwrap());
-    assert_eq!(first.total as usize, MIB + second.bytes.len());
-    assert!(matches!(piece(first.total), Err(Refusal::BadInput(_))));
-    let copy = Manifest::decode(holder.terms.root, &[first.bytes, second.bytes].concat()).unwrap();
+    let piece = |offset: usize| holder.ask(&Operation::Manifest { offset: offset as u64 });
+    let (first, second) = (piece(0).unwrap(), piece(MIB).unwrap());
+    assert!(matches!(piece(MIB + second.len()), Err(Refusal::BadInput(_))));
+    let copy = Manifest::decode(holder.terms.root, &[first, second].concat()).unwrap();
     assert_eq!(copy.version().files, 30_000);
 }
 

@@ -28,7 +28,11 @@ fn reads_that_make_no_sense_are_bad_input() {
         read("", 0, 0),
         far,
     ] {
-        assert!(matches!(holder.ask(&operation), Err(Refusal::BadInput(_))), "{operation:?}");
+        assert_eq!(
+            holder.ask(&operation).unwrap_err().outcome(),
+            countdown_model::Outcome::BadInput,
+            "{operation:?}"
+        );
     }
 }
 

@@ -99,7 +99,7 @@ fn two_devices_give_the_same_files_different_roots() {
 }
 
 #[test]
-fn links_and_special_files_are_named_and_left_out() {
+fn links_that_lead_out_and_special_files_are_named_and_left_out() {
     let device = Device::with(&[("a", b"x")]);
     symlink(device.dir.path(), device.folder.join("up")).unwrap();
     symlink("a", device.folder.join("alias")).unwrap();
@@ -107,11 +107,8 @@ fn links_and_special_files_are_named_and_left_out() {
     let (shared, holder) = device.publish();
     let left_out: Vec<_> =
         shared.left_out.iter().map(|left| (left.path.as_str(), left.what)).collect();
-    assert_eq!(
-        left_out,
-        [("alias", "a symbolic link"), ("pipe", "a named pipe"), ("up", "a symbolic link")]
-    );
-    assert_eq!(holder.names(""), ["a"]);
+    assert_eq!(left_out, [("pipe", "a named pipe"), ("up", "a link to an absolute path")]);
+    assert_eq!(holder.names(""), ["a", "alias"]);
 }
 
 #[test]
@@ -144,14 +141,14 @@ fn control_characters_are_served_as_they_are_and_escaped_in_messages() {
     let refusal = holder.cat(name).unwrap_err().to_string();
     fs::write(device.folder.join(OsStr::from_bytes(b"\x1b\xff")), b"").unwrap();
     let not_utf8 = device.try_share().unwrap_err().to_string();
-    assert!(not_utf8.contains(r"\xFF") && not_utf8.contains("not valid UTF-8"), "{not_utf8}");
+    assert!(not_utf8.contains(r"\xff") && not_utf8.contains("not valid UTF-8"), "{not_utf8}");
     for message in [refusal, not_utf8, device.library.problems().unwrap()[0].to_string()] {
         assert!(message.contains(r"\u{1b}") && !message.contains(char::is_control), "{message}");
     }
 }
 
 #[test]
-fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_is_stored() {
+fn a_file_that_grows_while_it_is_hashed_is_named_and_never_shared() {
     let device = Device::with(&[("growing", &noise(1, 9 * MIB))]);
     let file = File::options().append(true).open(device.folder.join("growing")).unwrap();
     let grow = |progress: Progress| {
@@ -160,11 +157,10 @@ fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_is_stored() {
         }
     };
     let error = device.library.share(&reel(), &device.folder, grow).unwrap_err();
-    assert!(matches!(&error, LibraryError::Changed(path) if path.ends_with("growing")), "{error}");
-    let mut stored: Vec<_> =
-        fs::read_dir(device.stored("")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
-    stored.sort();
-    assert_eq!(stored, ["lock", "withdrawn"]);
+    assert!(error.to_string().contains("growing`: it changed while"), "{error}");
+    let options = ShareOptions { skip_unshareable: true, ..ShareOptions::default() };
+    let shared = device.library.share_with(&reel(), &device.folder, &options, grow).unwrap();
+    assert_eq!((shared.version.files, shared.skipped.len()), (0, 1));
 }
 
 #[test]

@@ -128,6 +128,7 @@ impl Holder {
 
     pub fn verify_page(&self, text: &str, cursor: u64, body: &[u8]) -> Result<Listing, BadProof> {
         verify_page(self.terms.root, &self.terms.scope, &path(text), cursor, body)
+            .map(|it| it.listing)
     }
 
     pub fn pages(&self, text: &str) -> Result<Vec<Vec<Entry>>, Refusal> {
@@ -135,7 +136,8 @@ impl Holder {
         while let Some(at) = cursor {
             let body = self.ask(&list(text, at))?;
             assert!(body.len() <= MIB);
-            let Listing::Page { entries, next } = self.verify_page(text, at, &body).unwrap() else {
+            let Listing::Page { entries, next, .. } = self.verify_page(text, at, &body).unwrap()
+            else {
                 panic!("{text} is a file");
             };
             pages.push(entries);
@@ -162,7 +164,7 @@ impl Holder {
             }
         }
         let hash = Hash(blake3::hash(bytes).into());
-        assert_eq!(self.read(text, 0, 0).unwrap().entry, FileEntry { size: size as u64, hash });
+        assert_eq!(self.read(text, 0, 0).unwrap().entry.content(), (size as u64, hash));
     }
 }
 

@@ -33,7 +33,7 @@ pub fn manifest(part: &Part) -> Result<&Manifest> {
         let mut hasher = blake3::Hasher::new();
         generate(plan, file, &mut hasher)?;
         let file = &plan.files[file as usize];
-        Ok((file.path.clone(), FileEntry { size: file.size, hash: Hash(hasher.finalize().into()) }))
+        Ok((file.path.clone(), FileEntry::new(file.size, Hash(hasher.finalize().into()))))
     };
     let rows = (0..plan.files.len() as FileIndex).into_par_iter().map(row);
     let rows = rows.collect::<Result<Vec<_>>>()?;

@@ -1,0 +1,238 @@
+//! One folder of a version, and the hashes that make folders a tree.
+//!
+//! ```text
+//! folder  = branch(hash(summary, its time), top of the tree over its rows' leaves)
+//! summary = hash(folder key, number of rows)
+//! salt    = hash(folder key, position)
+//! ```
+//!
+//! Each kind of node is hashed under a key of its own, so none can pose as another. A folder's key
+//! is shown only to a holder who may see the whole folder. It follows from the folder's rows, so
+//! versions share the folders that did not change, and a folder that did has all new salts.
+
+use std::sync::OnceLock;
+
+use countdown_model::SharePath;
+
+use crate::codec::{Reader, Truncated};
+use crate::row::{Row, Target};
+use crate::shape::{Span, Value};
+use crate::{BadProof, Modified};
+
+/// Stands for the top of the tree over no rows.
+pub(crate) const NO_ROWS: Value = [0; 32];
+
+/// Blinds one row, so that its leaf confirms no guess at its name or content.
+pub(crate) type Salt = [u8; 16];
+
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub key: FolderKey,
+    pub modified: Option<Modified>,
+    pub rows: Vec<Row>,
+    /// The tree over the rows, in order. It is never stored.
+    places: OnceLock<Box<[Value]>>,
+}
+
+/// The secret of one state of one folder.
+#[derive(Clone, Copy)]
+pub(crate) struct FolderKey(pub [u8; 32]);
+
+/// What the folder above knows of a folder: enough to prove its time, and no name in it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum FolderRef {
+    Dated { summary: Value, top: Value, modified: Modified },
+    Undated(Value),
+}
+
+/// The size of a folder with all that lies below it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Totals {
+    pub files: u64,
+    pub bytes: u64,
+    /// What it takes in an encoded manifest.
+    pub encoded: u64,
+}
+
+impl Folder {
+    pub fn new(key: FolderKey, modified: Option<Modified>, rows: Vec<Row>) -> Self {
+        Self { key, modified, rows, places: OnceLock::new() }
+    }
+
+    /// The folder at `path` in a share whose owner has `secret`.
+    pub fn keyed(
+        secret: &[u8; 32],
+        path: &SharePath,
+        modified: Option<Modified>,
+        rows: Vec<Row>,
+    ) -> Self {
+        let unkeyed = Self::new(FolderKey([0; 32]), modified, rows);
+        let mut bytes = Vec::new();
+        unkeyed.write(&mut bytes);
+        bytes.extend(path.as_str().as_bytes());
+        Self { key: FolderKey(blake3::keyed_hash(secret, &bytes).into()), ..unkeyed }
+    }
+
+    /// The position of the row whose canonical name is `name`.
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.rows.binary_search_by(|row| (*row.name).cmp(name)).ok()
+    }
+
+    /// The top of the tree over its rows, if it has any.
+    pub fn top(&self) -> Option<Span> {
+        (!self.rows.is_empty()).then(|| Span::top(self.rows.len() as u64))
+    }
+
+    pub fn summary(&self) -> Value {
+        self.key.summary(self.rows.len() as u32)
+    }
+
+    pub fn reference(&self) -> FolderRef {
+        let top = self.top().map_or(NO_ROWS, |top| *self.value(top));
+        FolderRef::new(self.summary(), top, self.modified)
+    }
+
+    /// The value of a node in the tree over its rows. The first call hashes them all.
+    pub fn value(&self, span: Span) -> &Value {
+        let hash = || {
+            let mut places = vec![[0; 32]; 2 * self.rows.len()];
+            for (position, row) in self.rows.iter().enumerate() {
+                places[2 * position] = row.leaf(&self.key.salt(position as u64));
+            }
+            let top = Span::top(self.rows.len() as u64);
+            top.fill(&mut places, &|_, left, right| branch(left, right));
+            places.into()
+        };
+        &self.places.get_or_init(hash)[span.place() as usize]
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.rows.is_empty() || self.places.get().is_some()
+    }
+
+    /// Its own share of the totals, without that of the folders in it.
+    pub fn own_totals(&self) -> Totals {
+        let mut encoded = Vec::new();
+        self.write(&mut encoded);
+        let mut totals = Totals { encoded: encoded.len() as u64, ..Totals::default() };
+        for row in &self.rows {
+            if let Target::File(file) = row.target {
+                totals.add(Totals { files: 1, bytes: file.size, encoded: 0 });
+            }
+        }
+        totals
+    }
+
+    /// Appends its length, and then what [`Self::read`] takes.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend([0; 8]);
+        out.extend(self.key.0);
+        write_time(self.modified, out);
+        self.rows.iter().for_each(|row| row.write(out));
+        let length = (out.len() - start - 8) as u64;
+        out[start..start + 8].copy_from_slice(&length.to_le_bytes());
+    }
+
+    pub fn read(path: &SharePath, mut body: Reader) -> Result<Self, BadProof> {
+        let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
+        let mut rows = Vec::<Row>::new();
+        while !body.0.is_empty() {
+            let (row, _) = Row::read(path, &mut body)?;
+            if rows.last().is_some_and(|last| last.name >= row.name) {
+                return Err(BadProof("it lists a name twice, or out of order"));
+            }
+            rows.push(row);
+        }
+        Ok(Self::new(key, modified, rows))
+    }
+}
+
+impl FolderKey {
+    pub fn salt(&self, position: u64) -> Salt {
+        let hash = blake3::keyed_hash(&self.0, &position.to_le_bytes());
+        std::array::from_fn(|byte| hash.as_bytes()[byte])
+    }
+
+    pub fn summary(&self, rows: u32) -> Value {
+        let mut hasher = blake3::Hasher::new_keyed(b"countdown 1 folder tree: summary");
+        hasher.update(&self.0).update(&rows.to_le_bytes()).finalize().into()
+    }
+}
+
+impl FolderRef {
+    pub fn new(summary: Value, top: Value, modified: Option<Modified>) -> Self {
+        match modified {
+            Some(modified) => Self::Dated { summary, top, modified },
+            None => Self::Undated(branch(&summary, &top)),
+        }
+    }
+
+    pub fn value(&self) -> Value {
+        match *self {
+            Self::Dated { summary, top, modified } => branch(&dated(summary, Some(modified)), &top),
+            Self::Undated(value) => value,
+        }
+    }
+
+    pub fn modified(&self) -> Option<Modified> {
+        if let Self::Dated { modified, .. } = self { Some(*modified) } else { None }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_time(self.modified(), out);
+        match self {
+            Self::Dated { summary, top, .. } => out.extend([*summary, *top].as_flattened()),
+            Self::Undated(value) => out.extend(value),
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, BadProof> {
+        Ok(match read_time(reader)? {
+            Some(modified) => {
+                Self::Dated { summary: reader.array()?, top: reader.array()?, modified }
+            }
+            None => Self::Undated(reader.array()?),
+        })
+    }
+}
+
+impl Totals {
+    pub fn add(&mut self, more: Self) {
+        self.files = self.files.saturating_add(more.files);
+        self.bytes = self.bytes.saturating_add(more.bytes);
+        self.encoded = self.encoded.saturating_add(more.encoded);
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend([self.files, self.bytes, self.encoded].map(u64::to_le_bytes).as_flattened());
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Truncated> {
+        Ok(Self { files: reader.u64()?, bytes: reader.u64()?, encoded: reader.u64()? })
+    }
+}
+
+/// What stands beside the top of a folder's tree.
+pub(crate) fn dated(summary: Value, modified: Option<Modified>) -> Value {
+    let Some(Modified(modified)) = modified else { return summary };
+    let mut hasher = blake3::Hasher::new_keyed(b"countdown 1 folder tree: dated  ");
+    hasher.update(&summary).update(&modified.to_le_bytes()).finalize().into()
+}
+
+pub(crate) fn branch(left: &Value, right: &Value) -> Value {
+    blake3::keyed_hash(b"countdown 1 folder tree: branch ", [*left, *right].as_flattened()).into()
+}
+
+pub(crate) fn write_time(modified: Option<Modified>, out: &mut Vec<u8>) {
+    out.push(modified.is_some().into());
+    out.extend(modified.iter().flat_map(|time| time.0.to_le_bytes()));
+}
+
+pub(crate) fn read_time(reader: &mut Reader) -> Result<Option<Modified>, BadProof> {
+    match reader.u8()? {
+        0 => Ok(None),
+        1 => Ok(Some(Modified(reader.i64()?))),
+        _ => Err(BadProof("it has a malformed time")),
+    }
+}

@@ -1,0 +1,84 @@
+//! This device's copy of one file.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use countdown_model::SharePath;
+use rustix::fs::FileType;
+use rustix::io::Errno;
+
+use super::disk::{Status, Tree};
+use crate::FileEntry;
+use crate::file_tree::FileTree;
+
+#[derive(Clone, PartialEq)]
+pub(super) struct FileCopy {
+    pub entry: FileEntry,
+    pub spot: Spot,
+}
+
+/// Where a copy is, and where the tree of its hashes is.
+#[derive(Clone, PartialEq)]
+pub(super) struct Spot {
+    /// The top of the folder that it is in. Canonical when it was hashed.
+    pub folder: Arc<Path>,
+    /// Its path in that folder, if that is not its path in the share.
+    pub spelling: Option<Box<str>>,
+    pub stamp: u64,
+    pub pack: u32,
+    pub tree_at: u64,
+}
+
+impl FileCopy {
+    /// The path in its folder of the copy of what the share calls `path`.
+    pub fn on_disk<'a>(&'a self, path: &'a SharePath) -> &'a str {
+        self.spot.spelling.as_deref().unwrap_or(path.as_str())
+    }
+
+    pub fn place(&self, path: &SharePath) -> PathBuf {
+        self.spot.folder.join(self.on_disk(path))
+    }
+
+    pub fn open(&self, path: &SharePath) -> io::Result<File> {
+        Tree::open(&self.spot.folder)?.entry(self.on_disk(path))
+    }
+
+    pub fn status(&self, path: &SharePath) -> io::Result<Status> {
+        Status::of(&self.open(path)?)
+    }
+
+    /// Whether its file is on disk as it was when it was hashed.
+    pub fn is_untouched(&self, path: &SharePath) -> bool {
+        self.status(path).is_ok_and(|status| status.is_stamped(self.spot.stamp))
+    }
+
+    /// The length of its stored tree. A small file needs none.
+    pub fn tree_bytes(&self) -> u64 {
+        FileTree::of(self.entry.size).stored_bytes()
+    }
+
+    /// Whether its tree, if it needs one, is among the sorted `packs`.
+    pub fn has_tree(&self, packs: &[u32]) -> bool {
+        self.tree_bytes() == 0 || packs.binary_search(&self.spot.pack).is_ok()
+    }
+
+    /// Whether no file has its name any more.
+    pub fn is_gone(&self, path: &SharePath) -> bool {
+        self.status(path)
+            .map_or_else(|error| is_gone(&error), |it| it.kind != FileType::RegularFile)
+    }
+
+    /// This copy of `path`, serving as the copy of `other`, which has the same bytes.
+    pub fn standing_for(&self, path: &SharePath, other: &SharePath, entry: FileEntry) -> Self {
+        let spelling = Some(self.on_disk(path)).filter(|it| *it != other.as_str()).map(Box::from);
+        Self { entry, spot: Spot { spelling, ..self.spot.clone() } }
+    }
+}
+
+/// Whether a lookup failed because what had the name is no longer there.
+pub(super) fn is_gone(error: &io::Error) -> bool {
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NXIO))
+}

@@ -1,0 +1,112 @@
+//! One pass over a folder, to share or adopt it. It is alone in its share's directory.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use countdown_host::durable;
+use countdown_model::{Hash, Name, Scope, SharePath};
+use rayon::prelude::*;
+
+use super::copy::{FileCopy, Spot};
+use super::disk::Tree;
+use super::hashing::Hasher;
+use super::layout::{self, ShareDir, TREES};
+use super::scan::{Item, Scan, Scanner};
+use super::stored_folder::{Address, FolderWriter};
+use super::stored_version::StoredVersion;
+use super::{Excludes, Library, LibraryError, Origin, Progress, problems};
+
+pub(super) struct Run {
+    pub share_dir: ShareDir,
+    pub folder: Arc<Path>,
+    pub tree: Tree,
+    packs: Vec<u32>,
+    /// Files that were withdrawn, and their bytes, which a mirror keeps once for all their names.
+    /// Rot leaves a stamp as it was, so theirs are not believed.
+    suspects: BTreeSet<SharePath>,
+    suspect_bytes: BTreeSet<Hash>,
+    _lock: File,
+}
+
+impl Run {
+    pub fn start(library: &Library, name: &Name, folder: &Path) -> Result<Self, LibraryError> {
+        let folder = folder.canonicalize().map_err(LibraryError::unreadable(folder))?;
+        let tree = Tree::open(&folder).map_err(LibraryError::unreadable(&folder))?;
+        let share_dir = library.layout.share_dir(name);
+        let _lock = share_dir.lock()?;
+        let (mut suspects, mut suspect_bytes) = (BTreeSet::new(), BTreeSet::new());
+        let mut notes: Vec<_> =
+            problems::list(&share_dir)?.into_iter().map(|it| it.problem).collect();
+        notes.sort_by_key(|problem| problem.root);
+        for notes in notes.chunk_by(|one, other| one.root == other.root) {
+            let version = StoredVersion::open(share_dir.clone(), notes[0].root).ok();
+            for problem in notes {
+                let entry = version.as_ref().and_then(|it| it.entry_of(&problem.path).ok()?);
+                suspect_bytes.extend(entry.map(|entry| entry.hash));
+                suspects.insert(problem.path.clone());
+            }
+        }
+        let (packs, folder) = (share_dir.packs(&TREES)?, folder.into());
+        Ok(Self { share_dir, folder, tree, packs, suspects, suspect_bytes, _lock })
+    }
+
+    pub fn scan(&self, only: &Scope, excludes: &Excludes) -> Result<Scan, LibraryError> {
+        Scanner { folder: &self.folder, tree: &self.tree, only, excludes }.run()
+    }
+
+    /// What an earlier run learned. Whatever part of it cannot be read is simply hashed again.
+    pub fn version(&self, root: Hash) -> Option<StoredVersion> {
+        StoredVersion::open(self.share_dir.clone(), root).ok()
+    }
+
+    pub fn latest(&self) -> Option<StoredVersion> {
+        self.version(self.share_dir.latest().ok()??)
+    }
+
+    /// Whether there is no reason to doubt `copy` of `path`, or its tree.
+    pub fn trusts(&self, path: &SharePath, copy: &FileCopy) -> bool {
+        copy.has_tree(&self.packs)
+            && !self.suspects.contains(path)
+            && !self.suspect_bytes.contains(&copy.entry.hash)
+    }
+
+    /// Gives each file that is as `earlier` saw it the copy that it had there.
+    pub fn recognise(&self, files: &mut [&mut Item], earlier: &StoredVersion) {
+        files.par_iter_mut().for_each(|item| {
+            let copy = earlier.copy_of(&item.path).ok().flatten();
+            let copy =
+                copy.filter(|it| it.spot.stamp == item.status.stamp && self.trusts(&item.path, it));
+            item.copy = copy.map(|FileCopy { mut entry, spot }| {
+                // The disk that a file takes may change while the file does not.
+                if entry.attributes.modified.is_none() {
+                    entry.attributes = item.status.attributes();
+                }
+                let (folder, spelling) = (self.folder.clone(), item.spelling.clone());
+                Box::new(FileCopy { entry, spot: Spot { folder, spelling, ..spot } })
+            });
+        });
+    }
+
+    pub fn hasher<'a>(
+        &self,
+        origin: Origin,
+        progress: &'a (dyn Fn(Progress) + Sync),
+    ) -> Result<Hasher<'a>, LibraryError> {
+        Hasher::new(&self.share_dir, layout::next_number(&self.packs), origin, progress)
+    }
+
+    /// Makes the version durable, and the one whose hashes the next run reuses.
+    pub fn finish(
+        &self,
+        folders: FolderWriter,
+        root: Hash,
+        top: Address,
+    ) -> Result<(), LibraryError> {
+        folders.commit()?;
+        StoredVersion::write(&self.share_dir, root, top)?;
+        self.share_dir.set_latest(root)?;
+        durable::sync_path(&self.share_dir.dir).map_err(LibraryError::store(&self.share_dir.dir))
+    }
+}

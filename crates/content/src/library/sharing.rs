@@ -1,0 +1,243 @@
+//! Makes a version of an owner's folder.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use countdown_model::command::Version;
+use countdown_model::{Hash, Name, Scope, SharePath};
+use rustix::fs::FileType;
+
+use super::copy::is_gone;
+use super::disk::blames_the_path;
+use super::hashing::Job;
+use super::run::Run;
+use super::scan::{Item, Scan, ScannedFolder};
+use super::stored_folder::{Address, Below, FolderWriter, Held, StoredFolder};
+use super::stored_version::StoredVersion;
+use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, shrink};
+use crate::folder::{Folder, FolderRef, Totals};
+use crate::row::{Row, Target};
+use crate::source::Fault;
+use crate::tree::Node;
+use crate::{Wait, survey};
+
+/// How [`Library::share_with`] treats a folder.
+#[derive(Clone, Debug, Default)]
+pub struct ShareOptions {
+    /// The share's newest version, if it has one.
+    pub newest: Option<Version>,
+    /// Looks only at this. All else stays as it is in `newest`.
+    pub only: Option<Scope>,
+    /// Patterns besides those in [`Excludes::FILE`].
+    pub excludes: Vec<String>,
+    /// Leaves out what cannot be shared, rather than fail.
+    pub skip_unshareable: bool,
+    /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
+    pub allow_shrink: bool,
+}
+
+impl Library {
+    /// [`Self::share_with`] the default options.
+    pub fn share(
+        &self,
+        name: &Name,
+        folder: impl AsRef<Path>,
+        progress: impl Fn(Progress) + Sync,
+    ) -> Result<Shared, LibraryError> {
+        self.share_with(name, folder, &ShareOptions::default(), progress)
+    }
+
+    /// Makes a version of what `folder` now holds, hashing only what is new, changed or withdrawn.
+    /// An unchanged folder gives the same root again. Publish the version, then [`Self::bind`] it.
+    ///
+    /// `progress` is called often, from many threads. Nothing in `folder` is written. After
+    /// [`LibraryError::Unshareable`], the next run need not hash the other files again.
+    pub fn share_with(
+        &self,
+        name: &Name,
+        folder: impl AsRef<Path>,
+        options: &ShareOptions,
+        progress: impl Fn(Progress) + Sync,
+    ) -> Result<Shared, LibraryError> {
+        let run = Run::start(self, name, folder.as_ref())?;
+        if self.layout.lies_within(&run.folder) {
+            return Err(LibraryError::HoldsLibrary(run.folder.to_path_buf()));
+        }
+        let only = options.only.clone().unwrap_or_else(Scope::everything);
+        let earlier = match options.newest {
+            _ if only.covers(&SharePath::root()) => run.latest(),
+            Some(newest) => {
+                let held = run.version(newest.root).filter(|it| !it.is_in_format_1());
+                Some(held.ok_or(LibraryError::NoBase)?)
+            }
+            None => None,
+        };
+        let rest = Rest { earlier: earlier.as_ref(), only: &only };
+        let mut scan = run.scan(&only, &Excludes::of(&run.folder, &options.excludes)?)?;
+        let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
+        let unmatched = rest.unmatched(&scan).map_err(unusable)?;
+        if let Some(newest) = options.newest.filter(|_| !options.allow_shrink) {
+            let kept = rest.totals(&scan).map_err(unusable)?;
+            if let Some(loss) = shrink::loss(&run.share_dir, newest, &scan, &only, kept)? {
+                require_shareable(&mut scan, options)?;
+                return Err(LibraryError::Shrunk(loss));
+            }
+        }
+        shrink::note_mounts(&run.share_dir, &scan, &only)?;
+        let hashed_bytes = hash(&run, &mut scan, rest.earlier, &progress)?;
+
+        let secret = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
+        let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, Done::new());
+        while let Some(scanned) = scan.folders.pop() {
+            let (path, modified) = (scanned.path.clone(), Some(scanned.modified));
+            let (rows, held) = rest.merge(scanned, &mut done).map_err(unusable)?;
+            let folder = Folder::keyed(secret.as_bytes(), &path, modified, rows);
+            let address = writer.add(&folder, &held, rest.folder(&path).ok().flatten())?;
+            done.insert(path, (folder.reference(), address));
+        }
+        let (top, address) = done[&SharePath::root()];
+        let (root, Totals { files, bytes, .. }) = (Hash(top.value()), address.stored().1);
+        run.finish(writer, root, address)?;
+        // Freeing a million rows takes a while.
+        rayon::spawn(|| drop(earlier));
+        require_shareable(&mut scan, options)?;
+        let Scan { left_out, unshareable: skipped, .. } = scan;
+        Ok(Shared {
+            version: Version { root, files, bytes },
+            left_out,
+            skipped,
+            unmatched,
+            hashed_bytes,
+        })
+    }
+}
+
+/// The folders that are stored, until the folder above takes them.
+type Done = HashMap<SharePath, (FolderRef, Address)>;
+
+/// The part of an earlier version that a run does not look at.
+struct Rest<'a> {
+    earlier: Option<&'a StoredVersion>,
+    only: &'a Scope,
+}
+
+impl<'a> Rest<'a> {
+    fn folder(&self, path: &SharePath) -> Result<Option<&'a StoredFolder>, Fault> {
+        self.earlier.map_or(Ok(None), |earlier| earlier.folder(path))
+    }
+
+    /// The rows of the folder `path` that stay as they were.
+    fn rows(&self, path: &SharePath) -> Result<Vec<(&'a Row, &'a Held)>, Fault> {
+        let folder = if self.only.covers(path) { None } else { self.folder(path)? };
+        let rows = folder.into_iter().flat_map(|it| it.folder.rows.iter().zip(&it.held));
+        Ok(rows
+            .filter(|(row, _)| path.join(&row.name).is_ok_and(|it| !self.only.reveals(&it)))
+            .collect())
+    }
+
+    fn totals(&self, scan: &Scan) -> Result<Totals, Fault> {
+        let mut totals = Totals::default();
+        for folder in &scan.folders {
+            for (row, held) in self.rows(&folder.path)? {
+                match (&row.target, held) {
+                    (Target::File(file), _) => {
+                        totals.add(Totals { files: 1, bytes: file.size, encoded: 0 })
+                    }
+                    (_, Held::Folder(below)) => totals.add(below.address.stored().1),
+                    _ => {}
+                }
+            }
+        }
+        Ok(totals)
+    }
+
+    /// The first item that was asked for and is neither on disk nor in the earlier version.
+    fn unmatched(&self, scan: &Scan) -> Result<Option<String>, Fault> {
+        if self.only.covers(&SharePath::root()) {
+            return Ok(None);
+        }
+        let scanned: HashMap<_, _> = scan.folders.iter().map(|it| (&it.path, &it.items)).collect();
+        let items = |folder: &SharePath| scanned.get(folder).map_or(&[][..], |items| items);
+        let top = self.earlier.map(|earlier| earlier.top(Wait::Yes)).transpose()?;
+        for path in self.only.paths() {
+            let beside = items(&path.parent().unwrap_or_default());
+            if beside.binary_search_by(|item| item.path.cmp(path)).is_err()
+                && top.map_or(Ok(None), |top| top.get(path))?.is_none()
+            {
+                return Ok(Some(path.to_string()));
+            }
+        }
+        for range in self.only.frames() {
+            if !items(&range.folder).iter().any(|item| range.number_of(item.path.name()).is_some())
+                && !top.map_or(Ok(false), |top| survey::has_any(top, range))?
+            {
+                return Ok(Some(range.to_string()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The rows of a folder: those that were found, and those that stay.
+    fn merge(
+        &self,
+        scanned: ScannedFolder,
+        done: &mut Done,
+    ) -> Result<(Vec<Row>, Vec<Held>), Fault> {
+        let kept =
+            self.rows(&scanned.path)?.into_iter().map(|(row, held)| (row.clone(), held.clone()));
+        let found = scanned.items.into_iter().filter_map(|item| row_of(item, done));
+        let mut rows: Vec<_> = kept.chain(found).collect();
+        rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
+        Ok(rows.into_iter().unzip())
+    }
+}
+
+/// `None` for what has gone, or could not be read.
+fn row_of(item: Item, done: &mut Done) -> Option<(Row, Held)> {
+    let name = item.path.name().into();
+    let spelling = Some(item.spelled()).filter(|it| *it != item.path.name()).map(Box::from);
+    let (target, held) = match item.status.kind {
+        FileType::Directory => {
+            let (folder, address) = done.remove(&item.path)?;
+            (Target::Folder(folder), Held::Folder(Below::new(address)))
+        }
+        FileType::Symlink => (Target::Link(item.link?), Held::Nothing),
+        _ => item.copy.map(|copy| (Target::File(copy.entry), Held::File(copy.spot)))?,
+    };
+    Some((Row { name, spelling, target }, held))
+}
+
+/// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took.
+fn hash(
+    run: &Run,
+    scan: &mut Scan,
+    earlier: Option<&StoredVersion>,
+    progress: &(dyn Fn(Progress) + Sync),
+) -> Result<u64, LibraryError> {
+    let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
+    let mut files: Vec<_> = items.filter(|item| item.is_file()).collect();
+    if let Some(earlier) = earlier {
+        run.recognise(&mut files, earlier);
+    }
+    let unknown = files.into_iter().filter(|item| item.copy.is_none());
+    let jobs =
+        unknown.map(|item| Job { folder: &run.folder, tree: Some(&run.tree), item }).collect();
+    let (bytes, failures) = run.hasher(Origin::Owner, progress)?.run(jobs, blames_the_path)?;
+    for failure in failures {
+        let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
+        scan.unshareable.extend(match failure.cause {
+            _ if has_gone => None,
+            Some(error) => Some(Unshareable::unreadable(failure.place, &error)),
+            None => Some(Unshareable::new(failure.place, "it changed while it was being hashed")),
+        });
+    }
+    Ok(bytes)
+}
+
+fn require_shareable(scan: &mut Scan, options: &ShareOptions) -> Result<(), LibraryError> {
+    scan.unshareable.sort();
+    if scan.unshareable.is_empty() || options.skip_unshareable {
+        return Ok(());
+    }
+    Err(LibraryError::Unshareable(std::mem::take(&mut scan.unshareable)))
+}

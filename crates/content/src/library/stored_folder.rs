@@ -1,0 +1,309 @@
+//! One folder as this device holds it, stored so that versions share whatever did not change.
+//!
+//! ```text
+//! head    the folder's key and time, and the places of its chunks
+//! chunk   a run of rows, each followed by where its copy or its folder's head is
+//! ```
+//!
+//! Both are written once into the pack of the run that needed them, and are named by their place
+//! and checksum. Names decide where a chunk ends, so a new row changes only the chunk around it.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use countdown_model::SharePath;
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+
+use super::LibraryError;
+use super::copy::{FileCopy, Spot};
+use super::layout::{self, FOLDERS, ShareDir};
+use crate::codec::{Format, Reader, Truncated, write_text};
+use crate::folder::{Folder, FolderKey, Totals, read_time, write_time};
+use crate::row::{Row, Target};
+use crate::source::Fault;
+
+// What follows a file's row.
+const NO_COPY: u8 = 0;
+const IN_SAME_FOLDER: u8 = 1;
+const IN_NEW_FOLDER: u8 = 2;
+
+pub(super) struct StoredFolder {
+    pub path: SharePath,
+    pub folder: Folder,
+    /// One for each row.
+    pub held: Vec<Held>,
+    /// Its head and its chunks.
+    pub places: Vec<Place>,
+}
+
+/// What this device has of a row.
+#[derive(Clone)]
+pub(super) enum Held {
+    Nothing,
+    File(Spot),
+    Folder(Arc<Below>),
+}
+
+pub(super) struct Below {
+    pub address: Address,
+    pub loaded: OnceLock<StoredFolder>,
+    pub loading: Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Address {
+    Stored(Place, Totals),
+    /// A node of a version in format 1.
+    Format1(u32),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Place {
+    pub pack: u32,
+    pub offset: u64,
+    pub length: u32,
+    checksum: Checksum,
+}
+
+type Checksum = [u8; 16];
+
+/// Appends folders to a new pack. Those in a folder come before it.
+pub(super) struct FolderWriter {
+    pack: BufWriter<NamedTempFile>,
+    path: PathBuf,
+    number: u32,
+    length: u64,
+}
+
+impl StoredFolder {
+    pub fn new(path: SharePath, folder: Folder, held: Vec<Held>, places: Vec<Place>) -> Self {
+        Self { path, folder, held, places }
+    }
+
+    pub fn load(share_dir: &ShareDir, head: Place, path: SharePath) -> Result<Self, Fault> {
+        let mut packs = HashMap::new();
+        let bytes = head.fetch(share_dir, &mut packs)?;
+        let mut body = Reader(&bytes);
+        let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
+        let count = body.u32()? as usize;
+        let (mut rows, mut held) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let (mut places, mut folder) = (vec![head], None);
+        while !body.0.is_empty() {
+            let place = Place::read(&mut body)?;
+            let chunk = place.fetch(share_dir, &mut packs)?;
+            let mut chunk = Reader(&chunk);
+            while !chunk.0.is_empty() {
+                let (row, _) = Row::read(&path, &mut chunk)?;
+                held.push(Held::read(&row, &mut folder, &mut chunk)?);
+                rows.push(row);
+            }
+            places.push(place);
+        }
+        Ok(Self::new(path, Folder::new(key, modified, rows), held, places))
+    }
+
+    /// The copy of the file at `position`, if this device was found to have one.
+    pub fn copy(&self, position: usize) -> Option<FileCopy> {
+        match (&self.folder.rows[position].target, &self.held[position]) {
+            (Target::File(entry), Held::File(spot)) => {
+                Some(FileCopy { entry: *entry, spot: spot.clone() })
+            }
+            _ => None,
+        }
+    }
+
+    /// About what it takes in memory, with its tree.
+    pub fn memory(&self) -> usize {
+        let each = size_of::<Row>() + size_of::<Held>() + 2 * blake3::OUT_LEN;
+        size_of::<Self>() + self.folder.rows.iter().map(|row| each + row.name.len()).sum::<usize>()
+    }
+}
+
+impl Below {
+    pub fn new(address: Address) -> Arc<Self> {
+        Arc::new(Self { address, loaded: OnceLock::new(), loading: Mutex::default() })
+    }
+}
+
+impl Held {
+    /// `folder` is that of the last copy in the chunk.
+    fn write<'a>(&'a self, row: &Row, folder: &mut Option<&'a Path>, out: &mut Vec<u8>) {
+        match self {
+            Self::Nothing if matches!(row.target, Target::Link(_)) => {}
+            Self::Nothing => out.push(NO_COPY),
+            Self::File(spot) => {
+                if folder.replace(&spot.folder).map(Path::as_os_str)
+                    == Some(spot.folder.as_os_str())
+                {
+                    out.push(IN_SAME_FOLDER);
+                } else {
+                    out.push(IN_NEW_FOLDER);
+                    write_text(spot.folder.as_os_str().as_bytes(), out);
+                }
+                write_text(spot.spelling.as_deref().unwrap_or_default().as_bytes(), out);
+                out.extend(spot.stamp.to_le_bytes());
+                out.extend(spot.pack.to_le_bytes());
+                out.extend(spot.tree_at.to_le_bytes());
+            }
+            Self::Folder(below) => {
+                let (place, totals) = below.address.stored();
+                place.write(out);
+                totals.write(out);
+            }
+        }
+    }
+
+    fn read(row: &Row, folder: &mut Option<Arc<Path>>, chunk: &mut Reader) -> Result<Self, Fault> {
+        match row.target {
+            Target::Link(_) => return Ok(Self::Nothing),
+            Target::Folder(_) => return Ok(Self::Folder(Below::new(Address::read(chunk)?))),
+            Target::File(_) => {}
+        }
+        match chunk.u8()? {
+            NO_COPY => return Ok(Self::Nothing),
+            IN_NEW_FOLDER => *folder = Some(Path::new(OsStr::from_bytes(chunk.text()?)).into()),
+            _ => {}
+        }
+        let spelling = str::from_utf8(chunk.text()?).map_err(Fault::damaged)?;
+        Ok(Self::File(Spot {
+            folder: folder.clone().ok_or(Truncated)?,
+            spelling: (!spelling.is_empty()).then(|| spelling.into()),
+            stamp: chunk.u64()?,
+            pack: chunk.u32()?,
+            tree_at: chunk.u64()?,
+        }))
+    }
+}
+
+impl Address {
+    pub fn stored(self) -> (Place, Totals) {
+        match self {
+            Self::Stored(place, totals) => (place, totals),
+            Self::Format1(_) => unreachable!("no version is built on folders in format 1"),
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Truncated> {
+        Ok(Self::Stored(Place::read(reader)?, Totals::read(reader)?))
+    }
+}
+
+impl Place {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.pack.to_le_bytes());
+        out.extend(self.offset.to_le_bytes());
+        out.extend(self.length.to_le_bytes());
+        out.extend(self.checksum);
+    }
+
+    fn read(reader: &mut Reader) -> Result<Self, Truncated> {
+        let (pack, offset, length) = (reader.u32()?, reader.u64()?, reader.u32()?);
+        Ok(Self { pack, offset, length, checksum: reader.array()? })
+    }
+
+    fn fetch(
+        &self,
+        share_dir: &ShareDir,
+        packs: &mut HashMap<u32, File>,
+    ) -> Result<Vec<u8>, Fault> {
+        // A folder that has grown for long may lie in more packs than a process can open.
+        if packs.len() > 8 {
+            packs.clear();
+        }
+        let pack = match packs.entry(self.pack) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(slot) => slot.insert(File::open(share_dir.pack(&FOLDERS, self.pack))?),
+        };
+        let mut bytes = vec![0; self.length as usize];
+        pack.read_exact_at(&mut bytes, self.offset)?;
+        if checksum(&bytes) != self.checksum {
+            return Err(Fault::damaged("the library's record of this version is damaged"));
+        }
+        Ok(bytes)
+    }
+}
+
+impl FolderWriter {
+    pub fn new(share_dir: &ShareDir) -> Result<Self, LibraryError> {
+        let number = layout::next_number(&share_dir.packs(&FOLDERS)?);
+        let path = share_dir.pack(&FOLDERS, number);
+        let draft = layout::draft(&path, &FOLDERS.format).map_err(LibraryError::store(&path))?;
+        let pack = BufWriter::with_capacity(1 << 20, draft);
+        Ok(Self { pack, path, number, length: Format::BYTES as u64 })
+    }
+
+    /// Stores what `earlier`, the folder at the same path in another version, does not have.
+    pub fn add(
+        &mut self,
+        folder: &Folder,
+        held: &[Held],
+        earlier: Option<&StoredFolder>,
+    ) -> Result<Address, LibraryError> {
+        let known = earlier.iter().flat_map(|earlier| &earlier.places);
+        let known: HashMap<_, _> = known.map(|place| (place.checksum, *place)).collect();
+        let (mut head, mut totals) = (folder.key.0.to_vec(), folder.own_totals());
+        write_time(folder.modified, &mut head);
+        head.extend((folder.rows.len() as u32).to_le_bytes());
+        // A change costs a chunk and the head, so the two are kept to about one size.
+        let least = (folder.rows.len().isqrt() / 4).next_power_of_two().max(16);
+        let (mut chunk, mut rows, mut copies_in) = (Vec::new(), 0, None);
+        for (position, (row, held)) in folder.rows.iter().zip(held).enumerate() {
+            row.write(&mut chunk);
+            held.write(row, &mut copies_in, &mut chunk);
+            if let Held::Folder(below) = held {
+                totals.add(below.address.stored().1);
+            }
+            rows += 1;
+            if position + 1 == folder.rows.len() || (rows >= least && ends_chunk(&row.name, least))
+            {
+                self.put(&chunk, &known)?.write(&mut head);
+                chunk.clear();
+                (rows, copies_in) = (0, None);
+            }
+        }
+        Ok(Address::Stored(self.put(&head, &known)?, totals))
+    }
+
+    pub fn commit(self) -> Result<(), LibraryError> {
+        if self.length == Format::BYTES as u64 {
+            return Ok(());
+        }
+        let draft = self.pack.into_inner().map_err(io::Error::from);
+        draft.and_then(|it| layout::commit(it, &self.path)).map_err(LibraryError::store(&self.path))
+    }
+
+    fn put(
+        &mut self,
+        bytes: &[u8],
+        known: &HashMap<Checksum, Place>,
+    ) -> Result<Place, LibraryError> {
+        let checksum = checksum(bytes);
+        if let Some(place) = known.get(&checksum) {
+            return Ok(*place);
+        }
+        self.pack.write_all(bytes).map_err(LibraryError::store(&self.path))?;
+        let place =
+            Place { pack: self.number, offset: self.length, length: bytes.len() as u32, checksum };
+        self.length += bytes.len() as u64;
+        Ok(place)
+    }
+}
+
+/// True for one name in `rarity`, which is a power of two.
+fn ends_chunk(name: &str, rarity: usize) -> bool {
+    let [low, high, ..] = checksum(name.as_bytes());
+    usize::from(u16::from_le_bytes([low, high])).is_multiple_of(rarity)
+}
+
+fn checksum(bytes: &[u8]) -> Checksum {
+    let hash = blake3::hash(bytes);
+    std::array::from_fn(|byte| hash.as_bytes()[byte])
+}

@@ -1,0 +1,98 @@
+//! A version costs what changed.
+
+use std::fs;
+
+use countdown_content::*;
+
+use crate::support::*;
+
+/// 200 shots of one frame, and one of 10,000.
+fn show() -> Device {
+    let device = Device::with(&[]);
+    (0..200).for_each(|n| device.write(&format!("sh{n:03}/f.exr"), n.to_string().as_bytes()));
+    (0..10_000).for_each(|n| device.write(&format!("long/f.{n:05}.exr"), b""));
+    device
+}
+
+fn stored_bytes(device: &Device) -> u64 {
+    let files = fs::read_dir(device.stored("")).unwrap();
+    files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn one_new_file_adds_little_to_the_library_of_an_owner_or_a_mirror() {
+    let (owner, mut mirror) = (show(), Device::with(&[]));
+    mirror.folder = owner.folder.clone();
+    let publish = || {
+        let manifest = owner.library.manifest(SHARE, owner.publish().0.version.root).unwrap();
+        let shot = scope(&["sh007"]);
+        mirror.library.adopt(&reel(), SHARE, &manifest, &shot, &mirror.folder, drop).unwrap();
+        [&owner, &mirror].map(stored_bytes)
+    };
+    let mut before = publish();
+    for name in ["long/f.00000.a.exr", "sh007/new", "a/b/c"] {
+        owner.write(name, b"new");
+        let after = publish();
+        assert!((0..2).all(|at| after[at] - before[at] < 40_000), "{before:?} {after:?}");
+        before = after;
+    }
+    assert!(before[0] > 500_000);
+}
+
+#[test]
+fn sharing_one_path_gives_the_version_that_sharing_all_would() {
+    let device = show();
+    let newest = Some(device.publish().0.version);
+    device.write("long/f.05000.exr", b"rendered");
+    let options = ShareOptions {
+        newest,
+        only: Some(scope(&["long/f.05000.exr"])),
+        ..ShareOptions::default()
+    };
+    let partly = device.library.share_with(&reel(), &device.folder, &options, drop).unwrap();
+    assert_eq!(partly.version, device.publish().0.version);
+    assert_eq!(partly.version.files, 10_200);
+}
+
+#[test]
+fn a_mirror_copies_only_the_folders_that_changed() {
+    let device = show();
+    let manifest = || device.library.manifest(SHARE, device.publish().0.version.root).unwrap();
+    let first = manifest();
+    device.write("sh100/new", b"new");
+    let second = manifest();
+    let (encoded, mut copy, mut fetched) =
+        (second.encoded(), ManifestCopy::new(second.root(), Some(first)), 0);
+    let copied = loop {
+        let piece = &encoded[copy.offset() as usize..];
+        let piece = &piece[..piece.len().min(1000)];
+        fetched += piece.len();
+        if let Some(copied) = copy.add(piece).unwrap() {
+            break copied;
+        }
+    };
+    assert!(copied.encoded() == encoded && fetched < encoded.len() / 20, "{fetched}");
+}
+
+#[test]
+fn a_mirror_finds_bytes_that_it_has_under_another_name_or_in_an_older_version() {
+    let (big, everything) = (noise(1, 70_000), scope(&["."]));
+    let (owner, mirror) =
+        (Device::with(&[("a", &big), ("b", b"b")]), Device::with(&[("a", &big), ("b", b"b")]));
+    let adopt = || {
+        let manifest = owner.library.manifest(SHARE, owner.publish().0.version.root).unwrap();
+        let adopted =
+            mirror.library.adopt(&reel(), SHARE, &manifest, &everything, &mirror.folder, drop);
+        assert_eq!(adopted.unwrap().missing, []);
+        Holder::new(mirror.server.clone(), manifest.root())
+    };
+    adopt();
+    fs::remove_file(owner.folder.join("a")).unwrap();
+    adopt();
+    owner.write("moved/here", &big);
+    owner.write("twin", b"b");
+    // A touched copy is hashed again, not fetched.
+    mirror.write("b", b"b");
+    let holder = adopt();
+    assert_eq!((holder.cat("moved/here").unwrap(), holder.cat("twin").unwrap()), (big, "b".into()));
+}

@@ -1,0 +1,41 @@
+# True copies, and versions that cost what changed
+
+A week of use as a studio showed two faults of the format. A version had no links, times, modes or spellings, so a USD shot opened
+without its hero. And each version was one image with its own secret: ten one-file publishes of 300,000 files grew the library from 51 to 518 MB.
+Only the chosen designs were built. The others were rejected by argument.
+
+## Old roots without a second format
+
+A row without attributes hashes as it did, and a folder carries its key whether that was derived from a version or from its rows.
+So an old version is a new one that says less. Proofs, listings and mirrors have one code path, and only a loader knows the old file.
+Converting that file at the first read would have taken seconds and free disk.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A folder's key | A keyed hash of its path and rows. Unchanged folders keep their hashes, and a changed one gets all new salts | One secret for the share: whoever once saw a folder could test guesses at its later states |
+| A folder's time | Hashed with its summary, so the top folder has one too, and path proofs do not grow | In its parent's leaf: every read would carry the times of all folders on the way |
+| Spelling | The leaf hashes the name as spelled; order and look-up use NFC | Spelled paths everywhere: scopes in the ledger are NFC |
+| Hard links | One flag. Equal entries that have it are one file | An inode number: it changes on a restore, and tells holders more |
+| Holes | Their total, so that a download knows not to reserve the size | A map of extents: unbounded, and the zeros say the same |
+
+## Links
+
+A target may have `..` only at its start, and no more than its folder is deep. Those steps go through real folders, so by induction no chain
+leaves the share. That can be checked on one entry, which matters because a holder sees only some. Resolving at the owner's would allow `a/../b`,
+but a holder could not check it. A listing with any other link does not verify.
+
+The peer names the link and the holder follows it, so there is no second scope check to get wrong.
+
+## Storage
+
+| Option | For one new file in a folder of 1,000 | Why not |
+|---|---|---|
+| A file for each folder, with its hashes | About 160 KB | Over the goal of 100 KB, and a sync for each folder |
+| A chain of differences | Bytes | Opening a version gets slower with each one |
+| **Chunks of rows, cut by name, in one pack a run** | Some KB | Kept |
+
+Every hash in a changed folder changes, so hashes are not stored. They are computed when a folder is first proven, which makes the first read
+in a very large folder slower. Damage to a shared chunk now hurts every version that has it, and sharing again repairs only the newest.
+
+A manifest goes to mirrors in preorder. A mirror that has a subfolder already knows how long its encoding is, and skips that many bytes,
+so the request did not change.

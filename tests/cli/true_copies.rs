@@ -1,0 +1,163 @@
+//! What arrives is what was shared, as rsync and du see it.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+
+use crate::common::{Cluster, Ran};
+
+/// Links of each kind, a script, old and odd times, decomposed names, a hole and a hard link.
+const SHOW: &str = r#"
+    mkdir -p reel/sh010/v003 reel/empty "reel/$(printf 'cafe\314\201')" && cd reel
+    head -c 3000000 /dev/urandom > sh010/v003/hero.usd
+    echo frame > sh010/v003/f.1001.exr
+    ln -s f.1001.exr sh010/v003/f.1002.exr
+    ln -s f.1001.exr sh010/v003/f.1003.exr
+    ln -s v003 sh010/latest
+    ln -s ../sh010/latest/hero.usd empty/hero
+    ln -s nowhere dangling
+    ln sh010/v003/hero.usd hero-again.usd
+    printf '#!/bin/sh\necho rendered\n' > render.sh && chmod +x render.sh
+    echo cv > "$(printf 'cafe\314\201/re\314\201sume\314\201')"
+    truncate -s 40M cache.vdb && echo data | dd of=cache.vdb bs=1 seek=20000000 conv=notrunc status=none
+    : > nothing
+    touch -d '1969-07-20 20:17:40.5' nothing
+    touch -h -d '2020-01-02 03:04:05.123456789' render.sh sh010/latest sh010 .
+"#;
+
+#[track_caller]
+pub fn shell(cluster: &Cluster, script: &str) -> String {
+    let ran = Ran::of(cluster.command("sh").args(["-ec", script]), "");
+    assert_eq!(ran.code, 0, "{}", ran.stderr);
+    String::from_utf8(ran.stdout).unwrap()
+}
+
+/// Bytes, links, hard links, times to the nanosecond, the executable bit and disk use.
+#[track_caller]
+pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
+    let differences = format!("rsync -nirlHtEc --modify-window=-1 --delete reel/ {copy}/");
+    assert_eq!(shell(cluster, &differences), "");
+    let disk = |folder| -> u64 {
+        shell(cluster, &format!("du -sk {folder}")).split('\t').next().unwrap().parse().unwrap()
+    };
+    assert!(disk(copy) <= disk("reel"), "{} KiB, not {}", disk(copy), disk("reel"));
+}
+
+pub fn share_show(cluster: &Cluster) {
+    shell(cluster, SHOW);
+    cluster.admin().ok("share reel --name reel");
+}
+
+#[test]
+fn a_download_is_a_true_copy_and_fetches_a_hard_linked_file_once() {
+    let cluster = Cluster::new();
+    share_show(&cluster);
+    let cap = cluster.grant(1000);
+    let done = cluster.agent(1).json(&format!("get {cap} out"));
+    assert_true_copy(&cluster, "out");
+    assert_eq!(done["bytes_fetched"].as_u64().unwrap() + 3_000_000, done["bytes"]);
+    assert_eq!(done["files_done"], done["files"]);
+    assert_eq!(cluster.agent(1).json(&format!("get {cap} out"))["bytes_fetched"], 0);
+    assert_true_copy(&cluster, "out");
+
+    cluster.agent(1).ok(&format!("get {cap} part --path caf\u{e9}/r\u{e9}sum\u{e9}"));
+    assert!(cluster.path("part/cafe\u{301}/re\u{301}sume\u{301}").exists());
+}
+
+#[test]
+fn a_mount_is_a_true_copy() {
+    let cluster = Cluster::new();
+    share_show(&cluster);
+    let cap = cluster.grant(1000);
+    let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
+    // Before any listing.
+    assert_eq!(
+        shell(&cluster, "cat mnt/sh010/latest/f.1002.exr; mnt/render.sh"),
+        "frame\nrendered\n"
+    );
+    let time = |path| cluster.path(path).metadata().unwrap().modified().unwrap();
+    assert_eq!(time("mnt/sh010"), time("reel/sh010"));
+    assert_true_copy(&cluster, "mnt");
+}
+
+#[test]
+fn replacing_brings_any_earlier_copy_up_to_date() {
+    let cluster = Cluster::new();
+    share_show(&cluster);
+    cluster.agent(1).ok(&format!("get {} out", cluster.grant(1000)));
+    shell(
+        &cluster,
+        r#"cd reel
+        rm -r empty && echo 'was a folder' > empty
+        rm nothing && mkdir nothing && echo 'was a file' > nothing/inside
+        rm sh010/latest && mkdir sh010/latest && echo 'was a link' > sh010/latest/hero.usd
+        rm sh010/v003/f.1002.exr && echo 'was held' > sh010/v003/f.1002.exr
+        ln -sf f.1002.exr sh010/v003/f.1001.exr
+        ln -sfn elsewhere dangling
+        chmod -x render.sh && touch cache.vdb
+        cp hero-again.usd split && mv split hero-again.usd
+        mv "$(printf 'cafe\314\201')" "$(printf 'caf\303\251')""#,
+    );
+    cluster.admin().ok("share reel --name reel");
+    let cap = cluster.grant(1000);
+    cluster.agent(1).refused(2, &format!("get {cap} out"));
+    let done = cluster.agent(1).json(&format!("get {cap} out --replace"));
+    assert_true_copy(&cluster, "out");
+    assert!(done["bytes_fetched"].as_u64().unwrap() < 4_000_000, "a new time fetches nothing");
+
+    shell(&cluster, "rm -r reel/nothing && ln -s sh010 reel/nothing");
+    cluster.admin().ok("share reel --name reel");
+    cluster.agent(1).ok(&format!("get {} out --replace", cluster.grant(1000)));
+    assert_true_copy(&cluster, "out");
+}
+
+#[test]
+fn cat_ls_and_the_gateway_follow_links() {
+    let cluster = Cluster::new();
+    share_show(&cluster);
+    let (cap, agent) = (cluster.grant(1000), cluster.agent(1));
+    assert_eq!(agent.ok(&format!("cat {cap} sh010/latest/f.1002.exr")), "frame");
+    let hero = fs::read(cluster.path("reel/hero-again.usd")).unwrap();
+    assert!(agent.bytes(&format!("cat {cap} empty/hero")) == hero);
+    agent.refused(3, &format!("cat {cap} dangling"));
+    let listed = agent.json(&format!("ls {cap} sh010/latest"));
+    assert_eq!((&listed[1]["type"], &listed[1]["target"]), (&"link".into(), &"f.1001.exr".into()));
+    assert!(agent.ok(&format!("ls {cap}")).contains("cafe\u{301}/"));
+    assert!(agent.ok(&format!("ls {cap} sh010/v003 --fold")).contains("3 frames"));
+
+    let gateway = agent.start(&format!("gateway {cap}"));
+    let get =
+        |what| shell(&cluster, &format!("curl -sf --noproxy '*' '{}{what}", gateway.first_line));
+    assert_eq!(get("sh010/latest/f.1002.exr'"), "frame\n");
+    assert_eq!(get("sh010/latest/f.1002.exr' -A Lavf/59"), "frame\n");
+    assert!(get("sh010/latest?list'").contains(r#""name":"hero.usd""#));
+    assert!(get("render.sh?stat'").contains(r#""executable":true"#));
+    get("render.sh' -R -o fetched");
+    let seconds = |path| cluster.path(path).metadata().unwrap().mtime();
+    assert_eq!(seconds("fetched"), seconds("reel/render.sh"));
+}
+
+#[test]
+fn a_link_widens_no_scope_and_none_leads_out() {
+    let cluster = Cluster::new();
+    shell(&cluster, "mkdir -p reel/open reel/closed && echo secret > reel/closed/plan");
+    let links = [("peek", "../closed/plan"), ("top", ".."), ("loop", "loop")];
+    let unsafe_links = [("absolute", "/etc"), ("out", "../.."), ("by-way", "top/..")];
+    for (name, target) in links.iter().chain(&unsafe_links) {
+        symlink(target, cluster.path("reel/open").join(name)).unwrap();
+    }
+    let left_out = cluster.admin().json("share reel --name reel")["left_out"].take();
+    assert_eq!(left_out, serde_json::json!(["open/absolute", "open/by-way", "open/out"]));
+
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 100 --path open");
+    let agent = cluster.agent(1);
+    agent.refused(3, &format!("cat {cap} open/peek"));
+    agent.refused(3, &format!("cat {cap} open/top/closed/plan"));
+    assert!(agent.refused(2, &format!("cat {cap} open/loop")).contains("loop of symbolic links"));
+    cluster.admin().refused(3, "grant reel --to agent-1 --reads 9 --path open/top/closed");
+    agent.ok(&format!("get {cap} out"));
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    for copy in ["out", "mnt"] {
+        assert_eq!(shell(&cluster, &format!("ls {copy}/open")), "loop\npeek\ntop\n");
+        assert!(!cluster.path(copy).join("open/peek").exists());
+    }
+}
