@@ -115,6 +115,8 @@ impl Ledger {
     /// Returns how many records it marked, and how many free units left `top`.
     pub(crate) fn mark_revoked(&mut self, call: &mut Call, top: Slot) -> (u64, u64) {
         let returned = self.caps[top].units().returned;
+        // Lines behind a fence were told when it went up.
+        let was_fenced = self.caps.is_revoked(top);
         let revoked = self.caps.revoke_tree(top);
         for &slot in &revoked {
             // Credit of no units is not outstanding, so no search for busy leaves has found it.
@@ -126,7 +128,8 @@ impl Ledger {
             self.discharge_capabilities(share, u64::from(!in_force));
         }
         call.effects.freed.push(top);
-        call.effects.revoked.extend(&revoked);
+        call.effects.marked += revoked.len() as u64;
+        call.effects.revoked.extend(revoked.iter().filter(|_| !was_fenced));
         (revoked.len() as u64, self.caps[top].units().returned - returned)
     }
 

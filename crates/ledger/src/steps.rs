@@ -104,6 +104,8 @@ pub struct Effects {
     pub revoked: Vec<Slot>,
     /// A fence went up, so leaves that have no units out were revoked without being listed.
     pub fenced: bool,
+    /// How many records were marked as revoked.
+    pub marked: u64,
     /// Runs that must stop.
     pub superseded: Vec<RunId>,
     /// Runs whose appointment to a share has changed or ended.

@@ -115,7 +115,7 @@ impl Allocator {
         let steps = self.outbox.take_entry()?;
         self.ledger.last_entry = steps.serial;
         if !self.outbox.has_entry() {
-            self.sharing.on_level(&self.ledger);
+            self.sharing.on_level(&self.ledger, std::mem::take(&mut self.effects.marked));
         }
         Some(steps)
     }
@@ -194,7 +194,6 @@ impl Allocator {
             self.effects.revoked.dedup();
         }
         for leaf in std::mem::take(&mut self.effects.revoked) {
-            self.sharing.on_revoked();
             // A renewal may have collected the record already.
             let lines = self.ledger.caps.get(leaf).into_iter().flat_map(|cap| cap.lines());
             let open = lines.map(|line| LineKey { leaf, run: line.run, id: line.id });

@@ -24,12 +24,10 @@ impl Sharing {
         Self { row: ledger.audit.next_row(), revoked: 0, copy: None }
     }
 
-    pub fn on_revoked(&mut self) {
-        self.revoked += 1;
-    }
-
-    /// Every step that `ledger` has applied is in an entry that has gone to the log.
-    pub fn on_level(&mut self, ledger: &Ledger) {
+    /// Every step that `ledger` has applied is in an entry that has gone to the log. Since the
+    /// last call, `revoked` records were marked.
+    pub fn on_level(&mut self, ledger: &Ledger, revoked: u64) {
+        self.revoked += revoked;
         let changes = ledger.audit.next_row() - self.row + self.revoked;
         let records = ledger.caps.count() + ledger.audit.rows.count();
         if changes >= MIN_CHANGES.max(records / PART) && self.copy.is_none() {

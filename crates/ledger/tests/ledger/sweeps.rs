@@ -53,6 +53,7 @@ fn the_revoking_entry_stops_everything_under_it_and_has_the_whole_receipt() {
     }
     assert_eq!(world.refill("p0", report(idle, 0, 0, 1)), (0, Revoked));
     assert_eq!((world.ledger.sweeps(), world.ledger.totals().revoked_records), (0, 21));
+    assert_eq!(world.pushes(), []);
 }
 
 #[test]
