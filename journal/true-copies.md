@@ -39,3 +39,14 @@ in a very large folder slower. Damage to a shared chunk now hurts every version 
 
 A manifest goes to mirrors in preorder. A mirror that has a subfolder already knows how long its encoding is, and skips that many bytes,
 so the request did not change.
+
+Deleting a version marks what the others use, and punches holes in the packs. Nothing moves, so a kill cannot hurt another version.
+
+## A mirror's tree
+
+Serving from one tree that is updated in place would take old versions' files from under their readers, and leave a mix if the owner is lost
+in mid-copy. So fetched files stay where they landed, and the tree is hard links to them, changed only when a version is whole.
+A link changes a file's status time, so the stamp of a fetched file leaves that out.
+
+The first build reused bytes from any older version if their stamp was unchanged. A test of rot then failed: the damaged copy was dropped
+from the newest version, and taken back from the one before. Such bytes are now hashed again.

@@ -233,7 +233,7 @@ def disk(bench):
     free_space("out")
     with bench.syncs_beside("frames: mirror add"):
         bench.run("admin", "mirror", "add", "reel", "--to", "peer-1", "--path", "frames")
-    run("diff", "-r", reel / "frames", *Path("homes/peer-1/mirrors/reel").glob("*/frames"))
+    run("diff", "-r", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames")
 
 
 def tools(bench):
@@ -291,9 +291,9 @@ def mirror(bench):
     bench.run("admin", "mirror", "add", "note", "--to", "peer-1", label="1 file: mirror add")
     for name, label in [("rushes", "4 GiB"), ("stills", "50,000 files")]:
         folder = bench.input(name)
-        version = bench.share(folder)["version"]
+        bench.share(folder)
         bench.run("admin", "mirror", "add", name, "--to", "peer-1", label=f"{label}: mirror add")
-        run("diff", "-r", folder, f"homes/peer-1/mirrors/{name}/{version}")
+        run("diff", "-r", folder, f"homes/peer-1/mirrors/{name}/newest")
     bench.memory("mirror", "peer-1")
 
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use countdown_content::{LibraryError, Loss, Progress, ShareOptions};
-use countdown_mirror::{ShareRecords, Wanted};
+use countdown_mirror::{ShareRecords, Wanted, is_a_mirrors_own};
 use countdown_model::{Name, Refusal, Scope};
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
@@ -43,6 +43,12 @@ pub struct Share {
 impl Share {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, library, name) = (context.client()?, context.library()?, self.name.clone());
+        if is_a_mirrors_own(&context.home, &self.folder) {
+            let folder = shown(&self.folder);
+            bail!(Refusal::BadInput(format!(
+                "`{folder}` is a mirror's own, and changes with its share; share a copy of it"
+            )));
+        }
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {

@@ -142,8 +142,7 @@ fn a_mirror_repairs_a_damaged_file_by_itself_and_fetches_nothing_else() {
     cluster.share(&[("big", 20 * MIB), ("f", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     let (cap, first_copy) = (cluster.grant(10), reads_of_peer(&cluster));
-    let version = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().next();
-    let copy = version.unwrap().unwrap().path().join("f");
+    let copy = cluster.path("homes/peer-1/mirrors/reel/newest/f");
     write(&copy, noise("rot", 10));
     cluster.stop("admin");
     let why = cluster.agent(1).refused(6, &format!("cat {cap} f"));
@@ -254,8 +253,8 @@ fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lac
     write(cluster.path("theirs/note"), "second version");
     cluster.device("peer-1").ok("share theirs --name reel --wait");
     assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
-    let fetched = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap().next();
-    assert!(!fetched.unwrap().unwrap().path().join("big").exists());
+    let mut fetched = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap();
+    assert!(fetched.all(|version| !version.unwrap().path().join("big").exists()));
 
     let cap = cluster.grant(100);
     cluster.stop("peer-1");

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
-use crate::common::{Cluster, Ran};
+use crate::common::{Cluster, MIB, Ran, eventually, noise};
 
 /// Links of each kind, a script, old and odd times, decomposed names, a hole and a hard link.
 const SHOW: &str = r#"
@@ -160,4 +160,76 @@ fn a_link_widens_no_scope_and_none_leads_out() {
         assert_eq!(shell(&cluster, &format!("ls {copy}/open")), "loop\npeek\ntop\n");
         assert!(!cluster.path(copy).join("open/peek").exists());
     }
+}
+
+const TREE: &str = "homes/peer-1/mirrors/reel/newest";
+
+/// Publishes after `change`, and gives the version.
+fn publish(cluster: &Cluster, change: &str) -> String {
+    shell(cluster, &format!("cd reel; {change}"));
+    let shared = cluster.admin().json("share reel --name reel --wait --allow-shrink");
+    assert_true_copy(cluster, TREE);
+    shared["version"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
+    let cluster = Cluster::with(1, 1);
+    share_show(&cluster);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    assert_true_copy(&cluster, TREE);
+    let (first, hero) =
+        (cluster.grant(100), fs::read(cluster.path("reel/hero-again.usd")).unwrap());
+    let fetched = || shell(&cluster, "find homes/peer-1/mirrors/reel/???????* -type f | wc -l");
+    let before = fetched();
+    publish(&cluster, "mv sh010 sh020; touch cache.vdb; chmod -x render.sh; cp render.sh twin");
+    publish(&cluster, "mv sh020/v003/hero.usd ..; rm -r hero-again.usd empty; ln -s sh020 empty");
+    publish(&cluster, "rm empty; mkdir empty; cp ../hero.usd empty/back; cp cache.vdb sparse");
+    assert_eq!(fetched(), before);
+
+    let last = cluster.grant(100);
+    cluster.stop("admin");
+    for (cap, path) in [(first, "sh010/latest/hero.usd"), (last, "empty/back")] {
+        assert!(cluster.agent(1).once_available(&format!("cat {cap} {path}")).stdout == hero);
+    }
+    cluster.stop("peer-1");
+    fs::remove_dir_all(cluster.path(TREE)).unwrap();
+    cluster.restart("peer-1");
+    eventually("the tree is back", || {
+        let time = |path| cluster.path(path).metadata().and_then(|it| it.modified()).ok();
+        (time(TREE) == time("reel")).then_some(())
+    });
+    assert_eq!(cluster.admin().json("mirror list")[0]["state"], "complete");
+    cluster.device("peer-1").refused(2, &format!("share {TREE} --name taken-over"));
+}
+
+#[test]
+fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("renamed", 2 * MIB), ("replaced", 3 * MIB)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let first = publish(&cluster, "true");
+    let second = publish(&cluster, "mv renamed kept; echo new > replaced");
+    let home = countdown_wire::Home::new(cluster.path("homes/peer-1"));
+    let library = countdown_content::Library::open(home.library_dir()).unwrap();
+    let forget = |root: &str| {
+        countdown_mirror::forget(
+            &home,
+            &library,
+            &"reel".parse().unwrap(),
+            0,
+            &[root.parse().unwrap()],
+        )
+    };
+    assert_eq!(forget(&first).unwrap() as usize / MIB, 3);
+    let cap = cluster.grant(10);
+    cluster.stop("admin");
+    assert!(
+        cluster.agent(1).once_available(&format!("cat {cap} kept")).stdout
+            == noise("renamed", 2 * MIB)
+    );
+    assert_true_copy(&cluster, TREE);
+    cluster.stop("peer-1");
+    assert_eq!(forget(&second).unwrap() as usize / MIB, 2);
+    assert!(!cluster.path("homes/peer-1/mirrors/reel").exists());
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::store::Store;
-use crate::{Replicator, blocking, while_awaited};
+use crate::{Replicator, blocking, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -113,7 +113,24 @@ impl<'a> Attempt<'a> {
                 return Err(Refusal::LocalFault(fault.into()));
             }
         }
-        self.revoke(|_| true).await
+        self.revoke(|_| true).await?;
+        self.update_tree().await
+    }
+
+    /// Makes the tree show the newest version, which must be whole.
+    pub async fn update_tree(&self) -> Result<(), Refusal> {
+        let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
+        let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
+        let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
+        let update = move || {
+            let (manifest, catalog) =
+                (library.manifest(share_id, newest.root)?, library.catalog(share_id, newest.root)?);
+            tree::update(&folder, &manifest, &scope, &catalog)
+                .map(|touched| touched.then_some(manifest))
+        };
+        let Some(manifest) = blocking(update).await? else { return Ok(()) };
+        let missing = self.look_in(Folder::Fetched(fetched), &manifest, drop).await?.missing;
+        missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
     }
 
     /// Hashes the newest version from the disk, and returns how many failures that found.

@@ -6,11 +6,13 @@
 //! that needs the copies calls [`wait_for_copies`], which watches those reports.
 
 mod attempt;
+mod forget;
 mod records;
 mod replicator;
 mod scrub;
 mod store;
 mod tended;
+mod tree;
 mod wait;
 
 use std::ops::ControlFlow;
@@ -18,8 +20,10 @@ use std::sync::Arc;
 
 use countdown_model::Refusal;
 
+pub use forget::forget;
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
+pub use store::is_a_mirrors_own;
 pub use wait::{Wanted, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

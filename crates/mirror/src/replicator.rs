@@ -170,14 +170,17 @@ impl Replicator {
         let _turn = common.turns.acquire().await;
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
-        if may_be_whole && blocking(move || library.holds(share_id, version, &scope)).await {
+        let attempt = Attempt::new(&self, &appointment);
+        if may_be_whole
+            && blocking(move || library.holds(share_id, version, &scope)).await
+            && attempt.update_tree().await.is_ok()
+        {
             return (share, true);
         }
         // Somebody waits for that request, and the ledger ignores reports about earlier targets.
         let is_asked_anew = |it: &Appointment| {
             it.share == share && it.must_verify && it.target.revision > appointment.target.revision
         };
-        let attempt = Attempt::new(&self, &appointment);
         let attempt = tokio::select! {
             biased;
             attempt = attempt.run() => attempt,

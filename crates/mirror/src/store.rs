@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use countdown_host::durable;
@@ -22,10 +22,21 @@ struct Copies {
     folders: BTreeMap<Name, PathBuf>,
 }
 
+/// Whether `folder` lies among the copies in `home`, where a mirror deletes what it does not know.
+pub fn is_a_mirrors_own(home: &Home, folder: &Path) -> bool {
+    let (top, folder) = (Store(home).top().canonicalize(), folder.canonicalize());
+    top.is_ok_and(|top| folder.is_ok_and(|folder| folder.starts_with(top)))
+}
+
 impl Store<'_> {
+    /// The folder that holds all that was fetched of a share.
+    pub fn share(&self, share: &Name) -> PathBuf {
+        self.top().join(share.as_str())
+    }
+
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
-        let folder = self.top().join(share.as_str()).join(root.to_string());
+        let folder = self.share(share).join(root.to_string());
         fs::create_dir_all(&folder).map(|()| folder).map_err(local)
     }
 

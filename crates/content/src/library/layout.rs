@@ -14,6 +14,7 @@
 //! bound/ID-newest              the root that was bound last
 //! ```
 
+use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -106,6 +107,22 @@ impl Layout {
         Ok(names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect())
     }
 
+    /// The versions that are bound to any share.
+    pub fn bound_roots(&self) -> Result<HashSet<Hash>, LibraryError> {
+        let names = names_in(&self.dir.join("bound"))?;
+        Ok(names.iter().filter_map(|name| name.split_once('-')?.1.parse().ok()).collect())
+    }
+
+    /// Durably ends the bindings of `roots` to `share`, if there are any.
+    pub fn unbind(&self, share: ShareId, roots: &[Hash]) -> Result<(), LibraryError> {
+        if self.newest(share).ok().flatten().is_some_and(|newest| roots.contains(&newest)) {
+            remove(&self.binding(share, "newest"))?;
+        }
+        roots.iter().try_for_each(|root| remove(&self.binding(share, root)))?;
+        let bound = self.dir.join("bound");
+        File::open(&bound).and_then(|dir| dir.sync_all()).map_err(LibraryError::store(&bound))
+    }
+
     /// A share that `root` is bound to. Looks at every binding.
     pub fn share_of(&self, root: Hash) -> Result<Option<ShareId>, LibraryError> {
         let (names, suffix) = (names_in(&self.dir.join("bound"))?, format!("-{root}"));
@@ -132,6 +149,12 @@ impl ShareDir {
         self.dir.join(format!("{root}.version"))
     }
 
+    /// The versions that are stored, bound or not.
+    pub fn versions(&self) -> Result<Vec<Hash>, LibraryError> {
+        let root = |name: &String| name.strip_suffix(".version")?.parse().ok();
+        Ok(names_in(&self.dir)?.iter().filter_map(root).collect())
+    }
+
     pub fn pack(&self, kind: &Packs, number: u32) -> PathBuf {
         self.dir.join(format!("{number}{}", kind.suffix))
     }
@@ -154,6 +177,10 @@ impl ShareDir {
 
     pub fn latest(&self) -> Result<Option<Hash>, LibraryError> {
         read_root(&self.dir.join("latest"))
+    }
+
+    pub fn clear_latest(&self) -> Result<(), LibraryError> {
+        remove(&self.dir.join("latest"))
     }
 
     pub fn set_latest(&self, root: Hash) -> Result<(), LibraryError> {
@@ -226,6 +253,13 @@ pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), Lib
         commit(draft, path)
     });
     written.map_err(LibraryError::store(path))
+}
+
+fn remove(path: &Path) -> Result<(), LibraryError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.map_err(LibraryError::store(path)),
+    }
 }
 
 fn lock(dir: &Path) -> Result<File, LibraryError> {

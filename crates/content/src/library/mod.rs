@@ -8,6 +8,7 @@ mod copies;
 mod copy;
 mod disk;
 mod excludes;
+mod forgetting;
 mod format1;
 mod hashing;
 mod layout;

@@ -96,3 +96,31 @@ fn a_mirror_finds_bytes_that_it_has_under_another_name_or_in_an_older_version() 
     let holder = adopt();
     assert_eq!((holder.cat("moved/here").unwrap(), holder.cat("twin").unwrap()), (big, "b".into()));
 }
+
+#[test]
+fn forgetting_versions_frees_what_only_they_used_and_leaves_the_others_whole() {
+    let (kept, old) = (noise(1, 3 * MIB), noise(2, 20 * MIB));
+    let device = Device::with(&[("kept", &kept), ("old", &old), ("z/kept", &kept[1..])]);
+    let first = device.publish().1;
+    assert_eq!(first.cat("kept").unwrap(), kept[..MIB]);
+    device.write("old", &noise(3, MIB));
+    let second = device.publish().1;
+    device.write("unpublished", b"x");
+    let unpublished = device.try_share().unwrap().version.root;
+    let forget = |root| device.library.forget(&reel(), SHARE, &[root], |_| Ok(0)).unwrap();
+
+    assert!(forget(first.terms.root) > 60_000, "the tree of 20 MiB is 80 KiB");
+    assert_eq!(forget(first.terms.root), 0);
+    assert_eq!(first.cat("old"), Err(countdown_model::Refusal::NotHere));
+    assert_eq!(device.library.versions(SHARE).unwrap(), [second.terms.root]);
+    device.restarted(&second).check_edges("kept", &kept);
+    device.restarted(&second).check_edges("z/kept", &kept.slice(1..));
+    device.library.bind(&reel(), unpublished, SHARE).unwrap();
+
+    forget(second.terms.root);
+    assert_eq!(Holder::new(device.server.clone(), unpublished).cat("old").unwrap(), noise(3, MIB));
+    forget(unpublished);
+    assert_eq!(fs::read_dir(device.stored("")).unwrap().count(), 2, "its lock, and no notes");
+    assert_eq!(device.library.newest(SHARE).unwrap(), None);
+    assert_eq!(device.publish().1.cat("kept").unwrap(), kept[..MIB]);
+}

@@ -1,0 +1,150 @@
+//! Deletes versions, and gives back the disk that no other version uses.
+//!
+//! Bindings go first, then the versions' files, and then what only they named. Each step is durable
+//! before the next begins, so a kill leaves every other version whole, and the next call carries on.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use countdown_host::durable;
+use countdown_model::{Hash, Name, ShareId};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+
+use super::layout::{FOLDERS, Packs, ShareDir, TREES};
+use super::stored_folder::StoredFolder;
+use super::stored_version::StoredVersion;
+use super::{Library, LibraryError, problems};
+use crate::codec::Format;
+use crate::source::Fault;
+
+/// The smallest hole on most file systems.
+const PAGE_BYTES: u64 = 4096;
+
+/// The parts of each pack that some version names.
+type Used = BTreeMap<u32, Vec<Range<u64>>>;
+
+impl Library {
+    /// The versions that are served to capabilities for `share`, in no order.
+    pub fn versions(&self, share: ShareId) -> Result<Vec<Hash>, LibraryError> {
+        self.layout.roots(share)
+    }
+
+    /// Stops serving the versions `roots` of `name` as `share`, and deletes from the library all
+    /// that only they used. Returns the bytes of disk that came back. Safe to kill and to repeat.
+    ///
+    /// It touches no shared file. Before it lets others at the share again, it gives `sweep` the
+    /// path of each file that a remaining version uses, and adds the bytes that `sweep` frees.
+    pub fn forget(
+        &self,
+        name: &Name,
+        share: ShareId,
+        roots: &[Hash],
+        sweep: impl FnOnce(&HashSet<PathBuf>) -> Result<u64, LibraryError>,
+    ) -> Result<u64, LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let _alone = share_dir.lock()?;
+        let before = disk_used(&share_dir.dir);
+        // The latest run's version is otherwise kept, as it may be about to be published.
+        if share_dir.latest().ok().flatten().is_some_and(|latest| roots.contains(&latest)) {
+            share_dir.clear_latest()?;
+        }
+        self.layout.unbind(share, roots)?;
+        let (latest, bound) = (share_dir.latest().ok().flatten(), self.layout.bound_roots()?);
+        let (kept, gone): (Vec<_>, Vec<_>) = share_dir
+            .versions()?
+            .into_iter()
+            .partition(|root| bound.contains(root) || latest == Some(*root));
+        for note in problems::list(&share_dir)?.iter().filter(|it| !kept.contains(&it.problem.root))
+        {
+            problems::restore(&share_dir, &note.problem);
+        }
+        for version in gone.into_iter().map(|root| share_dir.version(root)) {
+            fs::remove_file(&version).map_err(LibraryError::store(&version))?;
+        }
+        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
+
+        let (mut marks, mut seen) = (Marks::default(), HashSet::new());
+        for root in kept {
+            let marked = StoredVersion::open(share_dir.clone(), root).and_then(|version| {
+                version.folders(&mut seen, 0).try_for_each(|folder| marks.add(&folder?))
+            });
+            marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
+        }
+        trim(&share_dir, &FOLDERS, marks.folders)?;
+        trim(&share_dir, &TREES, marks.trees)?;
+        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.files)?)
+    }
+}
+
+#[derive(Default)]
+struct Marks {
+    folders: Used,
+    trees: Used,
+    files: HashSet<PathBuf>,
+}
+
+impl Marks {
+    fn add(&mut self, folder: &StoredFolder) -> Result<(), Fault> {
+        for place in &folder.places {
+            let range = place.offset..place.offset + u64::from(place.length);
+            self.folders.entry(place.pack).or_default().push(range);
+        }
+        for (position, row) in folder.folder.rows.iter().enumerate() {
+            let Some(copy) = folder.copy(position) else { continue };
+            self.files.insert(copy.place(&folder.path.join(&row.name)?));
+            let tree = copy.spot.tree_at..copy.spot.tree_at + copy.tree_bytes();
+            if !tree.is_empty() {
+                self.trees.entry(copy.spot.pack).or_default().push(tree);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Deletes the packs that are not `used`, and makes holes of what is unused in the others.
+fn trim(share_dir: &ShareDir, kind: &Packs, mut used: Used) -> Result<(), LibraryError> {
+    share_dir.packs(kind)?.into_iter().try_for_each(|number| {
+        let pack = share_dir.pack(kind, number);
+        let trimmed = match used.remove(&number) {
+            Some(ranges) => make_holes(&pack, ranges),
+            None => fs::remove_file(&pack),
+        };
+        trimmed.map_err(LibraryError::store(&pack))
+    })
+}
+
+fn make_holes(pack: &Path, mut used: Vec<Range<u64>>) -> io::Result<()> {
+    let pack = File::options().write(true).open(pack)?;
+    let end = pack.metadata()?.len().next_multiple_of(PAGE_BYTES);
+    used.push(end..end);
+    used.sort_unstable_by_key(|range| range.start);
+    let mut free_from = Format::BYTES as u64;
+    for range in used {
+        // Only whole pages, so that no byte in use is written again.
+        let (from, to) =
+            (free_from.next_multiple_of(PAGE_BYTES), range.start / PAGE_BYTES * PAGE_BYTES);
+        if from < to {
+            match fallocate(
+                &pack,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                from,
+                to - from,
+            ) {
+                Err(Errno::OPNOTSUPP) => return Ok(()),
+                punched => punched?,
+            }
+        }
+        free_from = free_from.max(range.end);
+    }
+    Ok(())
+}
+
+fn disk_used(dir: &Path) -> u64 {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    files.filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum()
+}
