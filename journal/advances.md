@@ -79,6 +79,6 @@ Credit that fills the window was best, but a fallen leader's 48 and a silent pee
 
 - If an enrolled peer is silent when the leader falls, every leaf of that share with credit keeps up to 48 units in its window, and refills through
   the log with the rest. If that peer is proven dead, those units are forfeited, even by leaves that it never served. [The audit](third-audit.md) saw 22 such leaves in two runs.
-  Enrolling a peer for each leaf would end that, but would put every first visit back on the log.
+  Enrolling a peer for each leaf would end that, but would put every first visit back on the log. It was later [narrowed to the peer's paths](credit-and-keys.md).
 - `show` counts credit as outstanding for a second or two after the last read.
 - The leader carries every peer's packets.

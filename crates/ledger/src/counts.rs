@@ -344,3 +344,33 @@ impl Caps {
         settlement
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn a_count_is_clamped_and_a_collected_child_leaves_what_it_spent() {
+        let mut caps = Caps::new(GroupId([1; 16]));
+        let root = caps.insert(Cap::default());
+        (0..2).for_each(|_| caps.add_units(root, COUNT - 1));
+        assert_eq!(caps[root].units().granted, COUNT);
+
+        let leaf = caps.insert(Cap { parent: Some(root), ..Cap::default() });
+        caps.add_units(leaf, 10);
+        let at = caps.open_line(leaf, Line { run: 0, id: 1, entry: 0, totals: <_>::default() });
+        caps.grant(at, 3);
+        caps.settle(at, 3, 0);
+        caps.revoke_tree(leaf);
+        caps.count_as_collected(leaf);
+        assert_eq!(caps[root].delegated_to_collected(), 3);
+    }
+
+    #[test]
+    fn restored_counts_keep_what_was_spent() {
+        let counts = Counts::restored(false, <_>::default(), <_>::default(), [2, 3]);
+        assert_eq!((counts.delegated_to_collected, counts.own_served), (2, 3));
+    }
+}
