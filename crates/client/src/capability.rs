@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
-use countdown_model::query::{CapState, CapView, Mirror};
+use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, SharePath};
@@ -21,7 +21,7 @@ use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
 use crate::release::{Trail, Visits};
 use crate::routes::{Route, RouteCache};
-use crate::status::StatusCache;
+use crate::status::{StatusCache, says_revoked};
 use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
 
 /// Paths whose route and entry are remembered.
@@ -262,13 +262,4 @@ impl Capability {
             Err(refusal) => refusal,
         }
     }
-}
-
-/// The record of a revoked capability may have been collected already. A removed device is told
-/// nothing else, and its removal revoked all that it held.
-fn says_revoked(status: &Result<CapView, Refusal>) -> bool {
-    matches!(
-        status,
-        Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Revoked | Refusal::Removed)
-    )
 }

@@ -91,7 +91,7 @@ impl Capability {
             loop {
                 match poll_fn(|context| ticket.poll_event(context)).await {
                     Event::Answered(answer) => return answer,
-                    Event::Lost => return Err(Refusal::NoPeer),
+                    Event::Lost | Event::Unsent => return Err(Refusal::NoPeer),
                     Event::Stalled | Event::Late(_) => {}
                 }
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countdown_model::limits::WINDOW;
-use countdown_model::query::CapView;
+use countdown_model::query::{CapState, CapView};
 use countdown_model::{CapId, Outcome, Refusal};
 use countdown_wire::Group;
 use parking_lot::Mutex;
@@ -28,21 +28,7 @@ struct State {
     latest: Option<(Instant, Flight<CapView>)>,
     asking: bool,
     answered_at: Option<Instant>,
-    outage: Option<Outage>,
-}
-
-/// A spell in which the group answers, and yet reads find only peers without a majority.
-struct Outage {
-    began: Instant,
-    latest: Instant,
-    /// The client's count of served reads, which has stood still since.
-    served: u64,
-}
-
-impl Outage {
-    fn lasts(&self, now: Instant, served: u64) -> bool {
-        self.served == served && now < self.latest + SECOND_OPINION
-    }
+    revoked: bool,
 }
 
 impl StatusCache {
@@ -66,6 +52,7 @@ impl StatusCache {
             let status = status.unwrap_or(Err(Refusal::NoMajority));
             let mut state = shared.lock();
             state.asking = false;
+            state.revoked |= says_revoked(&status);
             if !status.as_ref().is_err_and(|refusal| refusal.outcome() == Outcome::Unavailable) {
                 state.answered_at = Some(Instant::now());
             }
@@ -75,20 +62,9 @@ impl StatusCache {
         flight
     }
 
-    /// Notes that a read has found only peers without a majority, and returns since when that has
-    /// been so while the group answered. `served` is the client's count of served reads.
-    pub fn peers_cut_off_since(&self, now: Instant, served: u64) -> Instant {
-        let mut state = self.state.lock();
-        let answers = state.answered_at.is_some_and(|at| now < at + SECOND_OPINION);
-        let outage = state.outage.take().filter(|it| answers && it.lasts(now, served));
-        let began = outage.map_or(now, |it| it.began);
-        state.outage = Some(Outage { began, latest: now, served });
-        began
-    }
-
-    /// Whether a read has lately found only peers without a majority, and none was served since.
-    pub fn is_in_outage(&self, now: Instant, served: u64) -> bool {
-        self.state.lock().outage.as_ref().is_some_and(|it| it.lasts(now, served))
+    /// Whether the group has said so. It is not asked for this.
+    pub fn is_revoked(&self) -> bool {
+        self.state.lock().revoked
     }
 
     /// One of the places for reads that sit out a lasting cut. More than a window of them would
@@ -102,4 +78,13 @@ impl StatusCache {
         drop(self.recent(now));
         self.state.lock().answered_at
     }
+}
+
+/// The record of a revoked capability may have been collected already. A removed device is told
+/// nothing else, and its removal revoked all that it held.
+pub(crate) fn says_revoked(status: &Result<CapView, Refusal>) -> bool {
+    matches!(
+        status,
+        Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Revoked | Refusal::Removed)
+    )
 }

@@ -11,7 +11,8 @@ pub const OVERDUE: Duration = Duration::from_secs(5);
 pub const RESTART_WAIT: Duration = Duration::from_secs(3);
 /// How long a refusal is held back for the word of a mirror or of the group.
 pub const SECOND_OPINION: Duration = Duration::from_millis(750);
-/// How often a read in trouble reviews its choice of peer, if no event prompts it sooner.
+/// How often a read in trouble reviews its choice of peer, if no event prompts it sooner, and how
+/// often all such reads together check on one peer.
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A peer that owes a reply is pinged after this much quiet beyond one round trip.
@@ -26,6 +27,8 @@ pub const MAX_STALL: Duration = Duration::from_secs(1);
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// Queueing at a peer below this is not worth a new connection and a refill at a mirror.
 pub const TOLERATED_QUEUEING: Duration = Duration::from_millis(4);
+/// A peer whose round trip is longer than a mirror's by more than this comes after that mirror.
+pub const TOLERATED_DISTANCE: Duration = Duration::from_millis(50);
 
 /// How long a peer that failed a read comes after its mirrors, the first time.
 pub const MIN_AVOID: Duration = Duration::from_secs(2);

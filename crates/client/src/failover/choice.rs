@@ -1,6 +1,7 @@
 //! Which of a route's peers to ask next.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_model::Refusal;
 use tokio::time::Instant;
@@ -8,7 +9,7 @@ use tokio::time::Instant;
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::MIN_SILENCE;
+use crate::timing::TOLERATED_DISTANCE;
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them.
@@ -31,27 +32,59 @@ pub struct Candidate {
     pub standing: Standing,
     /// It has refused this read, and has served nothing since.
     pub has_refused: bool,
+    /// `None` if it is not known, or does not matter.
+    distance: Option<Duration>,
 }
 
 impl Candidate {
-    /// Better candidates sort first.
-    fn order(&self) -> (bool, Standing) {
-        (self.has_refused, self.standing)
+    pub fn is_promising(&self) -> bool {
+        self.standing.is_serving() && !self.has_refused
     }
+
+    /// No other could be better.
+    fn is_ideal(&self) -> bool {
+        (self.has_refused, self.standing) == (false, Standing::Ready)
+            && self.distance <= Some(TOLERATED_DISTANCE)
+    }
+}
+
+/// Puts the best first. Among equals the route's order stays, so distance counts only where it is
+/// large: readers that all went to the very nearest peer would crowd it.
+fn rank(candidates: &mut [Candidate]) {
+    let promising = candidates.iter().filter(|it| it.is_promising());
+    let nearest = promising.filter_map(|it| it.distance).min();
+    let is_far =
+        |it: &Candidate| nearest.is_some_and(|near| it.distance > Some(near + TOLERATED_DISTANCE));
+    candidates.sort_by_key(|it| {
+        (it.has_refused, !it.is_promising(), it.is_promising() && is_far(it), it.standing)
+    });
 }
 
 impl Failover<'_> {
     /// The best candidate. Among equals the route's order decides.
     pub(super) fn choose(&self, now: Instant) -> Option<Candidate> {
-        let mut best = None::<Candidate>;
+        let (mut all, mut ideal) = (Vec::new(), None);
         self.for_each_candidate(now, |candidate| {
-            let is_ideal = candidate.order() == (false, Standing::Ready);
-            if best.as_ref().is_none_or(|best| candidate.order() < best.order()) {
-                best = Some(candidate);
+            if candidate.is_ideal() {
+                ideal = Some(candidate);
+            } else {
+                all.push(candidate);
             }
-            !is_ideal
+            ideal.is_none()
         });
-        best
+        // The usual case allocates nothing.
+        if all.is_empty() {
+            return ideal;
+        }
+        all.extend(ideal);
+        rank(&mut all);
+        if all[0].distance > Some(TOLERATED_DISTANCE) {
+            // A handshake tells whether later reads have a nearer mirror.
+            for unknown in all.iter().filter(|it| it.distance.is_none()) {
+                self.capability.pool().link(&unknown.peer, now).ok();
+            }
+        }
+        all.into_iter().next()
     }
 
     /// The best candidate that has answered a message which was sent after `since`, when the
@@ -63,10 +96,9 @@ impl Failover<'_> {
             all.push(candidate);
             true
         });
-        all.sort_by_key(Candidate::order);
-        let is_promising = |it: &Candidate| it.standing.is_serving() && !it.has_refused;
-        if all.first().is_some_and(is_promising) {
-            all.retain(is_promising);
+        rank(&mut all);
+        if all.first().is_some_and(Candidate::is_promising) {
+            all.retain(Candidate::is_promising);
         }
         // All are probed together, so that a second silent peer adds no wait.
         all.into_iter().find(|candidate| self.capability.pool().probe(&candidate.peer, since, now))
@@ -75,14 +107,12 @@ impl Failover<'_> {
     /// Pings the mirrors that were unable to serve. An election makes all peers so for a moment, and
     /// one that has found the grantors again is ready as soon as it says that.
     pub(super) fn probe_unable(&self, now: Instant) {
-        // In an outage the refused reads ask those peers again anyway, and pings would only add load.
-        if self.capability.status_cache().is_in_outage(now, self.capability.pool().served()) {
-            return;
-        }
-        let since = now.checked_sub(MIN_SILENCE).unwrap_or(now);
         self.for_each_candidate(now, |candidate| {
-            if matches!(candidate.standing, Standing::Avoided(Fault::Unable, _)) {
-                self.capability.pool().probe(&candidate.peer, since, now);
+            if matches!(candidate.standing, Standing::Avoided(Fault::Unable, _))
+                && candidate.peer.is_check_due(now)
+            {
+                candidate.peer.on_checked(now);
+                self.capability.pool().probe(&candidate.peer, now, now);
             }
             true
         });
@@ -129,7 +159,10 @@ impl Failover<'_> {
             }
             found = true;
             let has_refused = retry == Retry::Due;
-            if !wants_more(Candidate { peer: peer.clone(), standing, has_refused }) {
+            // Lanes want the links of several peers, and a manifest is asked of each in turn.
+            let is_ordinary = matches!(self.capability.preference, Preference::Rank(0));
+            let distance = peer.distance().filter(|_| is_ordinary);
+            if !wants_more(Candidate { peer: peer.clone(), standing, has_refused, distance }) {
                 break;
             }
         }

@@ -26,7 +26,8 @@ pub(crate) use choice::Preference;
 use choice::{Candidate, FIRST_CANDIDATES};
 use refusals::Refused;
 
-/// Each lost connection may have cost a unit.
+/// Each request that is lost with its connection may have cost a unit. From this many on, a peer
+/// that loses one is not asked again.
 const MAX_LOSSES: usize = 4;
 
 /// The state of one operation.
@@ -60,6 +61,8 @@ struct Attempt {
     /// How long the read had left when it came to this peer.
     time_left: Duration,
     late: Option<Lateness>,
+    /// Its connection was silent or slow to open at some time, which may be this machine's fault.
+    stalled: bool,
     /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
     withdrawn: bool,
 }
@@ -140,6 +143,10 @@ impl<'a> Failover<'a> {
     /// Sends, moves or withdraws the request if that is due. Fails if no peer will serve it.
     fn review(&mut self, now: Instant) -> Result<(), Refusal> {
         let next = match self.current.as_ref().map(|it| (it.ticket.phase(), it.late)) {
+            // A peer that is cut off from the grantors cannot tell of that.
+            None if !self.refusals.is_empty() && self.capability.status_cache().is_revoked() => {
+                return Err(Refusal::Revoked);
+            }
             None => {
                 let next = self.choose(now);
                 if next.as_ref().is_none_or(|next| next.has_refused) {
@@ -161,10 +168,21 @@ impl<'a> Failover<'a> {
 
     fn send(&mut self, to: &Candidate, now: Instant) -> Result<(), Refusal> {
         let ticket = self.capability.pool().submit(&to.peer, self.request.clone(), now)?;
+        if to.has_refused {
+            to.peer.on_checked(now);
+        }
         self.capability.on_read(&to.peer);
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
         let time_left = self.deadline - now;
-        let attempt = Attempt { ticket, peer, chosen_as, time_left, late: None, withdrawn: false };
+        let attempt = Attempt {
+            ticket,
+            peer,
+            chosen_as,
+            time_left,
+            late: None,
+            stalled: false,
+            withdrawn: false,
+        };
         if let Some(old) = self.current.replace(attempt) {
             old.ticket.cancel();
             self.earlier.push(old);
@@ -175,7 +193,7 @@ impl<'a> Failover<'a> {
     /// The request moves only once its peer confirms that it spent no unit. That peer is then
     /// avoided, so when the grantors themselves are away the moving soon stops.
     fn withdraw_if_a_mirror_serves(&mut self, now: Instant) {
-        if !self.choose(now).is_some_and(|next| next.standing.is_serving() && !next.has_refused) {
+        if !self.choose(now).is_some_and(|next| next.is_promising()) {
             self.probe_unable(now);
         } else if let Some(attempt) = &mut self.current {
             attempt.withdrawn = true;
@@ -186,13 +204,15 @@ impl<'a> Failover<'a> {
     fn on_event(&mut self, mut attempt: Attempt, event: Event) -> Result<(), Refusal> {
         match event {
             Event::Answered(Ok(_)) => {}
-            Event::Answered(Err(Refusal::Unavailable(_))) | Event::Lost if attempt.withdrawn => {
+            Event::Answered(Err(Refusal::Unavailable(_))) | Event::Lost | Event::Unsent
+                if attempt.withdrawn =>
+            {
                 attempt.peer.avoid(Fault::Unable, Instant::now());
             }
             Event::Answered(Err(refusal)) => return self.on_refusal(&attempt.peer, refusal),
-            Event::Stalled => self.current = Some(attempt),
+            Event::Stalled => self.current = Some(Attempt { stalled: true, ..attempt }),
             Event::Late(lateness) => {
-                if lateness == Lateness::Overdue {
+                if lateness == Lateness::Overdue && !attempt.stalled {
                     attempt.peer.avoid(Fault::Broken, Instant::now());
                 }
                 attempt.late = Some(lateness);
@@ -202,9 +222,10 @@ impl<'a> Failover<'a> {
                 self.deadline = attempt.extend(self.deadline);
                 self.losses += 1;
                 if self.losses >= MAX_LOSSES {
-                    self.record(&attempt.peer, Refusal::NoPeer, Instant::now());
+                    self.record(&attempt.peer, Refusal::NoPeer, Instant::now()).is_final = true;
                 }
             }
+            Event::Unsent => {}
         }
         Ok(())
     }

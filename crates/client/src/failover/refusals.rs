@@ -5,7 +5,7 @@ use std::sync::Arc;
 use countdown_model::Refusal;
 use tokio::time::Instant;
 
-use super::{Failover, MAX_LOSSES};
+use super::Failover;
 use crate::peers::{Fault, Peer, Standing};
 use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
 
@@ -13,6 +13,8 @@ use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
 pub struct Refused {
     peer: Arc<Peer>,
     pub refusal: Refusal,
+    /// The peer is not asked again.
+    pub is_final: bool,
     at: Instant,
     /// How many reads the peer had served by then.
     served: u64,
@@ -32,17 +34,16 @@ pub enum Retry {
 impl Failover<'_> {
     pub(super) fn may_retry(&self, peer: &Arc<Peer>, now: Instant) -> Retry {
         let Some(refused) = self.refusal_by(peer) else { return Retry::Freely };
-        // A peer rejoins the grantors, and one that is stopping starts again.
-        let is_temporary = refused.refusal == Refusal::NoMajority
-            || (refused.refusal == Refusal::NoPeer && self.losses < MAX_LOSSES);
-        if !is_temporary {
+        if refused.is_final {
             Retry::Never
         } else if now < refused.at + REVIEW_INTERVAL {
             Retry::Later
-        } else if peer.served() == refused.served {
+        } else if peer.served() != refused.served {
+            Retry::Freely
+        } else if peer.is_check_due(now) {
             Retry::Due
         } else {
-            Retry::Freely
+            Retry::Later
         }
     }
 
@@ -91,12 +92,20 @@ impl Failover<'_> {
         Ok(())
     }
 
-    pub(super) fn record(&mut self, peer: &Arc<Peer>, refusal: Refusal, at: Instant) {
+    pub(super) fn record(
+        &mut self,
+        peer: &Arc<Peer>,
+        refusal: Refusal,
+        at: Instant,
+    ) -> &mut Refused {
         if self.refusal_by(peer).is_none_or(|earlier| earlier.refusal != refusal) {
             self.stuck_since = None;
         }
         self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
-        self.refusals.push(Refused { peer: peer.clone(), refusal, at, served: peer.served() });
+        // A peer rejoins the grantors, and one that is stopping starts again.
+        let is_final = !matches!(refusal, Refusal::NoMajority | Refusal::NoPeer);
+        let served = peer.served();
+        self.refusals.push_mut(Refused { peer: peer.clone(), refusal, is_final, at, served })
     }
 
     /// Called with no request out and no new peer to ask. Returns `Ok` if one may yet serve.
@@ -109,7 +118,7 @@ impl Failover<'_> {
                 let seen_at = self.capability.status_cache().majority_seen_at(now);
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
-                    && self.has_room_to_wait(now)
+                    && self.has_room_to_wait(since, now)
             }
             // Fresh routes may name another copy.
             _ if best == Refusal::NotHere || best.concerns_one_file() => {
@@ -121,7 +130,11 @@ impl Failover<'_> {
             }
             _ => false,
         };
-        if hopeful { Ok(()) } else { Err(best) }
+        if !hopeful {
+            return Err(best);
+        }
+        self.route.peers.iter().for_each(|peer| self.capability.pool().hurry(peer, now));
+        Ok(())
     }
 
     /// What to tell the caller. A copy that could not be asked may be good, so it outranks the
@@ -141,13 +154,12 @@ impl Failover<'_> {
         best.cloned().unwrap_or(Refusal::NoPeer)
     }
 
-    /// Every read may wait through the start of a cut, and only a few through the rest of it.
-    fn has_room_to_wait(&mut self, now: Instant) -> bool {
-        let status = self.capability.status_cache();
-        let cut_at = status.peers_cut_off_since(now, self.capability.pool().served());
-        if now < cut_at + SECOND_OPINION {
+    /// Every read may wait a moment, and only a few through a lasting cut.
+    fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
+        if now < stuck_since + SECOND_OPINION {
             return true;
         }
+        let status = self.capability.status_cache();
         self.waiting_place = self.waiting_place.take().or_else(|| status.waiting_place());
         self.waiting_place.is_some()
     }

@@ -54,6 +54,7 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
                 check_at: now + IDLE,
             };
             link.on_answer(started);
+            driver.note_distance();
             driver.enter_up();
             if now - started > MIN_SILENCE {
                 // The handshake may have sat out a pause. A ping corrects the guess that it gave.
@@ -203,6 +204,11 @@ impl Driver<'_> {
         Ok(())
     }
 
+    fn note_distance(&self) {
+        let distance = Some(self.liveness.round_trip().min());
+        self.blamed.upgrade().inspect(|peer| peer.state.lock().distance = distance);
+    }
+
     fn enter_up(&self) {
         self.link.enter(Phase::Up);
         self.context.changed.notify_waiters();
@@ -211,13 +217,15 @@ impl Driver<'_> {
     fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
+        self.note_distance();
         if !cut_off {
             self.blamed.upgrade().inspect(|peer| peer.on_able());
         }
         if self.link.on_answer(sent_at) {
             self.context.changed.notify_waiters();
         }
-        let queueing = (now - sent_at).saturating_sub(self.liveness.round_trip().min());
+        // A move costs several round trips, so a queue of less than one counts as none.
+        let queueing = (now - sent_at).saturating_sub(2 * self.liveness.round_trip().min());
         let dice = || self.context.network.random();
         let congested =
             |_: &_| self.context.congestion.lock().on_sample(self.peer, queueing, now, dice);

@@ -70,8 +70,10 @@ pub enum Event {
     Stalled,
     /// The peer has left this request unanswered. The ticket stays valid.
     Late(Lateness),
-    /// The connection ended.
+    /// The connection ended after the request was sent, so it may have cost a unit.
     Lost,
+    /// The connection ended, or was never made, before the request was sent.
+    Unsent,
 }
 
 /// How long a request has seen no progress.
@@ -167,8 +169,9 @@ impl Link {
         state.next_id += 1;
         state.used_at = now;
         state.releases.retain(|cap| *cap != request.cap);
-        // On a link that has ended, dropping `reader` reports the request as lost.
-        if !state.phase.has_ended() {
+        if state.phase.has_ended() {
+            reader.send(Signal(Event::Unsent, None)).ok();
+        } else {
             let (cancelled, sent, lateness) = (false, false, None);
             let mut pending = Pending { request, since: now, cancelled, sent, lateness, reader };
             if !matches!(state.phase, Phase::Up | Phase::Dialing) {
@@ -257,7 +260,12 @@ impl Link {
             Phase::Doubtful | Phase::Silent { .. } => {
                 state.pending.values_mut().for_each(|pending| pending.warn(Event::Stalled));
             }
-            Phase::Closed | Phase::Failed { .. } => state.pending.clear(),
+            Phase::Closed | Phase::Failed { .. } => {
+                for pending in std::mem::take(&mut state.pending).into_values() {
+                    let event = if pending.sent { Event::Lost } else { Event::Unsent };
+                    pending.reader.send(Signal(event, None)).ok();
+                }
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use countdown_model::group::Endpoint;
 use countdown_model::{Backoff, CapId};
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::link::Link;
-use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID};
+use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID, REVIEW_INTERVAL};
 
 /// One serving peer.
 pub struct Peer {
@@ -49,6 +50,10 @@ pub(super) struct State {
     pub redial: Backoff,
     avoid_until: Option<(Fault, Instant)>,
     avoid_for: Backoff,
+    /// The shortest round trip of its latest main connection.
+    pub distance: Option<Duration>,
+    /// When a waiting read last checked whether it can serve again.
+    checked_at: Option<Instant>,
 }
 
 impl Peer {
@@ -59,6 +64,8 @@ impl Peer {
             redial: Backoff::new(4 * FIRST_RETRY, MAX_STALL),
             avoid_until: None,
             avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
+            distance: None,
+            checked_at: None,
         };
         Self { endpoint, state: Mutex::new(state), served: AtomicU64::new(0) }
     }
@@ -96,6 +103,21 @@ impl Peer {
     /// The peer has shown, or says, that it can get units.
     pub(super) fn on_able(&self) {
         self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable);
+    }
+
+    /// Whether a waiting read may check on the peer now. One does it for all, by a request or a
+    /// ping, so a peer in trouble gets no more of those however many reads wait.
+    pub fn is_check_due(&self, now: Instant) -> bool {
+        self.state.lock().checked_at.is_none_or(|at| now >= at + REVIEW_INTERVAL)
+    }
+
+    pub fn on_checked(&self, now: Instant) {
+        self.state.lock().checked_at = Some(now);
+    }
+
+    /// The round trip to it with empty queues, if it was ever connected.
+    pub fn distance(&self) -> Option<Duration> {
+        self.state.lock().distance
     }
 
     /// How many reads it has served this client.
@@ -157,7 +179,7 @@ mod tests {
     #[test]
     fn a_peer_that_keeps_failing_is_avoided_for_longer_until_it_has_had_a_good_spell() {
         let (peer, start) = (peer(), Instant::now());
-        let at = |second| start + std::time::Duration::from_secs(second);
+        let at = |second| start + Duration::from_secs(second);
         let times = [0, 1, 2, 6, 14, 30, 99].map(|s| fail(&peer, Fault::Unable, at(s), 0));
         assert_eq!(times, [2, 1, 4, 8, 16, 30, 2]);
     }

@@ -14,9 +14,9 @@ use tokio::time::Instant;
 
 use super::connection::{self, Context};
 use super::link::{Link, Phase, Request, Ticket};
-use super::peer::{Peer, Standing, State};
+use super::peer::{Fault, Peer, Standing, State};
 use crate::Options;
-use crate::timing::MAX_STALL;
+use crate::timing::{MAX_STALL, REVIEW_INTERVAL};
 
 /// Shared by all of a client's capabilities.
 pub struct Pool {
@@ -57,7 +57,8 @@ impl Pool {
         peer
     }
 
-    /// Wakes the reads that lack a peer, when one comes up or answers a probe, or routes change.
+    /// Wakes the reads that lack a peer, when one comes up, answers a probe or serves again, or
+    /// routes change.
     pub fn changed(&self) -> &Notify {
         &self.context.changed
     }
@@ -92,6 +93,18 @@ impl Pool {
         standing
     }
 
+    /// Redials `peer` ahead of its back-off if its last connection failed, for a read that has
+    /// nowhere else to go.
+    pub fn hurry(&self, peer: &Arc<Peer>, now: Instant) {
+        let mut state = peer.state.lock();
+        if let Some(Phase::Failed { at }) = state.link.as_ref().map(|link| link.phase())
+            && now >= at + REVIEW_INTERVAL / 2
+        {
+            state.redial.next_delay();
+            self.replace_link(peer, &mut state, Phase::Doubtful, now).ok();
+        }
+    }
+
     /// Whether `peer` has answered anything that was sent at `since` or later. If not it is
     /// dialed or pinged, and [`Self::changed`] tells of its answer.
     pub fn probe(&self, peer: &Arc<Peer>, since: Instant, now: Instant) -> bool {
@@ -114,6 +127,9 @@ impl Pool {
     pub fn on_served(&self, peer: &Peer, chosen_as: Standing) {
         peer.on_served(chosen_as);
         self.served.fetch_add(1, Relaxed);
+        if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) {
+            self.changed().notify_waiters();
+        }
     }
 
     /// How many reads all peers have served.

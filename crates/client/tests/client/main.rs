@@ -10,4 +10,5 @@ mod reads;
 mod release;
 mod silence;
 mod thin_link;
+mod waiting;
 mod world;

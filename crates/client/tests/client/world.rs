@@ -87,6 +87,8 @@ pub enum Mood {
     Dark,
     Refusing(Refusal),
     Lying,
+    /// Ends the connection at each request.
+    HangingUp,
 }
 
 pub fn path(text: &str) -> SharePath {
@@ -231,6 +233,9 @@ impl World {
             match message {
                 Some(ToPeer::Request { id, operation, .. }) => {
                     self.state().peers[peer].requests.push(operation.clone());
+                    if self.mood(peer) == Mood::HangingUp {
+                        return Ok(());
+                    }
                     waiting.push((Instant::now() + delay, id, operation));
                 }
                 Some(ToPeer::Ping) => {

@@ -1,0 +1,125 @@
+//! Reads that have no good peer for a while, and the choice among peers that are all good.
+
+use std::time::Duration;
+
+use countdown_model::{Refusal, Scope};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::failover::{read, warm};
+use crate::world::{Mood, World, endpoint, path};
+
+const MS: Duration = Duration::from_millis(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_peers_were_all_down_goes_to_whichever_returns_as_soon_as_it_does() {
+    for rank in 0..6 {
+        let world = World::new(6, &[("f", 10)]);
+        let (ranking, capability) = (world.ranking().await, world.capability());
+        (0..6).for_each(|peer| world.set(peer, Mood::Dead));
+        let restart = async {
+            sleep(1_500 * MS).await;
+            world.set(ranking[rank], Mood::Well);
+        };
+        let wait = tokio::join!(read(&capability), restart).0;
+        assert!(wait.clone().is_ok_and(|wait| wait < 1_700 * MS), "rank {rank}: {wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_hang_up_on_each_request_are_asked_only_a_few_times() {
+    let (world, capability, first, second) = warm().await;
+    [first, second].into_iter().for_each(|peer| world.set(peer, Mood::HangingUp));
+    assert_eq!(read(&capability).await, Err(Refusal::NoPeer));
+    assert_eq!(requests(&world), 1 + 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_gap_on_the_readers_own_link_does_not_slow_its_next_failover() {
+    let (world, capability, first, second) = warm().await;
+    capability.read_from(&endpoint(second), &path("f"), 0, 1).await.unwrap();
+    [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Paused));
+    let mend = async {
+        sleep(6_000 * MS).await;
+        [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Well));
+    };
+    tokio::join!(read(&capability), mend).0.unwrap();
+    sleep(1_000 * MS).await;
+
+    world.set(second, Mood::Dark);
+    let wait = read(&capability).await.unwrap();
+    assert!(wait < 200 * MS, "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_reads_take_turns_to_ask_again_and_all_follow_the_first_that_is_served() {
+    let (world, capability, first, second) = warm().await;
+    let without_majority = Mood::Refusing(Refusal::NoMajority);
+    [first, second].into_iter().for_each(|peer| world.set(peer, without_majority.clone()));
+    let rejoin = async {
+        sleep(2_050 * MS).await;
+        world.set(second, Mood::Well);
+        requests(&world)
+    };
+    let (waits, asked) = tokio::join!(join_all((0..50).map(|_| read(&capability))), rejoin);
+    assert!(asked <= 1 + 2 * (50 + 21), "{asked} requests");
+    assert!(waits.into_iter().all(|wait| wait.unwrap() < 2_160 * MS));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_other_peers_serve_make_no_room_for_those_whose_peers_are_cut_off() {
+    let world = World::new(2, &[("f", 10), ("g", 10)]);
+    for (peer, file) in ["f", "g"].into_iter().enumerate() {
+        world.state().peers[peer].appointed = Some(Scope::parse([file]).unwrap());
+    }
+    world.set(0, Mood::Refusing(Refusal::NoMajority));
+    let capability = world.capability();
+    let others = async {
+        for _ in 0..20 {
+            capability.read(&path("g"), 0, 1).await.unwrap();
+            sleep(100 * MS).await;
+        }
+        world.set(0, Mood::Well);
+    };
+    let waits = tokio::join!(join_all((0..500).map(|_| read(&capability))), others).0;
+    assert_eq!(waits.iter().filter(|wait| wait.is_ok()).count(), 64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_does_not_wait_for_cut_off_peers_once_the_group_says_revoked() {
+    let (world, capability, first, second) = warm().await;
+    [first, second]
+        .into_iter()
+        .for_each(|peer| world.set(peer, Mood::Refusing(Refusal::NoMajority)));
+    world.state().revoked = true;
+    assert_eq!(read(&capability).await, Err(Refusal::Revoked));
+    assert!(requests(&world) <= 1 + 4, "{} requests", requests(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_peer_serves_only_while_no_near_one_does() {
+    let world = World::new(3, &[("f", 10)]);
+    let [far, near, nearest] = world.ranking().await[..] else { panic!() };
+    for (peer, distance) in [(far, 200), (near, 30), (nearest, 10)] {
+        world.state().peers[peer].distance = distance * MS;
+    }
+    let capability = world.capability();
+    let served_by = async |peer: usize| {
+        let mut before = 0;
+        for count in 0..30 {
+            before = if count == 10 { world.state().peers[peer].served } else { before };
+            read(&capability).await.unwrap();
+            sleep(100 * MS).await;
+        }
+        world.state().peers[peer].served - before
+    };
+    assert_eq!(served_by(near).await, 20, "among near peers the capability's order holds");
+    [near, nearest].into_iter().for_each(|peer| world.set(peer, Mood::Dead));
+    assert_eq!(served_by(far).await, 20);
+    world.set(nearest, Mood::Well);
+    assert_eq!(served_by(nearest).await, 20);
+}
+
+fn requests(world: &World) -> usize {
+    world.state().peers.iter().map(|peer| peer.requests.len()).sum()
+}
