@@ -24,7 +24,8 @@ impl Owners {
         if !self.add.is_empty() || !self.remove.is_empty() {
             client.change_owners(self.share.clone(), self.add, self.remove).await?;
         }
-        let share = client.share(self.share).await?;
+        let mut share = client.share(self.share).await?;
+        share.owners.sort();
         let value =
             json!({"share": share.name, "owners": share.owners, "publisher": share.publisher});
         context.out.lines(&value, &share.owners)

@@ -81,7 +81,7 @@ fn owners_grant_and_publish_until_they_are_removed_from_the_share() {
     let (admin, other, agent) = (cluster.admin(), cluster.device("peer-1"), cluster.agent(1));
     other.refused(4, "owners reel --add peer-1");
     admin.refused(2, "owners reel --remove admin");
-    assert_eq!(admin.ok("owners reel --add peer-1 agent-2"), "admin\npeer-1\nagent-2");
+    assert_eq!(admin.ok("owners reel --add peer-1 agent-2"), "admin\nagent-2\npeer-1");
     cluster.agent(2).ok("mirror add reel --to peer-1 --path f");
 
     write(cluster.path("next/f"), noise("next", 10));
