@@ -10,7 +10,7 @@ use countdown_grantor::{GrantorStats, Merging};
 use countdown_model::command::Command;
 use countdown_model::group::{Endpoint, Hello, Role};
 use countdown_model::read::ToPeer;
-use countdown_model::{DeviceId, Hash, RunId, Scope};
+use countdown_model::{DeviceId, Hash, RunId, Scope, limits};
 use countdown_wire::{Group, Listener, Network, RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -263,6 +263,23 @@ async fn a_merger_that_spoils_frames_is_left_within_100_ms() {
             "{what} {way}"
         );
         assert!(fleet.longest_wait(SECOND).await <= USUAL);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_sends_noise_harms_no_other() {
+    for bytes in [0, 40, limits::BATCH_BYTES + 1, limits::FRAME_BYTES] {
+        let mut fleet = Fleet::merged().await;
+        let at = fleet.peers.iter().position(|peer| !peer.group.is_merging()).unwrap();
+        let (member, before) = (fleet.peers.remove(at), fleet.leader().status.mergers);
+        let (liar, mergers) = (member.port.device(), before.clone());
+        let noise = Bytes::from(vec![0xff; bytes]);
+        let tamper: Tamper = Arc::new(move |[from, to], frame| {
+            if from == liar && mergers.contains(&to) { vec![noise.clone(); 3] } else { vec![frame] }
+        });
+        fleet.set(|now| now.tamper = Some(tamper));
+        fleet.assert_recovers("noise", USUAL).await;
+        assert_eq!(fleet.leader().status.mergers, before, "frames of {bytes} bytes");
     }
 }
 
