@@ -8,6 +8,7 @@ mod input;
 mod metrics;
 mod output;
 mod sequences;
+mod watcher;
 
 use std::io::{self, IsTerminal};
 use std::net::IpAddr;

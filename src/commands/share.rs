@@ -1,11 +1,15 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use countdown_content::{LibraryError, Loss, Progress, ShareOptions};
+use countdown_client::Client;
+use countdown_content::{Library, LibraryError, Loss, Progress, ShareOptions};
 use countdown_mirror::{ShareRecords, Wanted, is_a_mirrors_own};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Backoff, Hash, Name, Outcome, Refusal, Scope, SharePath};
+use futures::FutureExt;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -13,8 +17,10 @@ use tokio::task::block_in_place;
 use super::scope::not_an_owner;
 use super::{mirror, status};
 use crate::context::Context;
+use crate::daemon::stop_signal;
 use crate::input::shown;
 use crate::output::{Output, counted, number};
+use crate::watcher::Watcher;
 
 #[derive(clap::Args)]
 pub struct Share {
@@ -38,17 +44,94 @@ pub struct Share {
     /// Name and leave out what cannot be shared, rather than refuse
     #[arg(long)]
     skip_unshareable: bool,
+    /// Keep running, and publish changes as files settle
+    #[arg(long, conflicts_with = "wait")]
+    watch: bool,
+}
+
+/// The least time between two versions under `--watch`, so that a burst of files makes few.
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long `--watch` waits to try again after a failure, unless something changes.
+const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+
+/// What one publication looks at.
+#[derive(Default)]
+struct Round {
+    only: Option<Scope>,
+    /// Under `--watch`, the files that are being written.
+    unsettled: Option<BTreeSet<SharePath>>,
+    /// The version that `--watch` published last, and all that has changed since.
+    changes: Option<(Hash, Option<Scope>)>,
 }
 
 impl Share {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (client, library, name) = (context.client()?, context.library()?, self.name.clone());
+        let (client, library) = (context.client()?, context.library()?);
         if is_a_mirrors_own(&context.home, &self.folder) {
             let folder = shown(&self.folder);
             bail!(Refusal::BadInput(format!(
                 "`{folder}` is a mirror's own, and changes with its share; share a copy of it"
             )));
         }
+        let only = self.only()?;
+        if self.watch {
+            return self.watch(context, &client, &library, only).await;
+        }
+        self.publish(context, &client, &library, Round { only, ..Round::default() }).await.map(drop)
+    }
+
+    async fn watch(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        only: Option<Scope>,
+    ) -> Result<()> {
+        // Hashing cannot be interrupted, and needs no tidying up.
+        tokio::spawn(stop_signal()?.map(|()| std::process::exit(0)));
+        let watched = only.clone().unwrap_or_else(Scope::everything);
+        let mut watcher = block_in_place(|| {
+            Watcher::start(&self.folder, watched.clone(), self.excludes.clone())
+        })?;
+        let first = Round { only: only.clone(), unsettled: Some(BTreeSet::new()), changes: None };
+        let mut root = self.publish(context, client, library, first).await?;
+        let (mut changed, mut backoff, mut retry) = (BTreeSet::new(), RETRY, None);
+        loop {
+            changed.extend(watcher.settled(retry).await?);
+            let is_narrow = changed.iter().all(|path| watched.covers(path));
+            let changes = Scope::new(changed.iter().cloned().collect(), Vec::new())
+                .ok()
+                .filter(|_| is_narrow);
+            let (unsettled, changes) = (Some(watcher.unsettled()), Some((root, changes)));
+            match self
+                .publish(context, client, library, Round { only: only.clone(), unsettled, changes })
+                .await
+            {
+                Ok(published) => {
+                    (root, backoff, retry) = (published, RETRY, None);
+                    changed.clear();
+                }
+                Err(error) => match error.downcast::<Refusal>()? {
+                    refusal if refusal.outcome() == Outcome::Denied => bail!(refusal),
+                    refusal => {
+                        context.out.note(format_args!("not published yet: {refusal}"));
+                        retry = Some(Instant::now() + backoff.next_delay());
+                    }
+                },
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    /// Returns the root of the version.
+    async fn publish(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        round: Round,
+    ) -> Result<Hash> {
+        let name = self.name.clone();
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {
@@ -59,9 +142,14 @@ impl Share {
         };
 
         let progress = hashing(context.out.progress("hashing"));
+        let newest = earlier.as_ref().map(|share| share.newest);
+        let (last, changes) = round.changes.unzip();
+        // After somebody else's version, the changes are not all that differs.
+        let changes = changes.flatten().filter(|_| last == newest.map(|newest| newest.root));
         let options = ShareOptions {
-            newest: earlier.as_ref().map(|share| share.newest),
-            only: self.only()?,
+            newest,
+            only: changes.or(round.only),
+            unsettled: round.unsettled,
             excludes: self.excludes.clone(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink,
@@ -70,7 +158,7 @@ impl Share {
             block_in_place(|| library.share_with(&name, &self.folder, &options, &progress));
         drop(progress);
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
-        if let Some(item) = shared.unmatched {
+        if let Some(item) = shared.unmatched.filter(|_| last.is_none()) {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
@@ -82,13 +170,16 @@ impl Share {
             context.out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
         }
         let version = shared.version;
+        if last == Some(version.root) && newest == Some(version) {
+            return Ok(version.root);
+        }
         if version.files == 0 {
             let folder = shown(&self.folder);
             context.out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
         }
         let creator = earlier.as_ref().map_or(&myself.name, |share| &share.creator);
         let bind = async |id| {
-            ShareRecords::new(&context.home).record(&client, &name, id, creator).await?;
+            ShareRecords::new(&context.home).record(client, &name, id, creator).await?;
             library.bind(&name, version.root, id).map_err(Refusal::from)
         };
         match &earlier {
@@ -107,7 +198,7 @@ impl Share {
             // A new share gets its number by being published. It has no mirror or holder yet.
             None => bind(client.publish(name.clone(), version).await?).await?,
         }
-        if !status::answers(client.group(), &myself).await {
+        if last.is_none() && !status::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can be read");
         }
         let value = json!({
@@ -123,11 +214,11 @@ impl Share {
         let text = format!("shared {name}: {files}, {bytes}, version {:.16}", version.root);
         context.out.result(&value, text)?;
         if self.wait {
-            mirror::wait(&client, &name, Wanted::Version(version.root), context.out).await
+            mirror::wait(client, &name, Wanted::Version(version.root), context.out).await?;
         } else {
-            mirror::prompt(&client, &name, |_| true, context.out).await;
-            Ok(())
+            mirror::prompt(client, &name, |_| true, context.out).await;
         }
+        Ok(version.root)
     }
 
     fn only(&self) -> Result<Option<Scope>, Refusal> {

@@ -1,6 +1,7 @@
 //! Sharing a folder that people are working in.
 
 use std::fs;
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::common::{Cluster, eventually, write};
@@ -101,4 +102,46 @@ fn sharing_some_paths_keeps_the_rest_as_it_was() {
     cluster.admin().ok("share reel --name reel --path b/other");
     assert_eq!(names(&cluster, "b"), "kept");
     assert!(cluster.admin().refused(3, "share reel --name reel --path typo").contains("`typo`"));
+}
+
+#[test]
+fn watching_publishes_each_change_once_its_file_is_closed() {
+    let cluster = Cluster::new();
+    shell(
+        &cluster,
+        "mkdir -p reel/sh010 && cd reel && touch a b c sh010/old && echo '*.tmp' > .countdownignore",
+    );
+    let mut watch = cluster.admin().start("share reel --name reel --watch");
+    let shows = |folder, wanted: &str| {
+        eventually(wanted, || {
+            let listed = cluster.agent(1).run(&format!("ls {} {folder}", cluster.grant(9)));
+            (String::from_utf8(listed.stdout).unwrap().replace('\n', " ").trim() == wanted)
+                .then_some(())
+        })
+    };
+    shell(&cluster, "mkdir -p reel/sh020/v1 && touch reel/sh020/v1/f.1 reel/sh020/v1/x.tmp");
+    shows("sh020/v1", "f.1");
+    let mut slow = fs::File::create(cluster.path("reel/sh020/v1/f.2")).unwrap();
+    slow.write_all(b"half").unwrap();
+    shell(&cluster, "touch reel/sh020/v1/f.3 reel/sh020");
+    shows("sh020/v1", "f.1 f.3");
+    slow.write_all(b" and half").unwrap();
+    drop(slow);
+    shows("sh020/v1", "f.1 f.2 f.3");
+    assert_eq!(
+        cluster.agent(1).ok(&format!("cat {} sh020/v1/f.2", cluster.grant(1))),
+        "half and half"
+    );
+
+    shell(&cluster, "cd reel && mv sh020 sh030 && ln -s v1 sh030/latest && rm -r sh010");
+    shows(".", ".countdownignore a b c sh030/");
+    shell(&cluster, "cd reel && rm sh030/v1/f.1 && echo c > .countdownignore");
+    shows("sh030/latest", "f.2 f.3 x.tmp");
+    // What cannot be shared holds up the rest only until it is mended.
+    shell(&cluster, r#"cd reel && touch "$(printf 'caf\351')" d && sleep 1 && mv caf?* cafe"#);
+    shows(".", ".countdownignore a b cafe d sh030/");
+    assert!(watch.stop());
+    let audited = cluster.admin().ok("audit");
+    assert_eq!(cluster.admin().json("share reel --name reel")["hashed_bytes"], 0);
+    assert_eq!(cluster.admin().ok("audit"), audited, "the version was the folder's already");
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use countdown_host::durable;
-use countdown_model::Hash;
+use countdown_model::{Hash, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::FileType;
@@ -52,6 +52,7 @@ pub(super) struct Job<'a> {
 
 /// A file that has no copy.
 pub(super) struct Failure {
+    pub path: SharePath,
     pub place: PathBuf,
     /// `None` if it changed while it was being hashed.
     pub cause: Option<io::Error>,
@@ -132,7 +133,11 @@ impl<'a> Hasher<'a> {
                     }
                     Err(Stop::Library(error)) => return Err(error),
                 };
-                failures.lock().push(Failure { place: place(), cause });
+                failures.lock().push(Failure {
+                    path: job.item.path.clone(),
+                    place: place(),
+                    cause,
+                });
                 Ok(())
             })?;
         }

@@ -1,6 +1,6 @@
 //! Makes a version of an owner's folder.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use countdown_model::command::Version;
@@ -34,6 +34,9 @@ pub struct ShareOptions {
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
     pub allow_shrink: bool,
+    /// For a caller that will come back for them: the files that are being written. They stay as
+    /// they were, and so do any that change while they are hashed.
+    pub unsettled: Option<BTreeSet<SharePath>>,
 }
 
 impl Library {
@@ -72,7 +75,8 @@ impl Library {
             }
             None => None,
         };
-        let rest = Rest { earlier: earlier.as_ref(), only: &only };
+        let unsettled = options.unsettled.clone().unwrap_or_default();
+        let mut rest = Rest { earlier: earlier.as_ref(), only: &only, unsettled };
         let mut scan = run.scan(&only, &Excludes::of(&run.folder, &options.excludes)?)?;
         let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let unmatched = rest.unmatched(&scan).map_err(unusable)?;
@@ -84,7 +88,7 @@ impl Library {
             }
         }
         shrink::note_mounts(&run.share_dir, &scan, &only)?;
-        let hashed_bytes = hash(&run, &mut scan, rest.earlier, &progress)?;
+        let hashed_bytes = hash(&run, &mut scan, &mut rest, options, &progress)?;
 
         let secret = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
         let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, Done::new());
@@ -119,6 +123,7 @@ type Done = HashMap<SharePath, (FolderRef, Address)>;
 struct Rest<'a> {
     earlier: Option<&'a StoredVersion>,
     only: &'a Scope,
+    unsettled: BTreeSet<SharePath>,
 }
 
 impl<'a> Rest<'a> {
@@ -185,8 +190,17 @@ impl<'a> Rest<'a> {
     ) -> Result<(Vec<Row>, Vec<Held>), Fault> {
         let kept =
             self.rows(&scanned.path)?.into_iter().map(|(row, held)| (row.clone(), held.clone()));
+        // Whatever is wrong with the earlier version, such a file can wait for its turn.
+        let earlier = self.folder(&scanned.path).ok().flatten();
+        let waiting =
+            scanned.items.iter().filter(|it| it.is_file() && self.unsettled.contains(&it.path));
+        let waiting = waiting.filter_map(|item| {
+            let (earlier, at) = (earlier?, earlier?.folder.position(item.path.name())?);
+            earlier.copy(at).map(|copy| (earlier.folder.rows[at].clone(), Held::File(copy.spot)))
+        });
+        let waiting: Vec<_> = waiting.collect();
         let found = scanned.items.into_iter().filter_map(|item| row_of(item, done));
-        let mut rows: Vec<_> = kept.chain(found).collect();
+        let mut rows: Vec<_> = kept.chain(waiting).chain(found).collect();
         rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
         Ok(rows.into_iter().unzip())
     }
@@ -211,12 +225,14 @@ fn row_of(item: Item, done: &mut Done) -> Option<(Row, Held)> {
 fn hash(
     run: &Run,
     scan: &mut Scan,
-    earlier: Option<&StoredVersion>,
+    rest: &mut Rest,
+    options: &ShareOptions,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<u64, LibraryError> {
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
-    let mut files: Vec<_> = items.filter(|item| item.is_file()).collect();
-    if let Some(earlier) = earlier {
+    let mut files: Vec<_> =
+        items.filter(|it| it.is_file() && !rest.unsettled.contains(&it.path)).collect();
+    if let Some(earlier) = rest.earlier {
         run.recognise(&mut files, earlier);
     }
     let unknown = files.into_iter().filter(|item| item.copy.is_none());
@@ -224,6 +240,10 @@ fn hash(
         unknown.map(|item| Job { folder: &run.folder, tree: Some(&run.tree), item }).collect();
     let (bytes, failures) = run.hasher(Origin::Owner, progress)?.run(jobs, blames_the_path)?;
     for failure in failures {
+        if failure.cause.is_none() && options.unsettled.is_some() {
+            rest.unsettled.insert(failure.path);
+            continue;
+        }
         let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
         scan.unshareable.extend(match failure.cause {
             _ if has_gone => None,
