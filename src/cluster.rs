@@ -84,6 +84,10 @@ impl Cluster {
 
         let mut starting = Vec::new();
         for name in names("peer", shape.peers).chain(["admin".into()]) {
+            if context.at(self.home(&name)).client()?.myself().await == Err(Refusal::Removed) {
+                context.out.note(format_args!("{name} was removed from the group, and stays off"));
+                continue;
+            }
             let address = self.address(&name, daemon::PEER_FILE)?;
             let (node, stdout) = self.spawn(&name, &["serve", "--listen", &address])?;
             self.peers.push(node);

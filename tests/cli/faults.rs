@@ -30,6 +30,19 @@ fn everything_survives_a_crash_of_all_processes() {
 }
 
 #[test]
+fn up_reopens_a_folder_without_the_devices_that_were_removed() {
+    let cluster = Cluster::with(2, 2);
+    cluster.share(&[("f", 100)]);
+    cluster.admin().ok("mirror add reel --to peer-2");
+    let cap = cluster.grant(10);
+    cluster.admin().ok("remove peer-1");
+    cluster.admin().ok("remove agent-2");
+    cluster.reopen();
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} f")), noise("f", 100));
+}
+
+#[test]
 fn with_two_grantors_down_reads_are_unavailable_until_one_returns() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 100)]);
