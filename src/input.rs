@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use countdown_model::{Name, Refusal, Scope, escape, limits};
+use countdown_model::{Frames, Name, Refusal, Scope, SharePath, escape, limits};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const LOOKUPS_AT_ONCE: usize = 32;
@@ -15,7 +15,7 @@ const PADDING_TRIED: usize = 4;
 /// The `--path` and `--paths-from` options.
 #[derive(Debug, clap::Args)]
 pub struct Paths {
-    /// A file, a folder, or frames such as sh010/plate.%04d.exr@1001-1100 [default: everything]
+    /// A file, a folder, or frames such as sh010/plate.####.exr@1001-1100 [default: everything]
     #[arg(long = "path", value_name = "P", num_args = 1..)]
     paths: Vec<String>,
     /// Read paths from FILE, one to a line (- for stdin)
@@ -87,6 +87,26 @@ impl Selection {
             self.padded.iter().flat_map(|line| paddings(line).map(|one| (line.trim(), one)));
         stream::iter(pairs.map(check)).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
+}
+
+/// `scope`, with each pattern that has no frame list taken for all of its sequence that is `held`.
+/// A name that `exists` stays a name.
+pub async fn with_whole_sequences(
+    scope: &Scope,
+    held: &Scope,
+    exists: impl AsyncFn(&SharePath) -> Result<bool, Refusal>,
+) -> Result<Scope, Refusal> {
+    let (mut paths, mut frames) = (Vec::new(), scope.frames().to_vec());
+    for path in scope.paths() {
+        let whole = Frames::whole_sequence(path).unwrap_or_default();
+        let ranges: Vec<_> = whole.iter().flat_map(|range| held.clip(range)).collect();
+        if ranges.is_empty() || exists(path).await? {
+            paths.push(path.clone());
+        } else {
+            frames.extend(ranges);
+        }
+    }
+    Scope::new(paths, frames)
 }
 
 /// The line with some of its spaces, since an editor may have added the others.

@@ -68,16 +68,17 @@ struct Wanted {
 
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
+        let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let root = match &self.version {
             Some(name) => Some(name.find(&client.versions(self.share.clone()).await?)?),
             None => None,
         };
         let mut measure = None;
         if self.wanted.needs_sizes() {
-            measure = Some(scope::measure(context, &client, &self.share, root, &asked).await?);
+            let (scope, size) = scope::measure(context, &client, &self.share, root, &asked).await?;
+            (issue.scope, measure) = (scope, Some(size));
         } else {
-            scope::check(context, &client, &self.share, root, &asked).await?;
+            issue.scope = scope::check(context, &client, &self.share, root, &asked).await?;
         }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share, root, issue).await,
@@ -89,10 +90,10 @@ impl Grant {
 
 impl Delegate {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
+        let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
         let contents = Contents::Listed(client.capability(parent));
-        contents.require_unambiguous(&asked).await?;
+        issue.scope = contents.resolve(&asked).await?;
         let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = client.show(parent).await?.terms.scope;
@@ -119,11 +120,10 @@ impl TopUp {
 }
 
 impl Wanted {
-    /// Its count is not final if [`Self::needs_sizes`].
+    /// It has no scope yet, and its count is not final if [`Self::needs_sizes`].
     fn issue(&self) -> Result<(Issue, Selection), Refusal> {
         let (to, asked) = (self.to.names()?, self.paths.read()?);
-        let scope = asked.scope.clone();
-        Ok((Issue { to, reads: self.reads.unwrap_or(0), scope, leaves: self.leaves }, asked))
+        Ok((Issue { to, reads: self.reads.unwrap_or(0), scope: None, leaves: self.leaves }, asked))
     }
 
     fn needs_sizes(&self) -> bool {

@@ -108,8 +108,8 @@ async fn add(
     wait: bool,
 ) -> Result<()> {
     let client = context.client()?;
-    super::scope::check(context, &client, &share, None, &asked).await?;
-    let scope = asked.scope.unwrap_or_else(Scope::everything);
+    let scope = super::scope::check(context, &client, &share, None, &asked).await?;
+    let scope = scope.unwrap_or_else(Scope::everything);
     for peer in &peers {
         client.appoint(share.clone(), peer.clone(), scope.clone()).await?;
     }

@@ -6,10 +6,10 @@ use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
 use countdown_content::{Catalog, Measure};
 use countdown_model::command::Issue;
-use countdown_model::{Hash, Name, Refusal, Scope, limits};
+use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, limits};
 
 use crate::context::Context;
-use crate::input::Selection;
+use crate::input::{Selection, with_whole_sequences};
 use crate::output::{Output, counted, number};
 
 /// Where to look names up.
@@ -21,16 +21,16 @@ pub enum Contents {
 }
 
 /// For an owner of `share`: refuses paths that are ambiguous or match nothing in the version `root`,
-/// or else in the newest.
+/// or else in the newest. Returns the scope that they stand for.
 pub async fn check(
     context: &Context,
     client: &Client,
     share: &Name,
     root: Option<Hash>,
     asked: &Selection,
-) -> Result<()> {
+) -> Result<Option<Scope>> {
     if asked.scope.is_none() {
-        return Ok(());
+        return Ok(None);
     }
     as_owner(context, client, share, root, asked, async |contents| {
         contents.check(asked, context.out).await
@@ -45,10 +45,11 @@ pub async fn measure(
     share: &Name,
     root: Option<Hash>,
     asked: &Selection,
-) -> Result<Measure> {
+) -> Result<(Option<Scope>, Measure)> {
     as_owner(context, client, share, root, asked, async |contents| {
-        contents.check(asked, context.out).await?;
-        contents.measure(&asked.scope.clone().unwrap_or_else(Scope::everything)).await
+        let scope = contents.check(asked, context.out).await?;
+        let measure = contents.measure(&scope.clone().unwrap_or_else(Scope::everything)).await?;
+        Ok((scope, measure))
     })
     .await
 }
@@ -93,11 +94,22 @@ pub fn not_an_owner(share: &Name) -> Refusal {
 }
 
 impl Contents {
-    /// See [`Selection::require_unambiguous`].
-    pub async fn require_unambiguous(&self, asked: &Selection) -> Result<(), Refusal> {
-        asked
-            .require_unambiguous(async |item| Ok(self.first_unmatched(item).await?.is_none()))
-            .await
+    /// The scope that `asked` stands for. It looks up only what could be read in two ways.
+    pub async fn resolve(&self, asked: &Selection) -> Result<Option<Scope>, Refusal> {
+        let matches = async |item: &Scope| Ok(self.first_unmatched(item).await?.is_none());
+        asked.require_unambiguous(matches).await?;
+        let has_pattern =
+            |scope: &&Scope| scope.paths().iter().any(|it| Frames::whole_sequence(it).is_some());
+        let Some(scope) = asked.scope.as_ref().filter(has_pattern) else {
+            return Ok(asked.scope.clone());
+        };
+        let held = match self {
+            Self::Local(_) => Scope::everything(),
+            Self::Listed(capability) => capability.terms().await?.scope,
+        };
+        let exists =
+            async |path: &SharePath| matches(&Scope::new(vec![path.clone()], Vec::new())?).await;
+        with_whole_sequences(scope, &held, exists).await.map(Some)
     }
 
     /// How much `scope` covers, and what one pass over it costs a holder of just that.
@@ -110,17 +122,15 @@ impl Contents {
         }
     }
 
-    /// Also notes frames that are missing.
-    async fn check(&self, asked: &Selection, out: Output) -> Result<(), Refusal> {
-        let Some(scope) = &asked.scope else { return Ok(()) };
-        self.require_unambiguous(asked).await?;
-        if let Some(item) = self.first_unmatched(scope).await? {
+    /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.
+    async fn check(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
+        let Some(scope) = self.resolve(asked).await? else { return Ok(None) };
+        if let Some(item) = self.first_unmatched(&scope).await? {
             let why = format!("`{item}` matches nothing in the share; check its spelling");
             return Err(Refusal::NoSuchName(why));
         }
-        if let Some(frames) = only_frames(scope) {
-            let named = frames.frames().iter().map(|range| u64::from(range.last - range.first) + 1);
-            let (named, found) = (named.sum(), self.measure(&frames).await?.files);
+        if let Some(frames) = asked.scope.as_ref().and_then(only_frames) {
+            let (named, found) = (frames.frame_count(), self.measure(&frames).await?.files);
             if found < named {
                 out.note(format!(
                     "only {} of the {} exist",
@@ -129,7 +139,7 @@ impl Contents {
                 ));
             }
         }
-        Ok(())
+        Ok(Some(scope))
     }
 
     async fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, Refusal> {

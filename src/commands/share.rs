@@ -18,7 +18,7 @@ use super::scope::not_an_owner;
 use super::{mirror, status};
 use crate::context::Context;
 use crate::daemon::stop_signal;
-use crate::input::shown;
+use crate::input::{shown, with_whole_sequences};
 use crate::output::{Output, counted, number};
 use crate::watcher::Watcher;
 
@@ -73,7 +73,7 @@ impl Share {
                 "`{folder}` is a mirror's own, and changes with its share; share a copy of it"
             )));
         }
-        let only = self.only()?;
+        let only = self.only().await?;
         if self.watch {
             return self.watch(context, &client, &library, only).await;
         }
@@ -221,8 +221,15 @@ impl Share {
         Ok(version.root)
     }
 
-    fn only(&self) -> Result<Option<Scope>, Refusal> {
-        (!self.paths.is_empty()).then(|| Scope::parse(&self.paths)).transpose()
+    async fn only(&self) -> Result<Option<Scope>, Refusal> {
+        if self.paths.is_empty() {
+            return Ok(None);
+        }
+        let exists =
+            async |path: &SharePath| Ok(self.folder.join(path.as_str()).symlink_metadata().is_ok());
+        with_whole_sequences(&Scope::parse(&self.paths)?, &Scope::everything(), exists)
+            .await
+            .map(Some)
     }
 
     fn refusal(&self, error: LibraryError, out: Output) -> Refusal {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_content::{Entry, FileEntry, Kind, Link, Measure, Modified};
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Frames, Refusal, Scope, SharePath};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
@@ -73,13 +73,13 @@ impl Inventory {
 impl Capability {
     /// Lists what `scope` covers, or else all that the capability does, with files in path order.
     ///
-    /// Each path of `scope` must exist, and each frame range must match something. The folders
+    /// Each path of `scope` must exist, and each sequence must match something. The folders
     /// above them are not listed, and no link is followed.
     pub async fn walk(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
         let scope = scope.cloned().unwrap_or_else(Scope::everything);
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();
-        let mut seen = queue.clone();
+        let (mut seen, sequences) = (queue.clone(), scope.sequences().collect::<Vec<_>>());
         let (mut files, mut inventory) = (BTreeMap::new(), Inventory::default());
         let mut links = BTreeMap::new();
         let mut listing = FuturesOrdered::new();
@@ -92,7 +92,7 @@ impl Capability {
             let Some((listed, path)) = listing.next().await else { break };
             let (listed, spelled) = listed?;
             inventory.note_spellings(&path, &spelled)?;
-            check_frames(&scope, &path, &listed)?;
+            check_frames(&sequences, &path, &listed)?;
             let (entries, pages) = match listed {
                 Listed::Folder { entries, pages, modified } => {
                     inventory.dates.extend(modified.map(|modified| (path.clone(), modified)));
@@ -130,13 +130,18 @@ impl Capability {
     }
 }
 
-/// Fails if a frame range in the folder `path` matches nothing.
-fn check_frames(scope: &Scope, path: &SharePath, listed: &Listed) -> Result<(), Refusal> {
-    for range in scope.frames().iter().filter(|range| range.folder == *path) {
+/// Fails if a sequence in the folder `path` matches nothing.
+fn check_frames(
+    sequences: &[Vec<&Frames>],
+    path: &SharePath,
+    listed: &Listed,
+) -> Result<(), Refusal> {
+    for ranges in sequences.iter().filter(|ranges| ranges[0].folder == *path) {
+        let is_frame = |name: &str| ranges.iter().any(|range| range.number_of(name).is_some());
         let matched = matches!(listed, Listed::Folder { entries, .. }
-            if entries.iter().any(|entry| range.number_of(&entry.name).is_some()));
+            if entries.iter().any(|entry| is_frame(&entry.name)));
         if !matched {
-            return Err(Refusal::NoSuchPath(range.path(range.first)?));
+            return Err(Refusal::NoSuchPath(ranges[0].path(ranges[0].first)?));
         }
     }
     Ok(())

@@ -30,9 +30,9 @@ pub(crate) fn first_unmatched<'a>(
             return Ok(Some(path.to_string()));
         }
     }
-    for range in scope.frames() {
-        if !has_any(top, range)? {
-            return Ok(Some(range.to_string()));
+    for ranges in scope.sequences() {
+        if !has_any(top, &ranges)? {
+            return Ok(Some(ranges[0].to_string()));
         }
     }
     Ok(None)
@@ -56,7 +56,8 @@ pub(crate) fn measure<'a>(top: impl Node<'a>, scope: &Scope) -> Result<Measure, 
     Ok(measure)
 }
 
-pub(crate) fn has_any<'a>(top: impl Node<'a>, range: &Frames) -> Result<bool, Fault> {
-    let rows = top.folder_at(&range.folder)?.map_or(&[][..], |node| &node.folder().rows);
-    Ok(rows.iter().any(|row| range.number_of(&row.name).is_some()))
+/// Whether one of the `ranges` of a sequence matches a name.
+pub(crate) fn has_any<'a>(top: impl Node<'a>, ranges: &[&Frames]) -> Result<bool, Fault> {
+    let rows = top.folder_at(&ranges[0].folder)?.map_or(&[][..], |node| &node.folder().rows);
+    Ok(rows.iter().any(|row| ranges.iter().any(|range| range.number_of(&row.name).is_some())))
 }

@@ -15,6 +15,7 @@ pub mod refill;
 mod backoff;
 mod encoding;
 mod ids;
+mod notation;
 mod path;
 mod refusal;
 mod round_trip;

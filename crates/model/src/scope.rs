@@ -1,12 +1,12 @@
 //! The paths that a capability or an appointment covers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, SharePath, escape, limits};
+use crate::{Refusal, SharePath, escape, limits, notation};
 
 /// About the most work that [`Scope::meets`] does for frame ranges.
 const FRAME_COMPARISONS: usize = 1 << 16;
@@ -70,13 +70,13 @@ impl Scope {
         }
     }
 
-    /// Reads typed items: each a file, a folder or a frame range.
+    /// Reads typed items: each a file, a folder, or frames such as `p.####.exr@1-9x2,20`.
     pub fn parse<S: AsRef<str>>(items: impl IntoIterator<Item = S>) -> Result<Self, Refusal> {
         let (mut paths, mut frames) = (Vec::new(), Vec::new());
         for item in items {
             let path: SharePath = item.as_ref().parse()?;
-            match Frames::spelled_by(&path) {
-                Some(range) => frames.push(range),
+            match notation::listed_frames(&path) {
+                Some(ranges) => frames.extend(ranges?),
                 None => paths.push(path),
             }
         }
@@ -91,6 +91,34 @@ impl Scope {
     /// The frame ranges, sorted by folder.
     pub fn frames(&self) -> &[Frames] {
         &self.0.frames
+    }
+
+    /// The frame ranges, grouped by sequence. A step or a list may well name frames that are missing,
+    /// so it is a whole sequence that must match something.
+    pub fn sequences(&self) -> impl Iterator<Item = Vec<&Frames>> {
+        let mut sequences = BTreeMap::<_, Vec<_>>::new();
+        self.frames().iter().for_each(|it| sequences.entry(it.family()).or_default().push(it));
+        sequences.into_values()
+    }
+
+    /// How many frames the ranges name.
+    pub fn frame_count(&self) -> u64 {
+        let is_new = |range: &&Frames| !self.frames().iter().any(|other| range.respells(other));
+        self.frames().iter().filter(is_new).map(|it| u64::from(it.last - it.first) + 1).sum()
+    }
+
+    /// The parts of `range` that this scope covers.
+    pub fn clip(&self, range: &Frames) -> Vec<Frames> {
+        if self.covers(&range.folder) {
+            return vec![range.clone()];
+        }
+        let beside = self.paths().iter().filter(|it| it.parent().as_ref() == Some(&range.folder));
+        let named = beside.filter_map(|path| range.number_of(path.name()));
+        let named = named.map(|number| Frames { first: number, last: number, ..range.clone() });
+        self.frames_in(range.folder.as_str())
+            .filter_map(|own| own.overlap(range))
+            .chain(named)
+            .collect()
     }
 
     /// Each item as a person would type it, escaped.
@@ -214,22 +242,6 @@ impl Frames {
         }
         let same_names = self.prefix == other.prefix && self.suffix == other.suffix;
         (same_names && first <= last).then(|| Self { first, last, ..other.clone() })
-    }
-
-    /// Reads `prefix%04dsuffix@first-last` or `...@frame` from the last name of `path`.
-    fn spelled_by(path: &SharePath) -> Option<Self> {
-        let (pattern, range) = path.name().rsplit_once('@')?;
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        let (prefix, rest) = pattern.rsplit_once('%')?;
-        let (width, suffix) = rest.split_once('d')?;
-        Some(Self {
-            folder: path.parent()?,
-            prefix: prefix.into(),
-            suffix: suffix.into(),
-            width: if width.is_empty() { 1 } else { width.parse().ok()? },
-            first: first.parse().ok()?,
-            last: last.parse().ok()?,
-        })
     }
 
     fn same_sequence(&self, other: &Self) -> bool {

@@ -172,11 +172,12 @@ impl<'a> Rest<'a> {
                 return Ok(Some(path.to_string()));
             }
         }
-        for range in self.only.frames() {
-            if !items(&range.folder).iter().any(|item| range.number_of(item.path.name()).is_some())
-                && !top.map_or(Ok(false), |top| survey::has_any(top, range))?
+        for ranges in self.only.sequences() {
+            let is_frame = |name| ranges.iter().any(|range| range.number_of(name).is_some());
+            if !items(&ranges[0].folder).iter().any(|item| is_frame(item.path.name()))
+                && !top.map_or(Ok(false), |top| survey::has_any(top, &ranges))?
             {
-                return Ok(Some(range.to_string()));
+                return Ok(Some(ranges[0].to_string()));
             }
         }
         Ok(None)

@@ -1,0 +1,82 @@
+//! Frame notations, as commands take them.
+
+use std::fs;
+
+use crate::common::{Cluster, write};
+
+const NAMES: [&str; 10] = [
+    "p.-001.exr",
+    "p.0000.exr",
+    "p.0001.exr",
+    "p.0002.exr",
+    "p.0005.exr",
+    "t.0999.tx",
+    "t.1001.tx",
+    "t.1012.tx",
+    "v#.txt",
+    "v1.txt",
+];
+
+fn show() -> Cluster {
+    let cluster = Cluster::with(1, 2);
+    cluster.share(&NAMES.map(|name| (name, 10)));
+    cluster
+}
+
+#[test]
+fn grant_and_get_take_the_notations_of_the_trade() {
+    let cluster = show();
+    let (admin, agent, whole) = (cluster.admin(), cluster.agent(1), cluster.grant(1000));
+    let cases: [(&str, &[usize]); 8] = [
+        ("p.####.exr@1-2", &[2, 3]),
+        ("p.%04d.exr@1-9x2", &[2, 4]),
+        ("p.$F4.exr@0,2-3,7", &[1, 3]),
+        ("p.%04d.exr@-1-0", &[0, 1]),
+        ("p.%04d.exr", &[0, 1, 2, 3, 4]),
+        ("p.####.exr", &[0, 1, 2, 3, 4]),
+        ("t.<UDIM>.tx", &[6, 7]),
+        // A file of that very name comes first.
+        ("v#.txt", &[8]),
+    ];
+    for (case, (typed, expected)) in cases.into_iter().enumerate() {
+        let expected: Vec<_> = expected.iter().map(|at| NAMES[*at]).collect();
+        let cap = admin.ok(&format!("grant reel --to agent-1 --passes 1 --path {typed}"));
+        assert_eq!(agent.ok(&format!("ls {cap}")), expected.join("\n"), "{typed}");
+
+        agent.ok(&format!("get {whole} copy{case} --path {typed}"));
+        let copied = fs::read_dir(cluster.path(format!("copy{case}"))).unwrap();
+        let mut copied: Vec<_> = copied.map(|entry| entry.unwrap().file_name()).collect();
+        copied.sort();
+        assert_eq!(copied, expected, "{typed}");
+    }
+    for typed in ["q.####.exr", "p.####.exr@6-20x2"] {
+        admin.refused(3, &format!("grant reel --to agent-1 --reads 9 --path {typed}"));
+        agent.refused(3, &format!("get {whole} none --path {typed}"));
+    }
+    let noted = admin.run("grant reel --to agent-1 --reads 9 --path p.####.exr@-1-5x2").stderr;
+    assert!(noted.contains("only 3 of the 4 frames"), "{noted}");
+}
+
+#[test]
+fn a_whole_sequence_is_all_of_it_that_the_holder_has() {
+    let cluster = show();
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    admin.ok("mirror add reel --to peer-1 --path p.####.exr");
+    let cap = admin.ok("grant reel --to agent-1 --reads 99 --path p.%04d.exr@-1-1 t.1001.tx");
+    let child = agent.ok(&format!("delegate {cap} --to agent-2 --reads 20 --path p.####.exr"));
+    agent.refused(4, &format!("delegate {cap} --to agent-2 --reads 9 --path v#.txt"));
+    cluster.stop("admin");
+    cluster.agent(2).ok(&format!("get {child} copy"));
+    assert_eq!(fs::read_dir(cluster.path("copy")).unwrap().count(), 3);
+}
+
+#[test]
+fn share_looks_only_at_the_sequence_that_is_named() {
+    let cluster = show();
+    for name in ["p.0006.exr", "p.0007.exr", "other"] {
+        write(cluster.path("reel").join(name), "new");
+    }
+    let files = |path| cluster.admin().json(&format!("share reel --name reel --path {path}"));
+    assert_eq!(files("p.####.exr@3-9x2")["files"], NAMES.len() + 1);
+    assert_eq!(files("p.####.exr")["files"], NAMES.len() + 2);
+}
