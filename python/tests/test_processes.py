@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import pickle
 import signal
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -105,3 +106,27 @@ def test_a_delegation_that_cannot_be_made_runs_no_job(share, options, error):
     cap = share({"f": b""}, reads=100)
     with pytest.raises(error), countdown.delegate(cap, "agent-2", **options):
         pytest.fail("the job ran")
+
+
+def rest_of(file):
+    with file:
+        return file.tell(), file.read()
+
+
+def test_an_open_file_pickles_with_its_position(share, fs):
+    cap = share({"f": b"0123456789", "empty": b""})
+    with fs.open(f"{cap}/f") as file, multiprocessing.get_context("fork").Pool(1) as pool:
+        assert file.read(4) == b"0123"
+        assert pool.apply(rest_of, [file]) == (4, b"456789")
+        assert file.read() == b"456789"
+        assert rest_of(pickle.loads(pickle.dumps(file))) == (10, b"")
+    with fs.open(f"{cap}/empty") as file:
+        assert rest_of(pickle.loads(pickle.dumps(file))) == (0, b"")
+
+
+def test_a_proxy_in_the_environment_is_not_used(share, fs, monkeypatch):
+    cap = share({"f": b"x"})
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "")
+        assert fs.cat(f"{cap}/f") == b"x"

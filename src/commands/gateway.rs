@@ -1,6 +1,7 @@
 //! `gateway`: HTTP on loopback, for any tool.
 
-use std::net::SocketAddr;
+use std::env;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
 use countdown_client::BlockReader;
@@ -32,10 +33,29 @@ impl Gateway {
         })?;
         let url = gateway.base_url();
         context.out.result(&json!({"url": url}), url)?;
+        // After the URL, which must be the first line also where both outputs go to one pipe.
+        let host = self.listen.ip();
+        if let Some(variable) = proxy_for(host) {
+            context.out.note(format_args!(
+                "{variable} is set, so tools may send this secret URL to that proxy; add {host} to \
+                 no_proxy wherever they run"
+            ));
+        }
         tokio::select! {
             biased;
             () = stop => Ok(()),
             served = gateway.serve() => Ok(served?),
         }
     }
+}
+
+/// The variable that would have common tools reach `host` through a proxy. ffmpeg and wget read
+/// neither `NO_PROXY` nor address ranges, so those do not count as exemptions.
+fn proxy_for(host: IpAddr) -> Option<&'static str> {
+    let exempt = env::var("no_proxy").unwrap_or_default();
+    if exempt == "*" || exempt.split([',', ' ']).any(|entry| entry.parse() == Ok(host)) {
+        return None;
+    }
+    let is_set = |name: &&str| env::var_os(name).is_some_and(|proxy| !proxy.is_empty());
+    ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"].into_iter().find(is_set)
 }

@@ -284,3 +284,43 @@ fn a_refusal_is_not_taken_for_the_end_of_a_sequence() {
     let ran = Ran::of(&mut gateway.tool("ffmpeg -i URLplate.%04d.exr -f null -"), "");
     assert!(ran.stderr.contains("Input/output error"), "{}", ran.stderr);
 }
+
+#[test]
+fn a_folder_or_a_description_matches_no_entity_tag_but_a_star() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a/f", 10)]);
+    let gateway = Gateway::start(&cluster, 20);
+    for path in ["", "a/", "a?list", "a/f?stat"] {
+        for (header, status) in [
+            ("If-Match: \"x\"", 412),
+            ("If-Match: *", 200),
+            ("If-None-Match: \"x\"", 200),
+            ("If-None-Match: *", 304),
+        ] {
+            assert_eq!(gateway.get(path, &["-H", header]).status, status, "{path} with {header}");
+        }
+    }
+    assert_eq!(gateway.get("b/", &["-H", "If-Match: \"x\""]).status, 404);
+}
+
+#[test]
+fn the_gateway_says_when_tools_would_send_its_url_to_a_proxy() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let cap = cluster.grant(1);
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy = format!("http://{}", proxy.local_addr().unwrap());
+    for (proxy, exempt, is_said) in [
+        (&*proxy, "localhost", true),
+        (&*proxy, "localhost, 127.0.0.1", false),
+        (&*proxy, "*", false),
+        ("", "", false),
+    ] {
+        let mut command = cluster.agent(1).command(&format!("gateway {cap}"));
+        command.envs(["HTTP_PROXY", "all_proxy", "ALL_PROXY"].map(|name| (name, "")));
+        command.env("http_proxy", proxy).env("no_proxy", exempt);
+        Process::start(command.stderr(fs::File::create(cluster.path("notes")).unwrap())).stop();
+        let notes = fs::read_to_string(cluster.path("notes")).unwrap();
+        assert_eq!(notes.contains("add 127.0.0.1 to no_proxy"), is_said, "{exempt}: {notes}");
+    }
+}

@@ -51,6 +51,18 @@ impl<'a> Mount<'a> {
 }
 
 #[test]
+fn the_mount_shows_in_df() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let mount = Mount::start(&cluster, 10);
+    // With no file named, `df` leaves out what it takes for a pseudo filesystem.
+    let df = Ran::of(cluster.command("df").args(["--type", "fuse.countdown"]), "");
+    let listed = String::from_utf8(df.stdout).unwrap();
+    assert!(listed.lines().any(|line| line.starts_with(&mount.cap)), "{listed}{}", df.stderr);
+    assert_eq!(mount.served(), 0);
+}
+
+#[test]
 fn the_mount_matches_its_source_and_cannot_be_written() {
     let cluster = Cluster::new();
     fs::create_dir_all(cluster.path("reel/empty folder")).unwrap();

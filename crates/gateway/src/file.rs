@@ -8,13 +8,13 @@ use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use countdown_client::{BlockReader, FileEntry, Kind};
 use countdown_model::{Refusal, SharePath};
-use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange, LastModified};
+use headers::{ETag, HeaderMapExt, IfRange, LastModified};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{Piece, Pieces};
 use crate::frames::Frame;
 use crate::range::Wanted;
-use crate::{Shared, body, frames, listing, refusal};
+use crate::{Shared, body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
@@ -46,12 +46,14 @@ pub async fn reply(
         found => found?,
     };
     let frame = frame.map(|_| Frame { previous: path.frame_after(-1) });
-    let Kind::File(entry) = kind else { return listing::folder(blocks, &path, request).await };
+    let Kind::File(entry) = kind else {
+        return Ok(precondition::untagged(headers, listing::folder(blocks, &path, request).await?));
+    };
 
     let tag = format!("\"{}\"", entry.hash);
     let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
     let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
-    if let Some(status) = failed_precondition(headers, &etag) {
+    if let Some(status) = precondition::failed(headers, Some(&etag)) {
         return Ok((status, common).into_response());
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
@@ -104,14 +106,6 @@ async fn look_up(
         }
     }
     blocks.capability().stat(path).await
-}
-
-fn failed_precondition(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {
-    if headers.typed_get::<IfMatch>().is_some_and(|tags| !tags.precondition_passes(etag)) {
-        return Some(StatusCode::PRECONDITION_FAILED);
-    }
-    let tags = headers.typed_get::<IfNoneMatch>()?;
-    (!tags.precondition_passes(etag)).then_some(StatusCode::NOT_MODIFIED)
 }
 
 fn range_applies(headers: &HeaderMap, etag: &ETag) -> bool {

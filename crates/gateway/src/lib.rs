@@ -17,6 +17,7 @@ mod file;
 mod frames;
 mod guard;
 mod listing;
+mod precondition;
 mod range;
 mod refusal;
 
@@ -109,10 +110,11 @@ async fn answer(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
     let permit = shared.responses.clone().try_acquire_owned().map_err(|_| {
         Refusal::Unavailable(format!("the gateway has {MAX_RESPONSES} replies open; try later"))
     })?;
+    let untagged = |reply| precondition::untagged(&request.headers, reply);
     match request.uri.query().unwrap_or("") {
         "" => file::reply(shared, path, request, permit).await,
-        "stat" => listing::stat(&shared.blocks, &path).await,
-        "list" => listing::list(&shared.blocks, &path).await,
+        "stat" => listing::stat(&shared.blocks, &path).await.map(untagged),
+        "list" => listing::list(&shared.blocks, &path).await.map(untagged),
         other => Err(Refusal::BadInput(format!(
             "`?{}` is not `?stat` or `?list`; write a `?` in a name as %3F",
             escape(other)

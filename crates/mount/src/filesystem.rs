@@ -12,7 +12,7 @@ use countdown_model::{Refusal, SharePath};
 use fuser::{
     Errno, FileAttr, FileHandle, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
     LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty,
-    ReplyEntry, ReplyOpen, ReplyXattr, Request,
+    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyXattr, Request,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -33,6 +33,9 @@ const MAX_BACKGROUND_READS: u16 = 64;
 /// The client ends every call that makes no progress. This is for a mount whose own process is
 /// stopped: kernels that can will then fail its calls.
 const KERNEL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The block size and the longest name that `statfs` reports.
+const BLOCK_BYTES: u32 = 4096;
+const NAME_BYTES: u32 = 255;
 /// `.` and `..` come before a folder's entries.
 const DOTS: [&str; 2] = [".", ".."];
 
@@ -112,6 +115,11 @@ impl fuser::Filesystem for Filesystem {
                 Err(errno) => reply.error(errno),
             }
         });
+    }
+
+    /// `df` hides a filesystem of no blocks, and the real size would cost a listing of everything.
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        reply.statfs(1, 0, 0, 0, 0, BLOCK_BYTES, NAME_BYTES, BLOCK_BYTES);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, references: u64) {

@@ -30,8 +30,19 @@ class CountdownFile(io.BufferedReader):
         """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size."""
         raw = _Ranges(device, path, start, end)
         super().__init__(raw, BUFFER_BYTES)
+        self._device = device
         self.path = path
         self.size = raw.size
+
+    def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
+        """The copy opens the file again, at this position and as the same device."""
+        start = self.tell()
+        # A range that starts past the end would be refused.
+        first = min(start, max(self.size - 1, 0))
+        return type(self), (self._device, self.path, first, first + 1), {"position": start}
+
+    def __setstate__(self, state: dict[str, int]) -> None:
+        self.seek(state["position"])
 
     def read(self, size: int | None = -1, /) -> bytes:
         start = self.tell()
