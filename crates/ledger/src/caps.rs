@@ -12,7 +12,7 @@ use crate::devices::DeviceRef;
 use crate::ids::Scramble;
 use crate::scopes::ScopeRef;
 use crate::selection::Selection;
-use crate::table::{Found, Slot, Table};
+use crate::table::{Found, Slot, Table, slot_of};
 
 /// One capability.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -136,6 +136,11 @@ impl Caps {
 
     pub fn find(&self, id: CapId) -> Found {
         self.scramble.serial(id).map_or(Found::NeverIssued, |serial| self.table.find(serial))
+    }
+
+    /// The slot of `id` if it has a record, and otherwise any. It looks at no record.
+    pub fn likely_slot(&self, id: CapId) -> Slot {
+        slot_of(self.scramble.serial(id).unwrap_or(0))
     }
 
     /// The record of `id`, live or revoked.

@@ -32,10 +32,14 @@ impl Ledger {
         let mut sum = 0;
         for cap in caps.clone() {
             sum ^= u64::from(cap.holder) ^ cap.units().free ^ cap.subtree().served ^ cap.window();
+            sum ^= u64::from(cap.pooled);
         }
         for cap in caps {
             sum ^= self.devices.reads[cap.holder];
-            sum = cap.lines().iter().fold(sum, |sum, line| sum ^ line.id ^ line.totals.served);
+            sum = cap
+                .lines()
+                .iter()
+                .fold(sum, |sum, line| sum ^ line.id ^ line.totals.served ^ u64::from(line.entry));
         }
         black_box(sum);
     }
@@ -44,6 +48,7 @@ impl Ledger {
         &self.caps[at.leaf].lines()[at.index]
     }
 
+    #[inline]
     pub(crate) fn find_line(&self, key: LineKey) -> Option<LineRef> {
         let mut lines = self.caps.get(key.leaf)?.lines().iter();
         let index = lines.position(|line| line.run == key.run && line.id == key.id)?;
@@ -51,6 +56,7 @@ impl Ledger {
     }
 
     /// The line's totals. One that is not open holds nothing, and has what its peer `reported`.
+    #[inline(always)]
     pub(crate) fn line_totals(&self, key: LineKey, reported: LineTotals) -> LineTotals {
         self.find_line(key).map_or(reported.emptied(), |at| self.line(at).totals)
     }

@@ -30,6 +30,10 @@ fn touch() {
     TOUCHED.set(TOUCHED.get() + 1);
 }
 
+pub fn slot_of(serial: u64) -> Slot {
+    (serial % (1 << SLOT_BITS)) as Slot
+}
+
 /// An array that only grows.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paged<T>(Vec<Arc<Vec<T>>>);
@@ -133,7 +137,7 @@ impl<T: Clone> Table<T> {
     }
 
     pub fn find(&self, serial: u64) -> Found {
-        let (slot, generation) = ((serial % (1 << SLOT_BITS)) as Slot, serial >> SLOT_BITS);
+        let (slot, generation) = (slot_of(serial), serial >> SLOT_BITS);
         match self.slots.get(slot) {
             Some((latest, Some(_))) if generation == u64::from(*latest) => Found::At(slot),
             Some((latest, _)) if (1..=u64::from(*latest)).contains(&generation) => Found::Removed,

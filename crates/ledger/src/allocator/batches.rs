@@ -69,6 +69,24 @@ impl Allocator {
         true
     }
 
+    /// Reads ahead for small batches that are about to be taken in one after another.
+    pub fn expect<'a>(&self, batches: impl ExactSizeIterator<Item = &'a Batch>) {
+        if batches.len() > 1 {
+            let mut reports = batches.flat_map(|batch| &batch.reports);
+            (0..2).for_each(|_| self.warm(reports.by_ref()));
+        }
+    }
+
+    /// Reads ahead for as many of `reports` as are [`WARMED_TOGETHER`].
+    fn warm<'a>(&self, reports: impl Iterator<Item = &'a Report>) {
+        let (mut slots, mut count) = ([0; WARMED_TOGETHER], 0);
+        for (slot, report) in slots.iter_mut().zip(reports) {
+            (*slot, count) = (self.ledger.caps.likely_slot(report.cap), count + 1);
+        }
+        self.ledger.warm(slots[..count].iter().copied());
+        self.dispenser.warm(&slots[..count]);
+    }
+
     fn answer(&mut self, run: Slot, batch: &Batch, out: &mut Out) {
         let (id, record) = (batch.run, &self.ledger.runs[run]);
         let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
@@ -90,8 +108,7 @@ impl Allocator {
         }
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
-            let caps = &self.ledger.caps;
-            self.ledger.warm(reports.iter().filter_map(|report| caps.slot(report.cap).ok()));
+            self.warm(reports.iter());
             reports.iter().for_each(|report| self.report(&mut reporter, &mut advances, report));
         }
 

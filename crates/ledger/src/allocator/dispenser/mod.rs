@@ -9,6 +9,7 @@
 mod seals;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hint::black_box;
 
 use countdown_model::refill::{Advance, Batch, LineAdvance, LineTotals};
 use countdown_model::{CapId, RunId, ShareId};
@@ -96,6 +97,12 @@ impl Dispenser {
         self.keys.on_commit(serial);
     }
 
+    /// Reads what it keeps on `leaves` into the processor's cache.
+    pub fn warm(&self, leaves: &[Slot]) {
+        let top_ups = leaves.iter().filter_map(|leaf| self.leaves.get(leaf)?.top_ups.first());
+        black_box(top_ups.fold(0, |sum, (entry, _)| sum ^ entry));
+    }
+
     /// Whether the leaf's credit will be given back once it stops asking.
     pub fn watches(&self, leaf: Slot) -> bool {
         self.leaves.contains_key(&leaf)
@@ -124,7 +131,8 @@ impl Allocator {
         if owes_claims || !self.ledger.runs[run].superseded {
             self.log(&Step::Batch { run, sequence });
         }
-        let (entry, (at_once, deferred)) = (self.outbox.serial(), Default::default());
+        let at_once = Vec::with_capacity(if batch.near { batch.reports.len() } else { 0 });
+        let (entry, deferred) = (self.outbox.serial(), BTreeMap::new());
         Advances { run: batch.run, sequence, entry, at_once, deferred }
     }
 
