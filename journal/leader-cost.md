@@ -1,7 +1,7 @@
 # What a refill costs the leader
 
 Every peer now sends its batches to the leader, which decides on them and then replays its own decisions. Reads got
-quicker, and the leader's two cores became the limit. **The peak and the storm's tail still miss their targets.**
+quicker, and the leader's two cores became the limit. **The peak and the storm's tail still miss their targets.** [A later entry](batch-queue.md) has the cost with mergers.
 
 Figures are from `countdown-lab bench refill --seconds 2` with two cores for each grantor, three rounds, on an otherwise idle
 32-core virtual machine (EPYC family 25). "Storm" adds `--rate 100000`. Single runs there range over a third, so only a

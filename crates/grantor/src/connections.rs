@@ -41,7 +41,7 @@ impl Node {
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {
         match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
             Hello::Replica => {
-                let (mut task, consensus) = (JoinSet::new(), self.consensus.clone());
+                let (mut task, consensus) = (JoinSet::new(), self.threads.consensus.clone());
                 let serve = async move { members::server::serve(&self, connection).await };
                 task.spawn_on(serve, &consensus);
                 task.join_next().await.expect("the set has a task")?

@@ -11,7 +11,7 @@ use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ use crate::access::Required;
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
-use crate::office::{Outbox, Via};
+use crate::office::{Delivery, Outbox, Queued, Via};
 use crate::replica::Replica;
 
 /// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
@@ -65,6 +65,7 @@ pub async fn serve(
                 runs: VecDeque::new(),
                 is_seated: false,
                 calls: FuturesUnordered::new(),
+                queued: None,
                 waiting: VecDeque::new(),
                 open_bytes: 0,
             };
@@ -127,7 +128,8 @@ struct Session<'a> {
     is_seated: bool,
     /// Unanswered calls, each with its id and size.
     calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
-    /// Batches that wait for room in the office.
+    /// A batch that waits its turn in the office, and those behind it.
+    queued: Option<Queued>,
     waiting: VecDeque<(Batch, Bytes)>,
     /// The size of both together.
     open_bytes: usize,
@@ -159,14 +161,11 @@ impl<'a> Session<'a> {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
-        let (mut received, mut turn) = (reader.received(), FuturesUnordered::new());
+        let mut received = reader.received();
         loop {
             let can_send = writer.pending() < UNSENT_BYTES;
             let can_take =
                 self.calls.len() + self.waiting.len() < OPEN_CALLS && self.open_bytes < OPEN_BYTES;
-            if turn.is_empty() && !self.waiting.is_empty() {
-                turn.push(replica.core.office.turn());
-            }
             tokio::select! {
                 biased;
                 Some(event) = self.rare.next() => match event {
@@ -186,11 +185,9 @@ impl<'a> Session<'a> {
                     self.open_bytes -= bytes;
                     self.reply(writer, id, answer)?;
                 }
-                Some(_turn) = turn.next(), if !turn.is_empty() => {
-                    if let Some((batch, frame)) = self.waiting.pop_front() {
-                        self.open_bytes -= frame.len();
-                        self.refill(&batch, frame);
-                    }
+                Some(()) = OptionFuture::from(self.queued.as_mut()) => {
+                    self.queued = None;
+                    self.refill();
                 }
                 frame = reader.frame(), if can_send && can_take => {
                     if frame.is_err() {
@@ -228,6 +225,7 @@ impl<'a> Session<'a> {
             Ok(ToGrantor::Detach) => {
                 // The peer reports every line again where it has gone.
                 self.detach();
+                self.queued = None;
                 self.open_bytes -= self.waiting.drain(..).map(|(_, it)| it.len()).sum::<usize>();
             }
             Ok(ToGrantor::Call { id, call }) => {
@@ -242,12 +240,9 @@ impl<'a> Session<'a> {
                 if let Err(refusal) = self.attach(batch.run).await {
                     return Ok(Err(refusal));
                 }
-                if self.waiting.is_empty() && replica.core.office.has_room() {
-                    self.refill(&batch, frame);
-                } else {
-                    self.open_bytes += frame.len();
-                    self.waiting.push_back((batch, frame));
-                }
+                self.open_bytes += frame.len();
+                self.waiting.push_back((batch, frame));
+                self.refill();
             }
             Err(refusal) => return Ok(Err(refusal)),
         }
@@ -311,16 +306,22 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Answers a batch as the leader, or relays it to the leader. With no leader it is dropped, and
-    /// the peer is told to report again when there is one.
-    fn refill(&self, batch: &Batch, frame: Bytes) {
+    /// Brings the waiting batches to the office, or relays them to the leader. With no leader they
+    /// are dropped, and the peer is told to report again when there is one.
+    fn refill(&mut self) {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);
-        self.outbox.expect_message();
-        if !office.refill(device, batch, Via::Direct)
-            && let Some(leader) = replica.leader.borrow().map(|leader| leader.device)
-            && leader != replica.members.me()
+        while self.queued.is_none()
+            && let Some((batch, frame)) = self.waiting.pop_front()
         {
-            office.batches.push(leader, device, batch.run, frame);
+            self.open_bytes -= frame.len();
+            let leader = replica.leader.borrow().map(|leader| leader.device);
+            if let Some(leader) = leader.filter(|leader| *leader != replica.members.me()) {
+                office.batches.push(leader, device, batch.run, frame);
+            } else {
+                self.outbox.expect_message();
+                let batches = vec![(device, batch)];
+                self.queued = office.take_in(Delivery { via: Via::Direct, batches });
+            }
         }
     }
 }

@@ -64,7 +64,7 @@ pub use backup::{Backup, Heading, grantors_in};
 pub use config::{GrantorConfig, OpenDisk, SaveRoster};
 pub use countdown_ledger::MemberRights;
 pub use founding::{add, found, remove, restore};
-use node::Node;
+use node::{Node, Threads};
 pub use office::Merging;
 pub use recovery::rule as recovery_rule;
 pub use stats::GrantorStats;
@@ -75,7 +75,7 @@ pub struct Grantor {
     address: String,
     tasks: JoinSet<()>,
     failure: watch::Receiver<Option<Arc<io::Error>>>,
-    _threads: [Option<OwnThread>; 2],
+    _threads: [Option<OwnThread>; 3],
 }
 
 impl Grantor {
@@ -85,11 +85,11 @@ impl Grantor {
         let listener = config.network.listen(&config.listen).await?;
         let address = listener.address().to_owned();
         let thread = |name| config.own_thread.then(|| OwnThread::start(name)).transpose();
-        let threads = [thread("consensus")?, thread("queries")?];
-        let [consensus, queries] = threads
+        let threads = [thread("consensus")?, thread("queries")?, thread("batches")?];
+        let [consensus, queries, batches] = threads
             .each_ref()
             .map(|own| own.as_ref().map_or_else(Handle::current, OwnThread::handle));
-        let node = Arc::new(Node::new(config, consensus, queries));
+        let node = Arc::new(Node::new(config, Threads { consensus, queries, batches }));
         let (failed, failure) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().accept_connections(listener));
@@ -100,7 +100,7 @@ impl Grantor {
             living.shut_down().await;
             failed.send_replace(Some(Arc::new(error)));
         };
-        tasks.spawn_on(life, &node.consensus);
+        tasks.spawn_on(life, &node.threads.consensus);
         Ok(Self { node, address, tasks, failure, _threads: threads })
     }
 

@@ -120,7 +120,7 @@ impl Node {
         self.phase.send_modify(|phase| phase.replica = Some(replica.clone()));
         tokio::select! {
             biased;
-            error = replica.run_tasks(&self.config, &self.queries) => Err(error),
+            error = replica.run_tasks(&self.config, &self.threads) => Err(error),
             never = self.store_rosters(&replica) => Err(never),
         }
     }

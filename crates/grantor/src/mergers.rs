@@ -8,12 +8,15 @@ use countdown_model::merge::{FromMerger, ToMerger};
 use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, RunId, limits};
 use countdown_wire::{Cipher, Connection, FrameWriter, decode};
+use futures::future::OptionFuture;
 
 use crate::hold::Hold;
-use crate::office::{ForMerger, Office, Outbox, Peer, Via};
+use crate::office::{Delivery, ForMerger, Office, Outbox, Peer, Queued, Via};
 
 /// A busy merger's next round comes sooner than this.
 const HOLD: Duration = Duration::from_millis(1);
+/// A round goes to the office in parts of about this much, so that none holds it for long.
+const DELIVERY_BYTES: usize = 16 << 10;
 
 struct Session<'a> {
     office: &'a Office,
@@ -21,6 +24,11 @@ struct Session<'a> {
     outbox: &'a Outbox<ForMerger>,
     members: BTreeMap<RunId, (DeviceId, Cipher)>,
     hold: Hold,
+    /// The round's batches that have yet to go to the office, and their size.
+    gathered: Vec<(DeviceId, Batch)>,
+    gathered_bytes: usize,
+    /// Those that wait their turn there.
+    queued: Option<Queued>,
 }
 
 /// Serves a connection that began with `Hello::Merger`, if this leader has appointed that run.
@@ -40,6 +48,9 @@ pub async fn serve(
         outbox: &outbox,
         members: BTreeMap::new(),
         hold: Hold::new(),
+        gathered: Vec::new(),
+        gathered_bytes: 0,
+        queued: None,
     };
     tokio::select! {
         biased;
@@ -51,33 +62,48 @@ pub async fn serve(
 impl Session<'_> {
     async fn run(mut self, connection: Connection) -> io::Result<()> {
         let Connection { mut reader, mut writer, .. } = connection;
+        let mut has_ended = false;
         loop {
+            if self.queued.is_none() && std::mem::take(&mut has_ended) {
+                writer.push(&ToMerger::Next)?;
+                self.hold.release();
+            }
             let has_room = writer.pending() < limits::FRAME_BYTES;
             tokio::select! {
                 biased;
                 message = self.outbox.next(), if has_room => self.pass_on(message, &mut writer)?,
-                frame = reader.frame(), if has_room => match decode(&frame?)? {
-                    (FromMerger::Batch(run), sealed) => self.take_in(run, sealed).await,
-                    (FromMerger::End, _) => {
-                        writer.push(&ToMerger::Next)?;
-                        self.hold.release();
+                Some(()) = OptionFuture::from(self.queued.as_mut()) => self.queued = None,
+                frame = reader.frame(), if has_room && self.queued.is_none() => {
+                    match decode(&frame?)? {
+                        (FromMerger::Batch(run), sealed) => self.gather(run, sealed),
+                        (FromMerger::End, _) => has_ended = true,
                     }
-                },
+                    if has_ended || self.gathered_bytes >= DELIVERY_BYTES {
+                        self.deliver();
+                    }
+                }
                 flushed = self.hold.flush(&mut writer), if writer.pending() > 0 => flushed?,
             }
         }
     }
 
     /// A batch that does not open gets no answer, and nor does any later one. Its member then leaves.
-    async fn take_in(&mut self, run: RunId, sealed: &[u8]) {
+    fn gather(&mut self, run: RunId, sealed: &[u8]) {
         let member = self.members.get_mut(&run).filter(|_| sealed.len() <= limits::BATCH_BYTES);
         let Some((device, cipher)) = member else { return };
         let is_sound =
             |batch: &Batch| batch.run == run && batch.reports.len() <= limits::BATCH_LINES;
         let Some(batch) = cipher.open(sealed).ok().filter(is_sound) else { return };
-        let _turn = if self.office.has_room() { None } else { Some(self.office.turn().await) };
+        self.gathered.push((*device, batch));
+        self.gathered_bytes += sealed.len();
+    }
+
+    fn deliver(&mut self) {
+        let room = Vec::with_capacity(self.gathered.len());
+        let batches = std::mem::replace(&mut self.gathered, room);
+        self.gathered_bytes = 0;
         self.outbox.expect_message();
-        self.office.refill(*device, &batch, Via::Merger(self.merger));
+        self.queued = self.office.take_in(Delivery { via: Via::Merger(self.merger), batches });
     }
 
     fn pass_on(&mut self, message: ForMerger, writer: &mut FrameWriter) -> io::Result<()> {

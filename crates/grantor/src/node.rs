@@ -24,10 +24,7 @@ pub const REMOVED: &str = "it was removed from its group and never takes part ag
 
 pub struct Node {
     pub config: GrantorConfig,
-    /// Where Raft, the ledger and the other grantors' connections run.
-    pub consensus: Handle,
-    /// Where queries are answered.
-    pub queries: Handle,
+    pub threads: Threads,
     pub counters: Arc<Counters>,
     /// For closing the connections of devices that have hung up.
     pub departures: Throttle,
@@ -40,6 +37,15 @@ pub struct Node {
     /// The roster as last stored in the home. One with no members means that this grantor was
     /// removed, which must outlast the data folder.
     kept: Mutex<Option<Roster>>,
+}
+
+/// Work that must not queue behind devices' connections, nor they behind it.
+pub struct Threads {
+    /// Raft, the ledger and the other grantors' connections.
+    pub consensus: Handle,
+    pub queries: Handle,
+    /// Batches that had to wait for the allocator.
+    pub batches: Handle,
 }
 
 /// What the grantor has got so far.
@@ -58,7 +64,7 @@ pub struct Phase {
 }
 
 impl Node {
-    pub fn new(config: GrantorConfig, consensus: Handle, queries: Handle) -> Self {
+    pub fn new(config: GrantorConfig, threads: Threads) -> Self {
         let members = |roster| Arc::new(Members::new(config.network.clone(), roster));
         let phase = Phase {
             members: config
@@ -72,8 +78,7 @@ impl Node {
         Self {
             kept: Mutex::new(config.roster.clone()),
             config,
-            consensus,
-            queries,
+            threads,
             counters: Arc::default(),
             departures: Throttle::default(),
             callers: Mutex::default(),

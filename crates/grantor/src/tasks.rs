@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::config::GrantorConfig;
+use crate::node::Threads;
 use crate::raft;
 use crate::replica::{Leader, Replica};
 
@@ -21,7 +21,7 @@ impl Replica {
     pub async fn run_tasks(
         self: &Arc<Self>,
         config: &GrantorConfig,
-        queries: &Handle,
+        threads: &Threads,
     ) -> io::Error {
         let mut tasks = JoinSet::new();
         macro_rules! spawn {
@@ -36,7 +36,9 @@ impl Replica {
         spawn!(|this| this.send_relayed());
         spawn!(|this| this.run_read_rounds());
         let this = self.clone();
-        tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, queries);
+        tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &threads.queries);
+        let core = self.core.clone();
+        tasks.spawn_on(async move { core.office.work_off_queue().await }, &threads.batches);
         tokio::select! {
             biased;
             error = self.follow_raft() => self.core.cause(error),

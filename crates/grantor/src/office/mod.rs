@@ -1,10 +1,11 @@
 //! Where the leader decides on batches and commands, and where their answers wait for the commit.
 //!
-//! A connection's task calls the [`Allocator`] itself, under one lock, so an advance costs no change
-//! of thread. The only queue is the allocator's open entry, which [`Office::next_entry`] empties.
+//! The [`Allocator`] is under one lock. Batches reach it through [`intake`], and its decisions leave
+//! through [`Office::next_entry`].
 
 mod attached;
 mod gap;
+mod intake;
 mod outbox;
 mod pace;
 mod relay;
@@ -19,16 +20,18 @@ use std::time::Duration;
 use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
-use countdown_model::refill::{Batch, Notice};
+use countdown_model::refill::Notice;
 use countdown_model::{DeviceId, Position, Refusal, RunId};
 use countdown_wire::{Network, decode};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::discard::discard;
 use crate::stats::Counters;
 use attached::Attached;
+use intake::Intake;
+pub use intake::{Delivery, Queued};
 pub use outbox::Outbox;
 use outbox::Wakeups;
 use pace::Pace;
@@ -57,8 +60,7 @@ pub struct Office {
     progress: Notify,
     /// What batches have uncommitted. Written under the lock, and read without it.
     batch_bytes: AtomicUsize,
-    /// Its one permit goes in turn to the batches that wait for room.
-    turns: Semaphore,
+    intake: Intake,
     clock: fn() -> u64,
     network: Arc<dyn Network>,
     merging: Merging,
@@ -120,7 +122,7 @@ impl Office {
             due,
             progress,
             batch_bytes,
-            turns: Semaphore::new(1),
+            intake: Intake::default(),
             clock,
             network,
             merging,
@@ -157,9 +159,10 @@ impl Office {
         self.attached.announce(ledger.epoch());
     }
 
-    /// `steps` have committed at `position`, and are the ledger's next.
-    pub fn on_commit(&self, position: Position, steps: &Steps) {
-        self.with_term(|term| {
+    /// `steps` have committed at `position`, and are the ledger's next. Returns what
+    /// [`Allocator::take_copy`] does.
+    pub fn on_commit(&self, position: Position, steps: &Steps) -> Option<Ledger> {
+        let copy = self.with_term(|term| {
             assert_eq!(steps.epoch, term.allocator.epoch(), "a later epoch ends a term");
             term.position = position;
             term.pace.on_commit(Instant::now());
@@ -168,45 +171,10 @@ impl Office {
                 term.command_bytes -= command.bytes;
                 let _ = command.reply.send((position, command.result));
             }
+            term.allocator.take_copy(steps)
         });
         self.progress.notify_waiters();
-    }
-
-    /// Whether a batch may be taken in now, without waiting for [`Self::turn`]. With most of the
-    /// room free it passes those that wait, or their queue would never empty.
-    pub fn has_room(&self) -> bool {
-        let share = if self.turns.available_permits() > 0 { 1 } else { 4 };
-        self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES / share
-    }
-
-    /// Waits until one more batch may be taken in, and holds back later ones until the drop.
-    pub async fn turn(&self) -> impl Sized {
-        let turn = self.turns.acquire().await;
-        self.until(|| self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES).await;
-        turn
-    }
-
-    /// Answers a batch. Returns whether this replica holds office.
-    pub fn refill(&self, by: DeviceId, batch: &Batch, via: Via) -> bool {
-        let refill = |term: &mut Term| {
-            // A follower cannot be made to wait, so its peer has to repeat the batch.
-            if matches!(via, Via::Follower(_)) && term.batch_bytes() >= UNCOMMITTED_BYTES {
-                return;
-            }
-            if term.allocator.refill(by, batch, &mut term.out) {
-                let (now, ledger) = (Instant::now(), term.allocator.ledger());
-                term.traffic.on_batch(now, by, batch, via, ledger);
-            } else if let Some((_, notice)) = term.out.pop() {
-                // A stale batch says nothing about where its run is now.
-                self.send(term, via, by, notice, &mut Wakeups::default());
-            }
-            let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
-            self.counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
-            self.counters.batches.add(1);
-            self.counters.merged_batches.add(matches!(via, Via::Merger(_)).into());
-            self.counters.reports.add(batch.reports.len() as u64);
-        };
-        self.with_term(refill).is_some()
+        copy?
     }
 
     /// Applies a command, and waits for its commit. `None` if that may never come. `position` must
@@ -237,10 +205,13 @@ impl Office {
     }
 
     pub fn on_relayed_batches(&self, from: DeviceId, batches: &[Relayed]) {
-        for Relayed { device, frame, .. } in batches {
-            if let Ok((ToGrantor::Refill(batch), _)) = decode(frame) {
-                self.refill(*device, &batch, Via::Follower(from));
-            }
+        let batch = |relayed: &Relayed| match decode(&relayed.frame) {
+            Ok((ToGrantor::Refill(batch), _)) => Some((relayed.device, batch)),
+            _ => None,
+        };
+        // A follower cannot be made to wait, so without room its peers have to repeat their batches.
+        for batch in batches.iter().take_while(|_| self.has_room()).filter_map(batch) {
+            self.decide(&Delivery { via: Via::Follower(from), batches: vec![batch] }, None);
         }
     }
 
@@ -292,12 +263,6 @@ impl Office {
         }
     }
 
-    /// See [`Allocator::take_copy`].
-    pub fn take_copy(&self, steps: &Steps) -> Option<Ledger> {
-        let Holder::This(term) = &mut *self.holder.lock() else { return None };
-        term.allocator.take_copy(steps)
-    }
-
     pub fn parked(&self) -> usize {
         self.with_term(|term| term.allocator.parked()).unwrap_or(0)
     }
@@ -306,6 +271,34 @@ impl Office {
     pub fn traffic(&self) -> (Vec<DeviceId>, Duration) {
         let Holder::This(term) = &*self.holder.lock() else { return Default::default() };
         (term.traffic.mergers(), term.traffic.gap())
+    }
+
+    fn has_room(&self) -> bool {
+        self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES
+    }
+
+    /// Answers batches, if this replica holds office.
+    fn decide(&self, &Delivery { via, ref batches }: &Delivery, queued: Option<Instant>) {
+        self.with_term(|term| {
+            let now = Instant::now();
+            term.traffic.on_wait(now, now - queued.unwrap_or(now));
+            term.allocator.expect(batches.iter().map(|(_, batch)| batch));
+            for (by, batch) in batches {
+                let earlier = term.out.len();
+                if term.allocator.refill(*by, batch, &mut term.out) {
+                    term.traffic.on_batch(now, *by, batch, via, term.allocator.ledger());
+                } else if let Some((_, notice)) = term.out.split_off(earlier).pop() {
+                    // A stale batch says nothing about where its run is now.
+                    self.send(term, via, *by, notice, &mut Wakeups::default());
+                }
+            }
+            let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
+            let (counters, count) = (&self.counters, batches.len() as u64);
+            counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
+            counters.batches.add(count);
+            counters.merged_batches.add(if matches!(via, Via::Merger(_)) { count } else { 0 });
+            counters.reports.add(batches.iter().map(|(_, it)| it.reports.len() as u64).sum());
+        });
     }
 
     async fn until(&self, is_ready: impl Fn() -> bool) {
@@ -373,7 +366,8 @@ impl Office {
 impl Term {
     fn due_at(&self, now: Instant) -> Option<Instant> {
         let command_waits = self.commands.back().is_some_and(|last| last.serial > self.sent);
-        self.allocator.has_entry().then(|| self.pace.next_at(now, command_waits))?
+        let is_crowded = self.traffic.has_mergers();
+        self.allocator.has_entry().then(|| self.pace.next_at(now, command_waits, is_crowded))?
     }
 
     fn batch_bytes(&self) -> usize {

@@ -18,6 +18,11 @@ use super::gap::{Gap, TICK};
 use super::outbox::{Outbox, Wakeups};
 use super::seating::{Arrival, Merging, Order, Peer, Seating};
 
+/// Batches that wait this long for the allocator make members leave even a sound merger. More
+/// mergers would not help either, so for a `RESPITE` none is judged or appointed, and nobody is seated.
+const SWAMPED: Duration = Duration::from_millis(40);
+const RESPITE: Duration = Duration::from_millis(200);
+
 /// The way that a batch came, which its run's notices then take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Via {
@@ -39,6 +44,7 @@ pub struct Traffic {
     gap: Gap,
     seating: Seating,
     reviewed: Instant,
+    swamped_until: Instant,
     /// Leaves out the runs that send directly.
     ways: HashMap<(RunId, DeviceId), Via, FixedState>,
     mergers: BTreeMap<RunId, Link>,
@@ -55,6 +61,7 @@ impl Traffic {
             gap,
             seating: Seating::new(merging),
             reviewed: Instant::now(),
+            swamped_until: Instant::now(),
             ways,
             mergers,
         }
@@ -66,6 +73,10 @@ impl Traffic {
 
     pub fn mergers(&self) -> Vec<DeviceId> {
         self.mergers.values().map(|link| link.1).collect()
+    }
+
+    pub fn has_mergers(&self) -> bool {
+        !self.mergers.is_empty()
     }
 
     /// The way back to a run. One that has lost its seat may be idle, and not know it.
@@ -80,6 +91,13 @@ impl Traffic {
         match via {
             Via::Merger(_) => Pace::Merged,
             _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
+        }
+    }
+
+    /// Some batches have `waited` for the allocator.
+    pub fn on_wait(&mut self, now: Instant, waited: Duration) {
+        if waited >= SWAMPED {
+            self.swamped_until = now + RESPITE;
         }
     }
 
@@ -122,6 +140,9 @@ impl Traffic {
         }
         self.reviewed = now;
         self.gap.on_tick();
+        if now < self.swamped_until {
+            return;
+        }
         for order in self.seating.review(now, self.gap.is_crowded()) {
             tracing::debug!(?order, "arranging mergers");
             match order {

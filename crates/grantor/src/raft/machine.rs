@@ -61,19 +61,18 @@ impl Core {
         let proposal = if let EntryPayload::Normal(it) = &entry.payload { Some(it) } else { None };
         let mut state = self.state.write();
         // The leader's answers need only the commit, so they do not wait for the work below.
-        if let Some(Proposal::Steps(steps)) = proposal
-            && state.ledger.is_next(steps)
-        {
-            self.office.on_commit(position, steps);
-        }
+        let copy = match proposal {
+            Some(Proposal::Steps(steps)) if state.ledger.is_next(steps) => {
+                self.office.on_commit(position, steps)
+            }
+            _ => None,
+        };
         self.digests.on_entry(entry, &state);
         state.apply(entry).inspect_err(|error| {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
         })?;
-        if let Some(Proposal::Steps(steps)) = proposal
-            && let Some(copy) = self.office.take_copy(steps)
-        {
+        if let Some(copy) = copy {
             discard(std::mem::replace(&mut state.ledger, copy.into()));
         }
         if let Some(Proposal::Epoch { token, .. }) = proposal {

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use countdown_budget::{Budget, Leaf, Time};
 use countdown_grantor::{GrantorStats, Merging};
 use countdown_model::command::Command;
-use countdown_model::group::{Endpoint, Hello, Role};
+use countdown_model::group::{Endpoint, Hello, Role, ToGrantor};
 use countdown_model::read::ToPeer;
+use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, Hash, RunId, Scope, limits};
-use countdown_wire::{Group, Listener, Network, RefillEvent, RefillLink};
+use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -202,6 +203,31 @@ async fn merging_begins_with_a_crowd_and_ends_after_it() {
     sleep(SECOND).await;
     assert!(fleet.longest_wait(60 * SECOND).await <= USUAL);
     assert_eq!((fleet.mergers(), fleet.leader().mergers), (0, 0));
+}
+
+/// Large batches and slow disks keep the leader's answers back for longer than a member waits.
+#[tokio::test(start_paused = true)]
+async fn mergers_are_back_at_work_two_seconds_after_an_overload() {
+    let fleet = Fleet::merged().await;
+    let (mut asker, Connection { mut reader, mut writer, .. }) = fleet.bed.peer(0).await;
+    let set_syncs = |time| fleet.bed.grantors.iter().for_each(|it| it.1.set_exact_latency(time));
+    set_syncs(120 * MS);
+    let flood = async {
+        for start in (2..).step_by(4_000) {
+            let reports = (start..start + 4_000).flat_map(|unit| asker.batch(unit).reports);
+            let batch = Batch { reports: reports.collect(), ..asker.batch(start) };
+            writer.send(&ToGrantor::Refill(batch)).await.unwrap();
+        }
+    };
+    let hear = async { while reader.frame().await.is_ok() {} };
+    tokio::select! {
+        _ = futures::future::join(flood, hear) => unreachable!(),
+        wait = fleet.longest_wait(4 * SECOND) => assert!(wait > FALLBACK, "{wait:?}"),
+    }
+    drop((reader, writer));
+    set_syncs(Duration::ZERO);
+    sleep(2 * SECOND).await;
+    fleet.assert_well().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -126,7 +126,7 @@ impl Bed {
     }
 
     /// A peer at the grantor `index`, which has had one unit.
-    async fn peer(&self, index: usize) -> (Asker, Connection) {
+    pub async fn peer(&self, index: usize) -> (Asker, Connection) {
         let (mut asker, mut connection) =
             (Asker::new(self.run, self.cap), self.connect(index).await);
         asker.refill(&mut connection).await;

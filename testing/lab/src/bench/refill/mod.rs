@@ -185,10 +185,10 @@ async fn measure(args: &Args) -> Result<()> {
 }
 
 fn print_figures(figures: &Figures, span: Span, busy: &[f64], memory: &[u64]) {
-    let Figures { waits, advances, batches, merged, empty, moves } = figures;
+    let Figures { waits, advances, batches, empty, moves, .. } = figures;
     let (grantors, load) = (&busy[..GRANTORS], busy[GRANTORS]);
     println!("cores busy: grantors {grantors:.2?}, load {load:.2}; peak MiB {memory:?}");
-    let merged = 100 * merged / batches.max(&1);
+    let merged = figures.merged_percent();
     let [rate, batches] = [waits.count(), *batches].map(|count| count as f64 / span.seconds());
     let busiest = grantors.iter().copied().fold(0.0, f64::max) * 1e6;
     println!("the busiest's cpu_us: batch={:.2} refill={:.3}", busiest / batches, busiest / rate);

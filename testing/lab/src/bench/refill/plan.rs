@@ -101,7 +101,8 @@ impl Plan {
         }
         for (name, stage) in [("before", BEFORE), ("peak", PEAK), ("after", AFTER)] {
             let (rate, waits) = (self.rate(stage, figures), figures[stage].waits.percentiles());
-            println!("{name}: {rate:.0} refills/s {waits}");
+            let merged = figures[stage].merged_percent();
+            println!("{name}: {rate:.0} refills/s {waits} merged_percent={merged}");
         }
         let (peak, during) = (self.rate(PEAK, figures), self.rate(DURING, figures));
         let (offered, percent) = (OVERLOAD * peak, 100.0 * during / peak);
@@ -122,6 +123,10 @@ impl Plan {
 impl Figures {
     pub fn new() -> Self {
         Self { waits: Tally::new(), advances: 0, batches: 0, merged: 0, empty: 0, moves: 0 }
+    }
+
+    pub fn merged_percent(&self) -> u64 {
+        100 * self.merged / self.batches.max(1)
     }
 
     pub fn absorb(&mut self, other: &Self) {

@@ -1,0 +1,111 @@
+//! The order in which connections' batches reach the allocator.
+//!
+//! A connection that finds the allocator free calls it itself, so an advance costs no change of
+//! thread. Otherwise its batches queue for a thread that does nothing else. Connections' threads
+//! then never wait behind batches, and are free for commands and pings however long the queue is.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+
+use countdown_model::DeviceId;
+use countdown_model::refill::Batch;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use super::{Office, Via};
+
+/// Batches that came together, each with its sender. They are decided on under one lock.
+pub struct Delivery {
+    pub via: Via,
+    pub batches: Vec<(DeviceId, Batch)>,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    queue: Mutex<Queue>,
+    /// The queue is no longer empty, or the allocator is free for it.
+    ready: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Waiting>,
+    /// Some thread is deciding on a delivery.
+    is_busy: bool,
+}
+
+struct Waiting {
+    delivery: Weak<Delivery>,
+    since: Instant,
+    decided: oneshot::Sender<()>,
+}
+
+/// Waits until a delivery is decided on. Dropping it withdraws the delivery.
+pub struct Queued {
+    _delivery: Arc<Delivery>,
+    decided: oneshot::Receiver<()>,
+}
+
+impl Office {
+    /// Decides on `delivery` now, or queues it. Connections take turns, so the caller must not bring
+    /// another while this one is queued.
+    #[must_use]
+    pub fn take_in(&self, delivery: Delivery) -> Option<Queued> {
+        let mut queue = self.intake.queue.lock();
+        if queue.is_busy || !queue.waiting.is_empty() || !self.has_room() {
+            let (delivery, (sender, decided)) = (Arc::new(delivery), oneshot::channel());
+            queue.waiting.push_back(Waiting {
+                delivery: Arc::downgrade(&delivery),
+                since: Instant::now(),
+                decided: sender,
+            });
+            let is_unnoticed = !queue.is_busy;
+            drop(queue);
+            is_unnoticed.then(|| self.intake.ready.notify_one());
+            return Some(Queued { _delivery: delivery, decided });
+        }
+        queue.is_busy = true;
+        drop(queue);
+        self.decide(&delivery, None);
+        let mut queue = self.intake.queue.lock();
+        queue.is_busy = false;
+        let others_wait = !queue.waiting.is_empty();
+        drop(queue);
+        others_wait.then(|| self.intake.ready.notify_one());
+        None
+    }
+
+    /// Decides on the queued deliveries, whenever there is room for them. Never returns.
+    pub async fn work_off_queue(&self) {
+        loop {
+            self.intake.ready.notified().await;
+            while let () = self.until(|| self.has_room()).await
+                && let Some(Waiting { delivery, since, decided }) = self.intake.begin_next()
+            {
+                delivery.upgrade().inspect(|delivery| self.decide(delivery, Some(since)));
+                self.intake.queue.lock().is_busy = false;
+                let _ = decided.send(());
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+}
+
+impl Intake {
+    fn begin_next(&self) -> Option<Waiting> {
+        let mut queue = Some(self.queue.lock()).filter(|queue| !queue.is_busy)?;
+        queue.waiting.pop_front().inspect(|_| queue.is_busy = true)
+    }
+}
+
+impl Future for Queued {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        self.decided.poll_unpin(context).map(drop)
+    }
+}
