@@ -94,9 +94,9 @@ impl Pacer {
         self.path.is_some_and(|path| path <= NEAR)
     }
 
-    /// How much longer the last answer took than the path explains. A long path varies by itself.
+    /// How much longer the last answer took than the path explains, which varies by about half.
     pub fn delay(&self) -> Duration {
-        self.delay.saturating_sub(self.path.filter(|path| *path > NEAR).unwrap_or_default())
+        self.delay.saturating_sub(self.path.unwrap_or_default() / 2)
     }
 
     /// Since when the leader has owed an answer, or word of a commit.

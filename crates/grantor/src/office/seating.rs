@@ -16,6 +16,11 @@ const MIN_MERGERS: usize = 2;
 /// A run that has sent no batch for this long gets no seat or post. After `FORGET` it loses them.
 const IDLE: Duration = Duration::from_millis(100);
 const FORGET: Duration = Duration::from_secs(10);
+/// A run is busy from this many batches in a third of a second. When thousands of idle peers greet a
+/// new leader, they neither need mergers nor would make steady ones.
+const BUSY_BATCHES: u32 = 5;
+/// What one batch or report adds to a sum that loses one such part in each review.
+const PARTS: u32 = 16;
 /// Time enough to connect, and for a merger to show that it is slow.
 const GRACE: Duration = Duration::from_millis(500);
 /// Merging ends after `FORGET` with fewer batches a second than this, which most leaders can take.
@@ -59,9 +64,10 @@ pub struct Peer {
     pub device: DeviceId,
 }
 
-/// One batch from a near run.
+/// One batch that did not come through a follower.
 pub struct Arrival {
     pub from: Peer,
+    pub is_near: bool,
     pub is_merged: bool,
     pub delay: Duration,
     pub reports: usize,
@@ -84,8 +90,11 @@ struct Run {
     device: DeviceId,
     heard: Instant,
     delay: Duration,
-    /// Its reports lately.
-    load: u32,
+    /// When it was last heard while it was near and busy.
+    eligible_at: Option<Instant>,
+    /// Its batches and reports lately, in [`PARTS`].
+    batches: u32,
+    reports: u32,
     seat: Option<Seat>,
     /// The merger that it last left, until that retires.
     left: Option<RunId>,
@@ -129,12 +138,18 @@ impl Seating {
         Some(self.runs.get(&run)?.seat?.merger)
     }
 
-    pub fn on_batch(&mut self, now: Instant, arrival: Arrival) {
-        let Arrival { from, is_merged, delay, reports } = arrival;
+    /// Returns whether the run is busy.
+    pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
+        let Arrival { from, is_near, is_merged, delay, reports } = arrival;
         let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
         run.heard = now;
         run.delay = (7 * run.delay + delay) / 8;
-        run.load = run.load.saturating_add(reports as u32 * 16);
+        run.batches = run.batches.saturating_add(PARTS);
+        run.reports = run.reports.saturating_add(PARTS * reports as u32);
+        let is_busy = run.batches >= PARTS * BUSY_BATCHES;
+        if (is_near || is_merged) && (is_busy || self.mode == Merging::Always) {
+            run.eligible_at = Some(now);
+        }
         if let Some(seat) = &mut run.seat {
             seat.is_left |= !is_merged && (seat.was_used || now >= seat.since + GRACE);
             seat.was_used |= is_merged;
@@ -142,6 +157,7 @@ impl Seating {
         if let Some((_, batches)) = &mut self.merging {
             *batches = batches.saturating_add(1);
         }
+        is_busy
     }
 
     /// An appointed merger has connected. Returns `false` if `peer` is not awaited.
@@ -198,7 +214,8 @@ impl Seating {
             self.mergers.keys().map(|id| (*id, Table::default())).collect();
         self.runs.retain(|&member, run| {
             let is_known = now < run.heard + FORGET;
-            run.load -= run.load / 16;
+            run.batches -= run.batches.div_ceil(PARTS);
+            run.reports -= run.reports.div_ceil(PARTS);
             if let Some(Seat { merger, since, .. }) = run.seat.take_if(|it| it.is_left || !is_known)
             {
                 if now >= since + FORGET {
@@ -251,16 +268,16 @@ impl Seating {
 
     /// Takes the runs that serve least, among those that the leader has just heard from.
     fn appoint(&mut self, now: Instant, orders: &mut Vec<Order>) {
-        let needs_seat = |run: &&Run| run.seat.is_some() || now < run.heard + IDLE;
+        let needs_seat = |run: &&Run| run.seat.is_some() || run.is_eligible(now);
         let wanted = (self.runs.values().filter(needs_seat).count() / MEMBERS + 1).max(MIN_MERGERS);
         self.failed.retain(|_, at| now < *at + AFTER_FAILING);
         while self.mergers.len() < wanted {
             let fit = self.runs.iter().filter(|(id, run)| {
-                now < run.heard + IDLE
+                run.is_eligible(now)
                     && !self.failed.contains_key(&run.device)
                     && !self.mergers.contains_key(id)
             });
-            let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| run.load) else {
+            let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| run.reports) else {
                 return;
             };
             self.mergers.insert(run, Merger { is_linked: false, sound_at: now });
@@ -270,8 +287,7 @@ impl Seating {
 
     fn seat(&mut self, now: Instant, tables: &mut BTreeMap<RunId, Table>, orders: &mut Vec<Order>) {
         self.mergers.keys().for_each(|id| _ = tables.entry(*id).or_default());
-        let waits =
-            |run: &Run| run.seat.is_none() && now < run.heard + IDLE && now >= run.next_seat;
+        let waits = |run: &Run| run.seat.is_none() && run.is_eligible(now) && now >= run.next_seat;
         let waiting = self.runs.iter().filter(|(_, run)| waits(run)).map(|(id, _)| *id);
         for id in waiting.collect::<Vec<_>>() {
             let left = self.runs[&id].left;
@@ -310,12 +326,18 @@ impl Run {
             device,
             heard: now,
             delay: Duration::ZERO,
-            load: 0,
+            eligible_at: None,
+            batches: 0,
+            reports: 0,
             seat: None,
             left: None,
             next_seat: now,
             backoff: AFTER_LEAVING,
         }
+    }
+
+    fn is_eligible(&self, now: Instant) -> bool {
+        self.eligible_at.is_some_and(|at| now < at + IDLE)
     }
 }
 

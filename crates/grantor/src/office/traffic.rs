@@ -118,12 +118,10 @@ impl Traffic {
             return;
         }
         let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
-        if !is_merged {
+        let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
+        let arrival = Arrival { from, is_near: batch.near, is_merged, delay, reports };
+        if self.seating.on_batch(now, arrival) && !is_merged {
             self.gap.sample(batch.run, delay);
-        }
-        if batch.near || is_merged {
-            let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
-            self.seating.on_batch(now, Arrival { from, is_merged, delay, reports });
         }
     }
 

@@ -88,7 +88,13 @@ impl Fleet {
             let is_late =
                 merger.is_some_and(|it| self.slow.contains(it)) || self.grumblers.contains(&run);
             let delay = Duration::from_millis(if is_late { 40 } else { 1 });
-            let arrival = Arrival { from: peer(run), is_merged: merger.is_some(), delay, reports };
+            let arrival = Arrival {
+                from: peer(run),
+                is_near: true,
+                is_merged: merger.is_some(),
+                delay,
+                reports,
+            };
             self.seating.on_batch(self.now, arrival);
         }
         for order in self.seating.review(self.now, self.is_crowded) {
@@ -226,4 +232,17 @@ fn runs_that_have_gone_are_forgotten() {
     fleet.busy.clear();
     fleet.play(60 * SECOND);
     assert!(fleet.seats.is_empty() && fleet.mergers.is_empty() && fleet.seating.runs.is_empty());
+}
+
+#[test]
+fn idle_runs_that_greet_a_new_leader_get_neither_seats_nor_posts() {
+    let mut fleet = Fleet::new(Merging::WhenCrowded, 20);
+    fleet.is_crowded = true;
+    fleet.play(SECOND);
+    fleet.assert_all_seated();
+    fleet.busy.extend((100..600).map(|run| (run, 0)));
+    let mut orders = fleet.play(3 * STEP);
+    fleet.busy.retain(|run, _| *run < 100);
+    orders.extend(fleet.play(SECOND));
+    assert_eq!(orders, []);
 }
