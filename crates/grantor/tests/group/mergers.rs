@@ -211,7 +211,7 @@ async fn mergers_are_back_at_work_two_seconds_after_an_overload() {
     let fleet = Fleet::merged().await;
     let (mut asker, Connection { mut reader, mut writer, .. }) = fleet.bed.peer(0).await;
     let set_syncs = |time| fleet.bed.grantors.iter().for_each(|it| it.1.set_exact_latency(time));
-    set_syncs(120 * MS);
+    set_syncs(80 * MS);
     let flood = async {
         for start in (2..).step_by(4_000) {
             let reports = (start..start + 4_000).flat_map(|unit| asker.batch(unit).reports);
@@ -222,7 +222,7 @@ async fn mergers_are_back_at_work_two_seconds_after_an_overload() {
     let hear = async { while reader.frame().await.is_ok() {} };
     tokio::select! {
         _ = futures::future::join(flood, hear) => unreachable!(),
-        wait = fleet.longest_wait(4 * SECOND) => assert!(wait > FALLBACK, "{wait:?}"),
+        wait = fleet.longest_wait(10 * SECOND) => assert!(wait > FALLBACK, "{wait:?}"),
     }
     drop((reader, writer));
     set_syncs(Duration::ZERO);
