@@ -35,6 +35,20 @@ the seating alone for 200 ms after any batch has queued for 40 ms. Each member t
 Telling members in the pong that the leader is behind would keep them seated. It was not built, since a merger that stalled in an overload would then
 go unnoticed for seconds. A queue that long means large batches, which cost few packets without a merger.
 
+### A revocation still misses 100 ms
+
+A trace of each stage found the time in the commit. The allocator outruns the consensus thread, so 1 to 2 MiB of steps are ahead of the command, and its answer
+waits for their replay. Reaching the lock took 1 to 40 ms, and applying the command about 10.
+
+| Five revocations in a surge, ms | Median | Longest | Served, as a part of the peak |
+|---|---|---|---|
+| **2 MiB for batches** (kept) | 118, 125, 84 | 155, 154, 152 | 101%, 114%, 178% |
+| 512 KiB, while the machine was less busy | 45 | 166, for one that was sent twice; the rest under 65 | 80% |
+| 2 MiB, but batches wait once 256 KiB have been replayed in a row | 124, 87 | 196, 175 | 131%, 127% |
+
+The third left the backlog as it was. The second helps, but at the full load it would by estimate stop advances whenever a commit takes over 15 ms.
+One run on a busy machine did not justify that. Parts over 100% show how much the machine's other work varied within a run.
+
 ## The cost of a refill
 
 | In turns, two rounds | Before | After |
