@@ -18,6 +18,7 @@ mod revoke;
 mod scope;
 mod serve;
 mod share;
+mod shares;
 mod status;
 mod up;
 mod version;
@@ -53,6 +54,14 @@ pub enum Command {
     Serve(serve::Serve),
     /// Hash a folder and serve it in place; again for a new version
     Share(share::Share),
+    /// List the shares that you own or mirror. An administrator sees all
+    Shares(shares::Shares),
+    /// List a share's versions, with the mirrors and grants of each
+    Versions(shares::Versions),
+    /// Delete old versions that no live capability names, on mirrors too
+    Prune(shares::Prune),
+    /// End a share, and delete its mirrors' copies. The shared folder is not touched
+    Unshare(shares::Unshare),
     /// List or change who may publish, grant, top up and appoint for a share
     Owners(owners::Owners),
     /// Have other peers serve a share
@@ -117,6 +126,10 @@ impl Command {
                 command.run(context).await
             }
             Self::Share(command) => command.run(context).await,
+            Self::Shares(command) => command.run(context).await,
+            Self::Versions(command) => command.run(context).await,
+            Self::Prune(command) => command.run(context).await,
+            Self::Unshare(command) => command.run(context).await,
             Self::Owners(command) => command.run(context).await,
             Self::Mirror(command) => command.run(context).await,
             Self::Grant(command) => command.run(context).await,

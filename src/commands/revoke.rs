@@ -193,7 +193,7 @@ pub fn holders(held_by: &[Holding]) -> String {
     each.collect::<Vec<_>>().join(", ")
 }
 
-fn describe(receipt: &Receipt) -> String {
+pub fn describe(receipt: &Receipt) -> String {
     let revoked = counted(receipt.revoked, "capability");
     let outstanding = counted(receipt.outstanding, "unit");
     if receipt.held_by.is_empty() {

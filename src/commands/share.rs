@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Library, LibraryError, Loss, Progress, ShareOptions};
-use countdown_mirror::{ShareRecords, Wanted, is_a_mirrors_own};
+use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning, is_a_mirrors_own};
 use countdown_model::{Backoff, Hash, Name, Outcome, Refusal, Scope, SharePath};
 use futures::FutureExt;
 use indicatif::{HumanBytes, ProgressBar};
@@ -132,17 +132,21 @@ impl Share {
         round: Round,
     ) -> Result<Hash> {
         let name = self.name.clone();
+        let unpruned = hold_off_pruning(&context.home, &name).await?;
         let (myself, earlier) = tokio::join!(client.myself(), client.share(name.clone()));
         let myself = myself?;
         let earlier = match earlier {
             Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(&name)),
+            Ok(share) if share.ended && round.changes.is_some() => {
+                bail!(Refusal::Denied(format!("`{name}` was unshared, so it is watched no longer")))
+            }
             Ok(share) => Some(share),
             Err(Refusal::NoSuchName(_)) => None,
             Err(refusal) => bail!(refusal),
         };
 
         let progress = hashing(context.out.progress("hashing"));
-        let newest = earlier.as_ref().map(|share| share.newest);
+        let newest = earlier.as_ref().filter(|share| !share.ended).map(|share| share.newest);
         let (last, changes) = round.changes.unzip();
         // After somebody else's version, the changes are not all that differs.
         let changes = changes.flatten().filter(|_| last == newest.map(|newest| newest.root));
@@ -189,6 +193,7 @@ impl Share {
                 let is_new = (share.newest, &share.publisher) != (version, &myself.name);
                 // Publishing the same version again has every mirror check its disk again.
                 if is_new
+                    || share.ended
                     || share.unconfirmed.is_some()
                     || (self.wait && !share.appointments.is_empty())
                 {
@@ -198,11 +203,16 @@ impl Share {
             // A new share gets its number by being published. It has no mirror or holder yet.
             None => bind(client.publish(name.clone(), version).await?).await?,
         }
+        drop(unpruned);
+        let kept = client.kept_versions(name.clone()).await?;
+        let place = kept.iter().find(|it| it.root == version.root).and_then(|it| it.view);
+        let place = place.map(|view| view.number);
         if last.is_none() && !status::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can be read");
         }
         let value = json!({
             "share": name,
+            "number": place,
             "version": version.root,
             "files": version.files,
             "bytes": version.bytes,
@@ -211,7 +221,10 @@ impl Share {
             "skipped": shared.skipped.iter().map(|one| one.path.to_string_lossy()).collect::<Vec<_>>(),
         });
         let (files, bytes) = (counted(version.files, "file"), HumanBytes(version.bytes));
-        let text = format!("shared {name}: {files}, {bytes}, version {:.16}", version.root);
+        // Another owner may have pruned it already.
+        let place = place.map_or(String::new(), |place| format!("{place}, "));
+        let text =
+            format!("shared {name}: {files}, {bytes}, version {place}hash {:.16}", version.root);
         context.out.result(&value, text)?;
         if self.wait {
             mirror::wait(client, &name, Wanted::Version(version.root), context.out).await?;

@@ -18,6 +18,7 @@ mod mirrors;
 mod mount;
 mod operating;
 mod owners;
+mod pruning;
 mod publishing;
 mod receipts;
 mod render_jobs;

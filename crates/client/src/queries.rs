@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use countdown_model::command::Receipt;
+use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
-    Answer, Appointee, AuditRecord, CapView, DeviceView, Page, Query, Reach, ShareView,
-    UnheldShare, VersionView,
+    Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
+    ShareView, UnheldShare, VersionView,
 };
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
@@ -83,6 +84,21 @@ impl Client {
     /// A share's newest version, and the earlier ones that a peer holds, newest first. For owners.
     pub async fn versions(&self, share: Name) -> Result<Vec<VersionView>, Refusal> {
         ask!(self.group(), Query::Versions(share), Versions)
+    }
+
+    /// The versions of a share that no device may delete. None if the share has ended.
+    pub async fn kept_versions(&self, share: Name) -> Result<Vec<KeptVersion>, Refusal> {
+        let mut all: Vec<KeptVersion> = Vec::new();
+        loop {
+            let query =
+                Query::KeptVersions { share: share.clone(), after: all.last().map(|it| it.root) };
+            let page = ask!(self.group(), query, KeptVersions)?;
+            let is_last = page.len() < PAGE_ROWS;
+            all.extend(page);
+            if is_last {
+                return Ok(all);
+            }
+        }
     }
 
     /// The shares that `device` published or mirrored, and whose newest version no peer holds

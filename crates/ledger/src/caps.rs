@@ -58,6 +58,21 @@ pub struct Derived {
     pub for_mirror: imbl::OrdSet<(DeviceRef, ShareId, Slot)>,
     /// How many of each share's are [`Cap::in_force`]. Never 0.
     pub in_force: imbl::OrdMap<ShareId, u64>,
+    /// How many live records with no parent name each version, by whether they are for copying. Never 0.
+    live_grants: imbl::OrdMap<(ShareId, Hash, bool), u64>,
+}
+
+impl Derived {
+    /// `cap` has become live, or has ceased to be. Children name their parent's version.
+    fn note_life(&mut self, cap: &Cap, is_live: bool) {
+        let key = (cap.share, cap.root, cap.for_mirror);
+        match self.live_grants.get(&key) {
+            _ if cap.parent.is_some() => {}
+            _ if is_live => *self.live_grants.entry(key).or_default() += 1,
+            Some(2..) => self.live_grants[&key] -= 1,
+            _ => drop(self.live_grants.remove(&key)),
+        }
+    }
 }
 
 impl Caps {
@@ -78,11 +93,38 @@ impl Caps {
         let mut derived = Derived::default();
         for (slot, cap) in self.records() {
             derived.for_mirror.extend(cap.for_mirror.then_some((cap.holder, cap.share, slot)));
+            if !cap.is_revoked() {
+                derived.note_life(cap, true);
+            }
             if cap.in_force() {
                 *derived.in_force.entry(cap.share).or_default() += 1;
             }
         }
         derived
+    }
+
+    /// How many live capabilities with no parent name this version.
+    pub fn live_grants(&self, share: ShareId, root: Hash) -> u64 {
+        let grants = self.derived.live_grants.range((share, root, false)..=(share, root, true));
+        grants.map(|(_, count)| count).sum()
+    }
+
+    /// The roots past `after` that live capabilities name, each with whether those are for copying.
+    pub fn granted_roots(
+        &self,
+        share: ShareId,
+        after: Option<Hash>,
+    ) -> impl Iterator<Item = (Hash, bool)> {
+        let first = (share, after.unwrap_or(Hash([0; 32])), false);
+        let grants = self.derived.live_grants.range(first..=(share, Hash([0xff; 32]), true));
+        let roots = grants.map(|((_, root, for_mirror), _)| (*root, *for_mirror));
+        roots.filter(move |(root, _)| Some(*root) != after)
+    }
+
+    /// The record in `slot` has just been marked revoked.
+    pub fn note_revoked(&mut self, slot: Slot) {
+        self.derived.note_life(&self.table[slot], false);
+        self.revoked.push_back(slot);
     }
 
     pub fn count(&self) -> u64 {
@@ -104,6 +146,7 @@ impl Caps {
     /// Adds a record. It is live, and has no units yet.
     pub fn insert(&mut self, cap: Cap) -> Slot {
         let Cap { parent, holder, share, for_mirror, .. } = cap;
+        self.derived.note_life(&cap, true);
         let slot = self.table.insert(cap);
         self.derived.for_mirror.extend(for_mirror.then_some((holder, share, slot)));
         if let Some(parent) = parent {

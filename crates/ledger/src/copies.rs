@@ -87,6 +87,13 @@ impl Copies {
         self.progress.insert((share, publisher), Progress { next_version, ..Progress::default() });
     }
 
+    /// Forgets all but the last `count` replaced versions, so that no mirror copies or reports them.
+    pub fn keep_replaced(&mut self, share: ShareId, count: usize) {
+        if let Some(History { replaced, .. }) = self.histories.get_mut(&share) {
+            replaced.drain(..replaced.len().saturating_sub(count));
+        }
+    }
+
     /// The appointment of `peer` was `before`, and is now `after`.
     pub fn appointed(
         &mut self,
@@ -148,6 +155,7 @@ impl Ledger {
                 "only an owner of `{name}`, an administrator or `{peer}` itself may verify that copy"
             )));
         }
+        self.require_shared(share)?;
         let Appointment { scope, .. } = self.appointment(share, device).ok_or_else(|| {
             Refusal::NoSuchName(format!(
                 "`{peer}` is no mirror of `{name}`; `countdown mirror list {name}` shows who is"
@@ -161,7 +169,7 @@ impl Ledger {
     /// Keeps a mirror's report in place of its last, unless that was about a later target.
     pub(crate) fn report_copy(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         share: &Name,
         report: &CopyReport,
     ) -> Result<Done, Refusal> {
@@ -190,9 +198,13 @@ impl Ledger {
         }
         if report.state == CopyState::Complete {
             self.added.to_verify.remove(&(share_id, call.by));
+            self.added.pruning.due.remove(&(share_id, call.by));
         }
         progress.report = Some(report.clone());
         self.note_held(share_id, call.by, &report);
+        if report.state == CopyState::Complete && self.is_ended(share_id) {
+            self.end_appointment(call, share_id, call.by);
+        }
         Ok(Done::Ok)
     }
 
@@ -232,6 +244,11 @@ impl Ledger {
         let Share { newest: version, published_unix_ms, .. } = self.shares[share];
         let before = self.copies.histories.get(&share).map_or(0, |it| it.newest.version_number);
         Edition { number: before + 1, version, published_unix_ms }
+    }
+
+    /// The newest version, and those just before it that are remembered.
+    pub(crate) fn recent_editions(&self, share: ShareId) -> impl Iterator<Item = Edition> {
+        (0..self.newest_edition(share).number).rev().map_while(move |it| self.edition(share, it))
     }
 
     /// The version that a [`Target`] numbers so, if it is a recent one. A replaced version gets the
@@ -298,6 +315,8 @@ impl Ledger {
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
             must_verify: self.added.to_verify.contains(&(id, peer)),
+            must_prune: self.added.pruning.due.contains(&(id, peer)),
+            ended: self.is_ended(id),
             report: progress.report,
         })
     }

@@ -24,6 +24,7 @@ pub struct Added {
     pub held: HeldVersions,
     pub issuers: Issuers,
     pub fates: Fates,
+    pub pruning: crate::pruning::Pruning,
 }
 
 impl Ledger {

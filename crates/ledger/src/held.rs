@@ -40,6 +40,12 @@ pub struct Edition {
     pub published_unix_ms: u64,
 }
 
+impl MirrorCopy {
+    fn has(&self, root: Hash) -> bool {
+        self.versions.iter().any(|held| held.version.root == root)
+    }
+}
+
 impl HeldVersions {
     /// `peer` has all of `scope` in this version.
     pub fn add(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, edition: Edition) {
@@ -59,6 +65,14 @@ impl HeldVersions {
     pub fn remove(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
         if let Some(copy) = self.0.get_mut(&(share, peer)) {
             copy.versions.retain(|held| held.version.root != root);
+        }
+    }
+
+    /// No mirror holds the versions of `share` that `keep` refuses.
+    pub fn retain(&mut self, share: ShareId, keep: impl Fn(&Edition) -> bool) {
+        let copies = self.0.range((share, 0)..=(share, DeviceRef::MAX));
+        for key in copies.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.0[&key].versions.retain(&keep);
         }
     }
 
@@ -119,6 +133,7 @@ impl Ledger {
     /// The newest version, and the earlier ones that a peer holds, newest first.
     pub(crate) fn versions(&self, by: DeviceRef, name: &Name) -> Result<Vec<VersionView>, Refusal> {
         let share = self.owned_share(by, name, "list its versions")?;
+        self.require_shared(share)?;
         let editions = self.held_editions(share).into_values().rev().take(PAGE_ROWS);
         Ok(editions
             .map(|Edition { number, version, .. }| VersionView { number, version })
@@ -132,7 +147,9 @@ impl Ledger {
         let unheld = (first..self.shares.count()).filter(|&share| {
             let served = self.shares[share].publisher == device
                 || self.shares.appointment(share, device).is_some();
-            served && !self.is_held(share, self.shares[share].newest.root, &everything)
+            served
+                && !self.is_ended(share)
+                && !self.is_held(share, self.shares[share].newest.root, &everything)
         });
         page(unheld.map(|share| {
             let (name, newest) = (self.shares[share].name.clone(), self.newest_edition(share));
@@ -141,8 +158,12 @@ impl Ledger {
         }))
     }
 
+    pub(crate) fn mirrors_holding(&self, share: ShareId, root: Hash) -> u64 {
+        self.copies_of(share).filter(|copy| copy.has(root)).count() as u64
+    }
+
     /// The newest version and those that a peer holds, by number.
-    fn held_editions(&self, share: ShareId) -> BTreeMap<u64, Edition> {
+    pub(crate) fn held_editions(&self, share: ShareId) -> BTreeMap<u64, Edition> {
         let held = self.copies_of(share).flat_map(|copy| copy.versions.iter().copied());
         held.chain([self.newest_edition(share)]).map(|it| (it.number, it)).collect()
     }
@@ -159,9 +180,7 @@ impl Ledger {
         {
             return true;
         }
-        let has_it =
-            |copy: &&MirrorCopy| copy.versions.iter().any(|held| held.version.root == root);
-        let held: Vec<_> = self.copies_of(share).filter(has_it).collect();
+        let held: Vec<_> = self.copies_of(share).filter(|copy| copy.has(root)).collect();
         let paths: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.paths()).collect();
         let frames: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.frames()).collect();
         let covers = |held: &Scope| held.first_outside(scope).is_none();

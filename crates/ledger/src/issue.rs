@@ -41,6 +41,7 @@ impl Ledger {
         } else {
             self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
         }
+        self.require_shared(share)?;
         let holders = self.holders(call.by, share, issue)?;
         let everything = Scope::everything();
         let scope = issue.scope.as_ref().unwrap_or(&everything);

@@ -28,6 +28,7 @@ mod issuers;
 mod lines;
 mod lookalikes;
 mod owners;
+mod pruning;
 mod query;
 mod quotas;
 mod receipt;
@@ -157,6 +158,8 @@ impl Ledger {
         ledger.added.fates.copy_forfeits(&self.added.fates);
         ledger.added.held = self.added.held.clone();
         ledger.copies = self.copies.restored(&self.shares);
+        ledger.added.pruning.ended = self.added.pruning.ended.clone();
+        ledger.drop_ended_appointments();
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;

@@ -57,6 +57,9 @@ impl Ledger {
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
+            Query::KeptVersions { share, after } => {
+                Answer::KeptVersions(self.kept_versions(by, share, *after)?)
+            }
             Query::Appointees { device, cursor } => {
                 self.require_admin(by, "ask whom a device appointed")?;
                 Answer::Appointees(self.appointees_page(self.devices.named(device)?, *cursor))
@@ -215,6 +218,8 @@ impl Ledger {
             publisher: self.devices[share.publisher].name.clone(),
             owners: share.owners.iter().map(|owner| self.devices[*owner].name.clone()).collect(),
             newest: share.newest,
+            number: self.newest_edition(id).number,
+            ended: self.is_ended(id),
             appointments: page(rows).rows,
         }
     }

@@ -124,7 +124,7 @@ impl Ledger {
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());
-            self.caps.revoked.push_back(slot);
+            self.caps.note_revoked(slot);
             self.discharge_capabilities(share, u64::from(!in_force));
         }
         call.effects.freed.push(top);

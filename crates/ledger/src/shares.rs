@@ -146,6 +146,7 @@ impl Ledger {
         let previous = std::mem::replace(&mut record.newest, newest);
         self.added.unconfirmed.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
+        self.resume_if_ended(call, share);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))
     }
@@ -205,6 +206,7 @@ impl Ledger {
         scope: &Scope,
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, share, "appoint its peers")?;
+        self.require_shared(share)?;
         let peer = self.devices.member(peer)?;
         if self.shares[share].publisher == peer {
             return Err(is_the_publisher());
@@ -285,6 +287,14 @@ impl Ledger {
         }
     }
 
+    /// For a restored ledger. A share that had ended may have been published since, so its mirrors
+    /// must not be told to delete their copies.
+    pub(crate) fn drop_ended_appointments(&mut self) {
+        for share in self.added.pruning.ended.clone() {
+            self.mirrors_of(share).into_iter().for_each(|it| self.set_appointment(share, it, None));
+        }
+    }
+
     /// Records where `peer` listens, or that it does not, and keeps routes in step.
     pub(crate) fn set_address(&mut self, peer: DeviceRef, address: Option<String>) {
         let running = address.is_some();
@@ -301,6 +311,7 @@ impl Ledger {
         self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
         if scope.is_none() {
             self.added.to_verify.remove(&(share, peer));
+            self.added.pruning.due.remove(&(share, peer));
         }
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);

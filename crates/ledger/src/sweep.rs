@@ -131,7 +131,7 @@ impl Ledger {
         let sweeps = || self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
-            Appoint { .. } | Dismiss { .. } => sweeps(),
+            Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
             Grant { issue, .. } | Delegate { issue, .. }
                 if issue.to.len() > self.holders_in_slice() =>
             {

@@ -90,6 +90,11 @@ impl<'a> Attempt<'a> {
         let Appointment { share, newest, missed, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
+        // First, since a full disk may be why it was asked for.
+        self.prune().await?;
+        if self.appointment.ended {
+            return Ok(());
+        }
         self.find_caps().await?;
 
         let mut earlier: Vec<_> = missed.iter().map(|it| (it.root, Some(*it))).collect();
@@ -114,7 +119,19 @@ impl<'a> Attempt<'a> {
             }
         }
         self.revoke(|_| true).await?;
-        self.update_tree().await
+        self.update_tree().await?;
+        // Again, for what the copy was built on.
+        self.prune().await
+    }
+
+    async fn prune(&self) -> Result<(), Refusal> {
+        let Replicator { client, library, home } = self.replicator;
+        let Appointment { share, share_id, must_prune, .. } = self.appointment;
+        if *must_prune {
+            let bytes = crate::prune(client, home, library.clone(), share, *share_id).await?;
+            tracing::info!(%share, bytes, "pruned");
+        }
+        Ok(())
     }
 
     /// Makes the tree show the newest version, which must be whole.

@@ -7,6 +7,7 @@
 
 mod attempt;
 mod forget;
+mod pruning;
 mod records;
 mod replicator;
 mod scrub;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use countdown_model::Refusal;
 
 pub use forget::forget;
+pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::is_a_mirrors_own;

@@ -24,6 +24,8 @@ pub enum Wanted<'a> {
     Version(Hash),
     /// The newest version or a later one, on these mirrors.
     Peers(&'a [Name]),
+    /// The same after `prune` or `unshare`, where a mirror that is dismissed has no more to do.
+    Pruned(&'a [Name]),
 }
 
 /// Asks a mirror to look at the ledger now. Fails with [`Refusal::NoPeer`] if it is not serving.
@@ -43,7 +45,7 @@ pub async fn wait_for_copies(
     let mut mirrors = client.mirrors(share.clone()).await?;
     let names = match wanted {
         Wanted::Version(_) => mirrors.iter().map(|mirror| mirror.peer.clone()).collect(),
-        Wanted::Peers(peers) => peers.to_vec(),
+        Wanted::Peers(peers) | Wanted::Pruned(peers) => peers.to_vec(),
     };
     let mut pending: BTreeMap<Name, Option<Watch>> =
         names.into_iter().map(|it| (it, None)).collect();
@@ -60,13 +62,16 @@ pub async fn wait_for_copies(
             }
             pending.contains_key(&mirror.peer)
         });
-        faults.extend(watches.keys().map(|peer| format!("{peer} is no longer a mirror")));
+        if !matches!(wanted, Wanted::Pruned(_)) {
+            faults.extend(watches.keys().map(|peer| format!("{peer} is no longer a mirror")));
+        }
         if Instant::now() >= next_nudge {
             let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
             for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
                 pending.remove(&mirror.peer);
+                let task = if mirror.must_prune { "free its disk" } else { "copy" };
                 faults.push(format!(
-                    "{} is not serving, and will copy when `countdown serve` starts there",
+                    "{} is not serving, and will {task} when `countdown serve` starts there",
                     mirror.peer
                 ));
             }

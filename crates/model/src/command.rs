@@ -67,6 +67,12 @@ pub enum Command {
     VerifyCopy { share: Name, peer: Name },
     /// `Issued`. Like `Grant`, for the version `root`.
     GrantVersion { share: Name, root: Hash, issue: Issue },
+    /// `Ok`. Keeps only the newest `keep` versions and those that a live capability names, and has
+    /// the mirrors delete the rest. For the share's owners.
+    Prune { share: Name, keep: u64 },
+    /// `Revoked`. Ends a share until it is published again, and has the mirrors delete their copies.
+    /// Without `revoke` it is refused while a grant is live. For the share's owners.
+    Unshare { share: Name, revoke: bool },
 }
 
 /// One version of a share.

@@ -23,6 +23,10 @@ pub struct Appointment {
     pub target: Target,
     /// Whether it must hash its whole copy before it next reports that complete.
     pub must_verify: bool,
+    /// Whether it must delete the versions that are not kept before it next reports its copy complete.
+    pub must_prune: bool,
+    /// Whether the share has ended. No version is then kept, and that report ends the appointment.
+    pub ended: bool,
     /// The mirror's latest report. It may be about an earlier target.
     pub report: Option<CopyReport>,
 }

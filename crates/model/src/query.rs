@@ -6,7 +6,7 @@ use crate::command::{Holding, Receipt, Version};
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
 use crate::refill::Terms;
-use crate::{CapId, DeviceId, Name, Position, RunId, Scope, ShareId, SharePath};
+use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId, SharePath};
 
 /// A question from a device. The comment on each names its [`Answer`]. A paged question starts at
 /// cursor 0.
@@ -34,6 +34,9 @@ pub enum Query {
     Share(Name),
     /// `Versions`: the newest, and the earlier ones that a peer holds, newest first. For owners.
     Versions(Name),
+    /// `KeptVersions`: the next of the versions that a device must not delete, in the order of their roots.
+    /// None for a share that has ended. For its owners and peers, and administrators.
+    KeptVersions { share: Name, after: Option<Hash> },
     /// `Unheld`: the shares that `device` published or mirrored, and whose newest version no peer
     /// holds whole. For administrators.
     Unheld { device: Name, cursor: u64 },
@@ -71,6 +74,7 @@ pub enum Answer {
     Names(Vec<Name>),
     Share(ShareView),
     Versions(Vec<VersionView>),
+    KeptVersions(Vec<KeptVersion>),
     Unheld(Page<UnheldShare>),
     Appointees(Page<Appointee>),
     Shares(Page<ShareView>),
@@ -178,6 +182,10 @@ pub struct ShareView {
     /// Who may publish, grant, top up and appoint, in the order of joining.
     pub owners: Vec<Name>,
     pub newest: Version,
+    /// The number of `newest`.
+    pub number: u64,
+    /// Whether it was unshared, and not published since.
+    pub ended: bool,
     /// Set from a restore until the share is published again. `newest` may have been replaced.
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.
@@ -198,6 +206,18 @@ pub struct VersionView {
     /// Counts the share's versions from 1.
     pub number: u64,
     pub version: Version,
+}
+
+/// A version that is recent, that a mirror holds, or that a live capability names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptVersion {
+    pub root: Hash,
+    /// `None` if only a capability remembers it.
+    pub view: Option<VersionView>,
+    /// The live capabilities without a parent that name it, mirrors' own included.
+    pub grants: u64,
+    /// The mirrors that hold their paths of it.
+    pub mirrors: u64,
 }
 
 /// A share whose newest version no peer holds whole.
@@ -295,4 +315,6 @@ pub enum AuditAction {
     OwnerRemoved,
     /// The group was made from a backup, which ended every capability and invitation above.
     Restored,
+    Pruned,
+    Unshared,
 }

@@ -92,6 +92,8 @@ impl Library {
         let share_dir = self.layout.bound(key.share, key.root)?.ok_or(Refusal::NotHere)?;
         let version = Arc::new(StoredVersion::open(share_dir, key.root)?);
         VERSIONS.insert(key, version.clone());
+        static CLOSER: Once = Once::new();
+        CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
         Ok(version)
     }
 
@@ -118,8 +120,6 @@ impl Library {
             return Err(Unserved::WouldBlock.into());
         }
         FILES.insert(name, Arc::new(self.open_and_read(key.share, version, wanted, out)?));
-        static CLOSER: Once = Once::new();
-        CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
         Ok(())
     }
 
@@ -152,6 +152,10 @@ fn close_idle_files() {
         let in_use: HashSet<Key> = read.into_iter().map(|((key, _), _)| key).collect();
         for (name, _) in unread.iter().filter(|((key, _), _)| !in_use.contains(key)) {
             FILES.remove(name);
+        }
+        // A version that was pruned keeps its room for as long as it is open.
+        for (key, _) in VERSIONS.iter().filter(|(_, version)| !version.is_current()) {
+            VERSIONS.remove(&key);
         }
     }
 }

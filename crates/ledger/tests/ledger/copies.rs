@@ -192,7 +192,7 @@ fn only_owners_and_administrators_see_other_devices_copies() {
     assert_eq!(ask(&world, "owner", Query::Appointments { cursor: 0 }), []);
 }
 
-fn p0(world: &World) -> Appointment {
+pub fn p0(world: &World) -> Appointment {
     ask(world, "p0", Query::Appointments { cursor: 0 }).remove(0)
 }
 
@@ -201,22 +201,22 @@ fn ask(world: &World, by: &str, query: Query) -> Vec<Appointment> {
     page.rows
 }
 
-fn version(root: u8) -> Version {
+pub fn version(root: u8) -> Version {
     Version { root: Hash([root; 32]), files: 1, bytes: 1 }
 }
 
-fn publish(root: u8) -> Command {
+pub fn publish(root: u8) -> Command {
     Command::Publish { share: name("reel"), version: version(root) }
 }
 
-fn appoint(scope: Scope) -> Command {
+pub fn appoint(scope: Scope) -> Command {
     Command::Appoint { share: name("reel"), peer: name("p0"), scope }
 }
 
-fn grant_copy(root: u8) -> Command {
+pub fn grant_copy(root: u8) -> Command {
     Command::GrantCopy { share: name("reel"), root: version(root).root, reads: 10 }
 }
 
-fn report(target: Target, state: CopyState) -> Command {
+pub fn report(target: Target, state: CopyState) -> Command {
     Command::ReportCopy { share: name("reel"), report: CopyReport { target, state, missing: None } }
 }

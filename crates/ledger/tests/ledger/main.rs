@@ -14,6 +14,7 @@ mod owners;
 mod partial_mirrors;
 mod peer;
 mod policies;
+mod pruning;
 mod quotas;
 mod refills;
 mod replay;

@@ -1,0 +1,153 @@
+//! Giving disk back: which versions of a share are kept, `prune` and `unshare`.
+//!
+//! Only a kept version can be granted, and only publishing makes one kept. So a device may delete
+//! any other, however late it hears of it. It does so only when asked.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use countdown_model::command::{Done, Receipt};
+use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
+use countdown_model::query::{AuditAction, KeptVersion, VersionView};
+use countdown_model::{Hash, Name, Refusal, ShareId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::audit::Row;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::held::Edition;
+use crate::selection::Selection;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Pruning {
+    /// The copies that must lose what is not kept before they are next reported complete.
+    pub due: imbl::OrdSet<(ShareId, DeviceRef)>,
+    /// The shares that were unshared, and not published since. Their mirrors stay appointed until
+    /// they have deleted their copies.
+    pub ended: imbl::OrdSet<ShareId>,
+}
+
+impl Ledger {
+    /// Safe to repeat.
+    pub(crate) fn prune(&mut self, call: &Call, name: &Name, keep: u64) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "prune it")?;
+        self.require_shared(share)?;
+        self.require_known_versions(share)?;
+        if !(1..=MISSED_VERSIONS as u64).contains(&keep) {
+            return Err(Refusal::BadInput(format!("keep from 1 to {MISSED_VERSIONS} versions")));
+        }
+        let (newest, caps) = (self.newest_edition(share).number, &self.caps);
+        self.added.held.retain(share, |edition| {
+            edition.number + keep > newest || caps.live_grants(share, edition.version.root) > 0
+        });
+        self.copies.keep_replaced(share, keep as usize - 1);
+        self.ask_mirrors_to_prune(share);
+        self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Pruned) });
+        Ok(Done::Ok)
+    }
+
+    /// Safe to repeat.
+    pub(crate) fn unshare(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        revoke: bool,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "unshare it")?;
+        if self.is_ended(share) {
+            return Ok(Done::Revoked(Receipt::default()));
+        }
+        if !revoke && self.caps.granted_roots(share, None).any(|(_, for_mirror)| !for_mirror) {
+            return Err(Refusal::BadInput(format!(
+                "live capabilities name `{name}` (see `countdown versions {name}`); revoke them \
+                 first, or add --revoke"
+            )));
+        }
+        self.added.pruning.ended.insert(share);
+        self.ask_mirrors_to_prune(share);
+        self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Unshared) });
+        let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
+        Ok(Done::Revoked(self.revoke_selected(call, grants)))
+    }
+
+    /// For a share that has just been published. If it had ended, it starts with no mirror and no
+    /// earlier version.
+    pub(crate) fn resume_if_ended(&mut self, call: &mut Call, share: ShareId) {
+        if self.added.pruning.ended.remove(&share).is_some() {
+            self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
+            self.added.held.retain(share, |_| false);
+            self.copies.keep_replaced(share, 0);
+        }
+    }
+
+    pub(crate) fn is_ended(&self, share: ShareId) -> bool {
+        self.added.pruning.ended.contains(&share)
+    }
+
+    pub(crate) fn require_shared(&self, share: ShareId) -> Result<(), Refusal> {
+        if !self.is_ended(share) {
+            return Ok(());
+        }
+        let name = &self.shares[share].name;
+        Err(Refusal::NoSuchName(format!("`{name}` was unshared; share it again to use it")))
+    }
+
+    /// The next kept versions, in the order of their roots. Paging by root misses none that stays.
+    pub(crate) fn kept_versions(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        after: Option<Hash>,
+    ) -> Result<Vec<KeptVersion>, Refusal> {
+        let share = self.shares.named(name)?;
+        if !self.devices[by].admin && self.shares.appointment(share, by).is_none() {
+            self.owned_share(by, name, "list its versions")?;
+        }
+        if self.is_ended(share) {
+            return Ok(Vec::new());
+        }
+        // A root can come twice.
+        let granted = self.caps.granted_roots(share, after).take(2 * PAGE_ROWS);
+        let mut kept: BTreeMap<_, _> = granted.map(|(root, _)| (root, None)).collect();
+        let mut editions = self.held_editions(share);
+        editions.extend(self.recent_editions(share).map(|it| (it.number, it)));
+        for Edition { number, version, .. } in editions.into_values() {
+            kept.insert(version.root, Some(VersionView { number, version }));
+        }
+        let rest = kept.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let row = |(&root, &view)| KeptVersion {
+            root,
+            view,
+            grants: self.caps.live_grants(share, root),
+            mirrors: self.mirrors_holding(share, root),
+        };
+        Ok(rest.take(PAGE_ROWS).map(row).collect())
+    }
+
+    /// After a restore, a mirror may have the only copy of a version that the ledger has not heard of.
+    fn require_known_versions(&self, share: ShareId) -> Result<(), Refusal> {
+        if !self.added.unconfirmed.0.contains_key(&share) {
+            return Ok(());
+        }
+        Err(Refusal::Unavailable(format!(
+            "`{}` may have had later versions than the backup that this group was restored from; \
+             share it again first",
+            self.shares[share].name
+        )))
+    }
+
+    /// Each gets a new target, so that no earlier report ends the request.
+    fn ask_mirrors_to_prune(&mut self, share: ShareId) {
+        for peer in self.mirrors_of(share) {
+            let scope = self.shares.appointment(share, peer);
+            self.copies.appointed(share, peer, scope, scope);
+            self.added.pruning.due.insert((share, peer));
+        }
+    }
+
+    pub(crate) fn mirrors_of(&self, share: ShareId) -> Vec<DeviceRef> {
+        let share = &self.shares[share];
+        share.appointments.keys().copied().filter(|peer| *peer != share.publisher).collect()
+    }
+}

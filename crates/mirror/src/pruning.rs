@@ -1,0 +1,63 @@
+//! Deletes from a device the versions that the ledger no longer keeps.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use countdown_client::Client;
+use countdown_content::Library;
+use countdown_host::files;
+use countdown_model::{Hash, Name, Refusal, ShareId};
+use countdown_wire::Home;
+
+use crate::{blocking, forget, local};
+
+const LOCKS: &str = "publishing";
+
+/// Deletes what this device has only for versions of the share that are not kept, and returns the
+/// bytes of disk that came back. Safe to kill and to repeat. [`crate::ShareRecords::record`] comes first.
+pub async fn prune(
+    client: &Client,
+    home: &Home,
+    library: Arc<Library>,
+    name: &Name,
+    share: ShareId,
+) -> Result<u64, Refusal> {
+    let alone = lock(home, name, File::lock).await?;
+    let versions = client.kept_versions(name.clone()).await?;
+    let mut kept: Vec<Hash> = versions.iter().map(|version| version.root).collect();
+    let (home, name) = (home.clone(), name.clone());
+    blocking(move || {
+        let _alone = alone;
+        // The next version builds on this one, and a killed `share` may yet have published it.
+        if !kept.is_empty() {
+            kept.extend(library.newest(share)?.map(|version| version.root));
+        }
+        kept.sort_unstable();
+        let mut roots = library.versions(share)?;
+        roots.retain(|root| kept.binary_search(root).is_err());
+        forget(&home, &library, &name, share, &roots)
+    })
+    .await
+}
+
+/// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is
+/// published, since the ledger keeps it only from then on.
+pub async fn hold_off_pruning(home: &Home, name: &Name) -> Result<File, Refusal> {
+    lock(home, name, File::lock_shared).await
+}
+
+async fn lock(
+    home: &Home,
+    name: &Name,
+    take: fn(&File) -> std::io::Result<()>,
+) -> Result<File, Refusal> {
+    let (folder, name) = (home.path().join(LOCKS), format!("{name}.lock"));
+    let lock = move || {
+        files::private_folder(&folder)?;
+        // NFS gives a shared lock only to a reader.
+        let mut options = File::options();
+        let file = options.read(true).append(true).create(true).open(folder.join(name))?;
+        take(&file).map(|()| file)
+    };
+    blocking(lock).await.map_err(local)
+}
