@@ -78,6 +78,25 @@ fn a_render_job_gets_its_shots() {
     assert_eq!(fs::read_dir(cluster.path("plates/sh030")).unwrap().count(), 4);
 }
 
+#[test]
+fn a_show_goes_through_a_week_of_versions() {
+    let cluster = Cluster::with(1, 1);
+    for name in ["1001", "1002", "1003", "1004"].map(|frame| format!("sh010/plate.{frame}.exr")) {
+        write(cluster.path("show").join(name), "first take\n");
+    }
+    write(cluster.path("show/sh010/cache/sim"), "not for sharing");
+
+    let guide = include_str!("../../docs/guides/week-of-versions.md");
+    let printed = follow(&cluster, guide, &["admin", "admin", "admin", "agent-1", "admin"]);
+    let mut rest = printed.as_str();
+    for fact in ["version 3,", "to 2 versions", "2 files", "first take", "third take", "unshared"] {
+        rest = rest.split_once(fact).unwrap_or_else(|| panic!("{fact}: {printed}")).1;
+    }
+    fs::remove_dir_all(cluster.path("show/sh010/cache")).unwrap();
+    assert_same_folders(&cluster.path("show/sh010"), &cluster.path("plates/sh010"));
+    assert!(!cluster.path("homes/peer-1/mirrors/show").exists());
+}
+
 fn admit(cluster: &Cluster, name: &str) {
     write(cluster.path("invitation"), cluster.admin().ok(&format!("invite {name}")));
     cluster.device(name).ok("join invitation");
