@@ -1,18 +1,20 @@
 //! Copying a version's manifest, as a mirror does.
 
-use countdown_content::{Manifest, ManifestCopy};
+use countdown_content::{Earlier, Manifest, ManifestCopy};
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::{Refusal, SharePath};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::Capability;
+use crate::cache::interrupted;
 use crate::failover::Preference;
 
 impl Capability {
     /// Fetches and verifies the version's manifest, for a unit a MiB. Folders that are as in
     /// `earlier` are not fetched. Only a capability that was issued to a mirror may.
-    pub async fn manifest(&self, earlier: Option<Manifest>) -> Result<Manifest, Refusal> {
+    pub async fn manifest(&self, earlier: Option<Earlier>) -> Result<Manifest, Refusal> {
         let (top, root) = (SharePath::root(), self.terms().await?.root);
         // A folder may span pieces, so after a failure all of it comes from the next peer.
         let (route, mut asked_all) = (self.route(&top).await?, true);
@@ -41,9 +43,13 @@ impl Capability {
         loop {
             let operation = Operation::Manifest { offset: copy.offset() };
             let piece = self.fetch(top, self.known(top), operation, |_, body| Some(body)).await?;
-            match copy.add(&piece) {
+            let (is_full, added) =
+                (piece.len() == OPERATION_BYTES as usize, move || (copy.add(&piece), copy));
+            let (result, rest) = spawn_blocking(added).await.map_err(interrupted)?;
+            copy = rest;
+            match result {
                 // Only the last piece is short.
-                Ok(None) if piece.len() == OPERATION_BYTES as usize => {}
+                Ok(None) if is_full => {}
                 done => return Ok(done.ok().flatten()),
             }
         }

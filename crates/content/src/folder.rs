@@ -17,7 +17,7 @@ use countdown_model::SharePath;
 use crate::codec::{Reader, Truncated};
 use crate::row::{Row, Target};
 use crate::shape::{Span, Value};
-use crate::{BadProof, Modified};
+use crate::{BadProof, FileEntry, Modified};
 
 /// Stands for the top of the tree over no rows.
 pub(crate) const NO_ROWS: Value = [0; 32];
@@ -52,6 +52,8 @@ pub(crate) struct Totals {
     pub bytes: u64,
     /// What it takes in an encoded manifest.
     pub encoded: u64,
+    /// The files of which this device has a copy. Counted only in a library.
+    pub copies: u64,
 }
 
 impl Folder {
@@ -106,6 +108,11 @@ impl Folder {
         &self.places.get_or_init(hash)[span.place() as usize]
     }
 
+    /// Frees its tree, which is made again if it is needed.
+    pub fn unhashed(self) -> Self {
+        Self::new(self.key, self.modified, self.rows)
+    }
+
     pub fn is_hashed(&self) -> bool {
         self.rows.is_empty() || self.places.get().is_some()
     }
@@ -117,7 +124,7 @@ impl Folder {
         let mut totals = Totals { encoded: encoded.len() as u64, ..Totals::default() };
         for row in &self.rows {
             if let Target::File(file) = row.target {
-                totals.add(Totals { files: 1, bytes: file.size, encoded: 0 });
+                totals.add(Totals::of_file(file));
             }
         }
         totals
@@ -198,18 +205,28 @@ impl FolderRef {
 }
 
 impl Totals {
+    pub fn of_file(file: FileEntry) -> Self {
+        Self { files: 1, bytes: file.size, ..Self::default() }
+    }
+
     pub fn add(&mut self, more: Self) {
         self.files = self.files.saturating_add(more.files);
         self.bytes = self.bytes.saturating_add(more.bytes);
         self.encoded = self.encoded.saturating_add(more.encoded);
+        self.copies += more.copies;
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend([self.files, self.bytes, self.encoded].map(u64::to_le_bytes).as_flattened());
+        out.extend(
+            [self.files, self.bytes, self.encoded, self.copies]
+                .map(u64::to_le_bytes)
+                .as_flattened(),
+        );
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self, Truncated> {
-        Ok(Self { files: reader.u64()?, bytes: reader.u64()?, encoded: reader.u64()? })
+        let [files, bytes, encoded, copies] = [(); 4].map(|()| reader.u64());
+        Ok(Self { files: files?, bytes: bytes?, encoded: encoded?, copies: copies? })
     }
 }
 

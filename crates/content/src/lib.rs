@@ -50,7 +50,7 @@ pub use library::{
     ShareOptions, Shared, Unshareable,
 };
 pub use manifest::Manifest;
-pub use manifest_copy::ManifestCopy;
+pub use manifest_copy::{Earlier, ManifestCopy};
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;

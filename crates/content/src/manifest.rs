@@ -7,13 +7,13 @@ use std::sync::Arc;
 use countdown_model::command::Version;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
-use crate::folder::{Folder, Totals};
+use crate::folder::{Folder, FolderKey, Totals};
 use crate::row::{Row, Target};
 use crate::source::Fault;
 use crate::tree::{At, Node};
 use crate::{Entry, FileEntry, Kind, ManifestCopy, Measure, Modified, manifest_copy, survey};
 
-const WHOLE: &str = "a manifest is checked when it is made";
+const WHOLE: &str = "a manifest is checked when it is made, and asked only about what was loaded";
 
 /// A version of a share. It holds the secrets that blind its entries, so it is for the owner and
 /// mirrors only. Cheap to clone.
@@ -29,6 +29,8 @@ pub(crate) struct Subtree {
     /// Of each row that is a folder, by position.
     pub below: BTreeMap<usize, Arc<Subtree>>,
     pub totals: Totals,
+    /// Whether only its totals are here, and the rest is in a library.
+    pub is_left_out: bool,
 }
 
 impl Manifest {
@@ -138,7 +140,12 @@ impl Subtree {
     pub fn new(folder: Folder, below: BTreeMap<usize, Arc<Self>>) -> Arc<Self> {
         let mut totals = folder.own_totals();
         below.values().for_each(|subtree| totals.add(subtree.totals));
-        Arc::new(Self { folder, below, totals })
+        Arc::new(Self { folder, below, totals, is_left_out: false })
+    }
+
+    pub fn left_out(totals: Totals) -> Arc<Self> {
+        let folder = Folder::new(FolderKey([0; 32]), None, Vec::new());
+        Arc::new(Self { folder, below: BTreeMap::new(), totals, is_left_out: true })
     }
 }
 
@@ -148,7 +155,8 @@ impl<'a> Node<'a> for &'a Subtree {
     }
 
     fn below(self, position: usize) -> Result<Self, Fault> {
-        Ok(&self.below[&position])
+        let below = &*self.below[&position];
+        if below.is_left_out { Err(Refusal::NotHere.into()) } else { Ok(below) }
     }
 
     fn totals_below(self, position: usize) -> Result<Totals, Fault> {

@@ -10,7 +10,7 @@ use countdown_model::{Hash, Refusal, SharePath};
 
 use crate::Manifest;
 use crate::codec::Reader;
-use crate::folder::Folder;
+use crate::folder::{Folder, FolderRef};
 use crate::manifest::{Subtree, refused};
 use crate::row::Target;
 use crate::source::Fault;
@@ -19,7 +19,7 @@ use crate::tree::Node;
 /// Puts a manifest together from pieces of its encoded form.
 pub struct ManifestCopy {
     root: Hash,
-    earlier: Option<Manifest>,
+    earlier: Option<Earlier>,
     /// The folders from the top down to the one whose turn it is.
     open: Vec<Open>,
     /// Bytes that have arrived and are not yet parsed, and the offset of the next.
@@ -27,17 +27,22 @@ pub struct ManifestCopy {
     offset: u64,
 }
 
+/// The folders that a mirror has from an earlier version. See [`crate::Library::earlier`].
+#[derive(Clone)]
+pub struct Earlier(pub(crate) Arc<FindFolder>);
+
+/// Gives the folder at a path, if it is the one that is wanted. It may wait for a disk.
+type FindFolder = dyn Fn(&SharePath, &FolderRef) -> Option<Arc<Subtree>> + Send + Sync;
+
 struct Open {
     path: SharePath,
     folder: Folder,
     below: BTreeMap<usize, Arc<Subtree>>,
-    /// The folder at this path in the earlier version.
-    earlier: Option<Arc<Subtree>>,
 }
 
 impl ManifestCopy {
     /// Starts on the version `root`, which may have folders in common with `earlier`.
-    pub fn new(root: Hash, earlier: Option<Manifest>) -> Self {
+    pub fn new(root: Hash, earlier: Option<Earlier>) -> Self {
         Self { root, earlier, open: Vec::new(), pending: Vec::new(), offset: 0 }
     }
 
@@ -53,8 +58,8 @@ impl ManifestCopy {
         self.offset += piece.len() as u64;
         let mut rest = &pending[..];
         loop {
-            let (path, value, earlier) = match self.open.last_mut() {
-                None => (SharePath::root(), self.root.0, self.earlier.clone().map(|it| it.top)),
+            let (path, value) = match self.open.last_mut() {
+                None => (SharePath::root(), self.root.0),
                 Some(open) => {
                     let Some((position, wanted)) = open.next_folder() else {
                         match self.close() {
@@ -62,18 +67,15 @@ impl ManifestCopy {
                             None => continue,
                         }
                     };
-                    let name = &open.folder.rows[position].name;
-                    let earlier = open.earlier.as_ref().and_then(|earlier| {
-                        earlier.below.get(&earlier.folder.position(name)?).cloned()
-                    });
-                    if let Some(same) = earlier.clone().filter(|it| it.value() == wanted) {
+                    let path = open.path.join(&open.folder.rows[position].name)?;
+                    if let Some(same) = self.earlier.as_ref().and_then(|it| it.0(&path, &wanted)) {
                         let arrived = same.totals.encoded.min(rest.len() as u64);
                         self.offset += same.totals.encoded - arrived;
                         rest = &rest[arrived as usize..];
                         open.below.insert(position, same);
                         continue;
                     }
-                    (open.path.join(name)?, wanted, earlier)
+                    (path, wanted.value())
                 }
             };
             let mut reader = Reader(rest);
@@ -88,7 +90,7 @@ impl ManifestCopy {
             if folder.reference().value() != value {
                 return Err(Refusal::Corrupt(SharePath::root()));
             }
-            self.open.push(Open { path, folder, below: BTreeMap::new(), earlier });
+            self.open.push(Open { path, folder: folder.unhashed(), below: BTreeMap::new() });
             rest = reader.0;
         }
     }
@@ -105,19 +107,13 @@ impl ManifestCopy {
 }
 
 impl Open {
-    /// The position and value of the first folder in it that is still to come.
-    fn next_folder(&self) -> Option<(usize, [u8; 32])> {
+    /// The position and reference of the first folder in it that is still to come.
+    fn next_folder(&self) -> Option<(usize, FolderRef)> {
         let first = self.below.last_key_value().map_or(0, |(last, _)| last + 1);
         (first..self.folder.rows.len()).find_map(|at| match &self.folder.rows[at].target {
-            Target::Folder(folder) => Some((at, folder.value())),
+            Target::Folder(folder) => Some((at, *folder)),
             _ => None,
         })
-    }
-}
-
-impl Subtree {
-    fn value(&self) -> [u8; 32] {
-        self.folder.reference().value()
     }
 }
 

@@ -52,7 +52,7 @@ pub(crate) trait Node<'a>: Copy {
     }
 
     /// The folders that `scope` shows, from this one, which is the top. Each precedes those in it.
-    fn walk(self, scope: &Scope) -> impl Iterator<Item = Result<Visit<'a, Self>, Fault>> {
+    fn walk(self, scope: &Scope) -> impl Iterator<Item = Result<Visit<'a>, Fault>> {
         let mut waiting = vec![(SharePath::root(), None::<(Self, usize)>)];
         let mut next = move || {
             let Some((path, above)) = waiting.pop() else { return Ok(None) };
@@ -67,7 +67,7 @@ pub(crate) trait Node<'a>: Copy {
                     shown.push((child, row));
                 }
             }
-            Ok(Some(Visit { path, node, shown }))
+            Ok(Some(Visit { path, shown }))
         };
         std::iter::from_fn(move || next().transpose())
     }
@@ -88,8 +88,7 @@ pub(crate) enum At<'a, N> {
 }
 
 /// A folder, and the rows of it that a scope shows.
-pub(crate) struct Visit<'a, N> {
+pub(crate) struct Visit<'a> {
     pub path: SharePath,
-    pub node: N,
     pub shown: Vec<(SharePath, &'a Row)>,
 }

@@ -140,8 +140,10 @@ impl<'a> Attempt<'a> {
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
         let update = move || {
-            let (manifest, catalog) =
-                (library.manifest(share_id, newest.root)?, library.catalog(share_id, newest.root)?);
+            let (manifest, catalog) = (
+                library.manifest_for(share_id, newest.root, &scope)?,
+                library.catalog(share_id, newest.root)?,
+            );
             tree::update(&folder, &manifest, &scope, &catalog)
                 .map(|touched| touched.then_some(manifest))
         };
@@ -209,14 +211,13 @@ impl<'a> Attempt<'a> {
 
     async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
-        match blocking(move || library.manifest(share, root)).await {
+        let scope = self.appointment.scope.clone();
+        let stored = move || {
+            library.manifest_for(share, root, &scope).map_err(|_| library.earlier(share, &scope))
+        };
+        match blocking(stored).await {
             Ok(manifest) => Ok(manifest),
-            Err(_) => {
-                let library = self.replicator.library.clone();
-                let earlier =
-                    move || library.manifest(share, library.newest(share).ok()??.root).ok();
-                self.capability(root, version).await?.manifest(blocking(earlier).await).await
-            }
+            Err(earlier) => self.capability(root, version).await?.manifest(earlier).await,
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use countdown_host::durable;
-use countdown_model::{Hash, Name, Scope, ShareId, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
@@ -17,7 +17,6 @@ use super::stored_folder::{Below, FolderWriter, Held};
 use super::stored_version::StoredVersion;
 use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads};
 use crate::row::Target;
-use crate::tree::Node;
 use crate::{FileEntry, Manifest};
 
 type Copies = HashMap<SharePath, FileCopy>;
@@ -101,7 +100,7 @@ impl Library {
             settle(&found, &mut missing, &mut copies);
         }
         let (files, bytes) = (copies.len() as u64, copies.values().map(|it| it.entry.size).sum());
-        store(&run, manifest, copies, earlier.first())?;
+        store(&run, manifest, copies, &earlier)?;
         self.bind(name, manifest.root(), share)?;
         Ok(Adopted { files, bytes, missing: missing.into_iter().collect() })
     }
@@ -130,7 +129,9 @@ fn held_elsewhere(
     let wanted: HashSet<_> = missing.values().map(FileEntry::content).collect();
     let (mut copies, mut seen) = (BTreeMap::new(), HashSet::new());
     for version in versions {
-        for (path, copy) in version.files(&mut seen, 0).flatten() {
+        let files =
+            version.files(0, |_, address| address.may_have_copies() && address.is_new(&mut seen));
+        for (path, copy) in files.flatten() {
             if let Some(copy) = copy.filter(|copy| wanted.contains(&copy.entry.content())) {
                 copies.insert(copy.place(&path), (path, copy));
             }
@@ -203,24 +204,35 @@ fn store(
     run: &Run,
     manifest: &Manifest,
     mut copies: Copies,
-    earlier: Option<&StoredVersion>,
+    earlier: &[StoredVersion],
 ) -> Result<(), LibraryError> {
-    let everything = Scope::everything();
-    let visits = (&*manifest.top).walk(&everything).map(|it| it.map(|it| (it.path, it.node)));
-    let visits: Result<Vec<_>, _> = visits.collect();
-    let visits = visits.map_err(|fault| LibraryError::unusable(&run.share_dir.dir, fault))?;
-    let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, HashMap::new());
-    for (path, subtree) in visits.into_iter().rev() {
-        let mut held = Vec::new();
-        for row in &subtree.folder.rows {
-            let path = path.join(&row.name)?;
-            held.push(match row.target {
-                Target::Folder(_) => Held::Folder(Below::new(done[&path])),
-                _ => copies.remove(&path).map_or(Held::Nothing, |copy| Held::File(copy.spot)),
-            });
+    let (mut waiting, mut folders) = (vec![(SharePath::root(), &*manifest.top)], Vec::new());
+    while let Some((path, subtree)) = waiting.pop() {
+        for (position, below) in subtree.below.iter().filter(|(_, below)| !below.is_left_out) {
+            waiting.push((path.join(&subtree.folder.rows[*position].name)?, below));
         }
-        let earlier = earlier.and_then(|earlier| earlier.folder(&path).ok()?);
-        done.insert(path, writer.add(&subtree.folder, &held, earlier)?);
+        folders.push((path, &subtree.folder));
+    }
+    let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, HashMap::new());
+    for (path, folder) in folders.into_iter().rev() {
+        let mut held = Vec::new();
+        for row in &folder.rows {
+            let path = path.join(&row.name)?;
+            let Target::Folder(wanted) = &row.target else {
+                held.push(copies.remove(&path).map_or(Held::Nothing, |copy| Held::File(copy.spot)));
+                continue;
+            };
+            let left_out = || {
+                let mut usable = earlier.iter().filter(|version| !version.is_in_format_1());
+                usable.find_map(|version| version.address_if(&path, wanted))
+            };
+            let address = done.remove(&path).or_else(left_out).ok_or_else(|| {
+                Refusal::Unavailable("an earlier version was deleted meanwhile; try again".into())
+            })?;
+            held.push(Held::Folder(Below::new(address)));
+        }
+        let earlier = earlier.first().and_then(|earlier| earlier.folder(&path).ok()?);
+        done.insert(path, writer.add(folder, &held, earlier)?);
     }
     run.finish(writer, manifest.root(), done[&SharePath::root()])
 }

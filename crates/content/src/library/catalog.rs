@@ -1,6 +1,5 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
-use std::collections::HashSet;
 use std::path::PathBuf;
 
 use countdown_model::command::Version;
@@ -8,10 +7,9 @@ use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
 
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
-use crate::codec::Truncated;
 use crate::folder::Totals;
 use crate::source::Fault;
-use crate::{Manifest, ManifestCopy, Measure, Wait, survey};
+use crate::{Measure, Wait, survey};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
 pub struct Catalog(Box<StoredVersion>);
@@ -41,31 +39,15 @@ impl Library {
         };
         self.layout.newest(share)?.map(version).transpose()
     }
-
-    /// The whole manifest of a bound version. Refused as [`Refusal::NotHere`] if there is none.
-    pub fn manifest(&self, share: ShareId, root: Hash) -> Result<Manifest, LibraryError> {
-        let (catalog, mut copy) = (self.catalog(share, root)?, ManifestCopy::new(root, None));
-        let mut read = || {
-            for folder in catalog.0.folders(&mut HashSet::new(), 0) {
-                let mut encoded = Vec::new();
-                folder?.folder.write(&mut encoded);
-                if let Some(manifest) = copy.add(&encoded)? {
-                    return Ok(manifest);
-                }
-            }
-            Err(Truncated.into())
-        };
-        catalog.told(read())
-    }
 }
 
 impl Catalog {
-    /// See [`Manifest::first_unmatched`].
+    /// See [`crate::Manifest::first_unmatched`].
     pub fn first_unmatched(&self, scope: &Scope) -> Result<Option<String>, LibraryError> {
         self.told(self.0.top(Wait::Yes).and_then(|top| survey::first_unmatched(top, scope)))
     }
 
-    /// See [`Manifest::measure`].
+    /// See [`crate::Manifest::measure`].
     pub fn measure(&self, scope: &Scope) -> Result<Measure, LibraryError> {
         self.told(self.0.top(Wait::Yes).and_then(|top| survey::measure(top, scope)))
     }

@@ -1,6 +1,5 @@
 //! Checks that the copies of a version are still there, and still right, before a holder asks.
 
-use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -43,7 +42,8 @@ impl Library {
             let is_intact = |copy: FileCopy| copy.has_tree(&packs) && copy.is_untouched(&path);
             !scope.covers(&path) || copy.is_some_and(is_intact)
         };
-        on_own_threads(THREADS, || version.files(&mut HashSet::new(), 0).par_bridge().all(is_held))
+        let files = version.files(0, |path, _| scope.reveals(path));
+        on_own_threads(THREADS, || files.par_bridge().all(is_held))
     }
 
     /// Reads the version's copies from their disks, past the page cache, and withdraws those that
@@ -62,8 +62,7 @@ impl Library {
             Pass::Slow { start } => (1, start),
         };
         let (version, failures) = (self.bound_version(share, root)?, AtomicU64::new(0));
-        let mut seen = HashSet::new();
-        let parts = version.files(&mut seen, start).flat_map(|file| parts_of(file, start));
+        let parts = version.files(start, |_, _| true).flat_map(|file| parts_of(file, start));
         let check = |part: Result<Part, Fault>| {
             let part = part.map_err(|fault| {
                 problems::withdraw(&version.share_dir, root, &SharePath::root(), (0, 0), &fault);

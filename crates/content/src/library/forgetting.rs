@@ -71,7 +71,9 @@ impl Library {
         let (mut marks, mut seen) = (Marks::default(), HashSet::new());
         for root in kept {
             let marked = StoredVersion::open(share_dir.clone(), root).and_then(|version| {
-                version.folders(&mut seen, 0).try_for_each(|folder| marks.add(&folder?))
+                version
+                    .folders(0, |_, address| address.is_new(&mut seen))
+                    .try_for_each(|folder| marks.add(&folder?))
             });
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
         }

@@ -12,6 +12,7 @@ mod forgetting;
 mod format1;
 mod hashing;
 mod layout;
+mod manifests;
 mod problems;
 mod run;
 mod scan;

@@ -145,9 +145,7 @@ impl<'a> Rest<'a> {
         for folder in &scan.folders {
             for (row, held) in self.rows(&folder.path)? {
                 match (&row.target, held) {
-                    (Target::File(file), _) => {
-                        totals.add(Totals { files: 1, bytes: file.size, encoded: 0 })
-                    }
+                    (Target::File(file), _) => totals.add(Totals::of_file(*file)),
                     (_, Held::Folder(below)) => totals.add(below.address.stored().1),
                     _ => {}
                 }

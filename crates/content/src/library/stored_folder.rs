@@ -8,8 +8,8 @@
 //! Both are written once into the pack of the run that needed them, and are named by their place
 //! and checksum. Names decide where a chunk ends, so a new row changes only the chunk around it.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -184,6 +184,15 @@ impl Held {
 }
 
 impl Address {
+    pub fn may_have_copies(self) -> bool {
+        !matches!(self, Self::Stored(_, Totals { copies: 0, .. }))
+    }
+
+    /// False if it is in `seen`, to which it is added.
+    pub fn is_new(self, seen: &mut HashSet<Place>) -> bool {
+        !matches!(self, Self::Stored(place, _) if !seen.insert(place))
+    }
+
     pub fn stored(self) -> (Place, Totals) {
         match self {
             Self::Stored(place, totals) => (place, totals),
@@ -261,6 +270,7 @@ impl FolderWriter {
             if let Held::Folder(below) = held {
                 totals.add(below.address.stored().1);
             }
+            totals.copies += u64::from(matches!(held, Held::File(_)));
             rows += 1;
             if position + 1 == folder.rows.len() || (rows >= least && ends_chunk(&row.name, least))
             {

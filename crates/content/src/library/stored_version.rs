@@ -1,7 +1,7 @@
 //! One version as this device holds it: a small file that names its top folder. Folders are loaded
 //! as they are touched, so opening a version costs the same however large it is.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -16,9 +16,9 @@ use super::copy::FileCopy;
 use super::disk::OpenFile;
 use super::format1::{self, Image};
 use super::layout::{self, ShareDir, TREES};
-use super::stored_folder::{Address, Below, Held, Place, StoredFolder};
+use super::stored_folder::{Address, Below, Held, StoredFolder};
 use crate::codec::{Format, Reader};
-use crate::folder::{Folder, Totals};
+use crate::folder::{Folder, FolderRef, Totals};
 use crate::row::Target;
 use crate::source::Fault;
 use crate::tree::{At, Node};
@@ -111,17 +111,42 @@ impl StoredVersion {
         Ok(self.top(Wait::Yes)?.folder_at(path)?.map(|handle| handle.stored))
     }
 
-    /// Reads every folder in turn, and keeps none. It skips those in `seen` with all below them,
-    /// and adds the others to it. `start` picks the subfolder with which each folder begins.
+    pub fn top_address(&self) -> Address {
+        self.top.address
+    }
+
+    /// Where the folder at `path` is stored, if it is the one that `wanted` stands for.
+    pub fn address_if(&self, path: &SharePath, wanted: &FolderRef) -> Option<Address> {
+        let above = self.folder(&path.parent()?).ok()??;
+        let position = above.folder.position(path.name())?;
+        match (&above.folder.rows[position].target, &above.held[position]) {
+            (Target::Folder(found), Held::Folder(below)) if found == wanted => Some(below.address),
+            _ => None,
+        }
+    }
+
+    /// [`Self::walk`] from the top.
     pub fn folders<'a>(
         &'a self,
-        seen: &'a mut HashSet<Place>,
         start: u64,
+        is_wanted: impl FnMut(&SharePath, Address) -> bool + Send + 'a,
     ) -> impl Iterator<Item = Result<StoredFolder, Fault>> + Send + 'a {
-        let mut waiting = vec![(self.top.address, SharePath::root())];
+        self.walk(self.top.address, SharePath::root(), start, is_wanted)
+    }
+
+    /// Reads a folder and then those in it, and keeps none. One that is not wanted is skipped with
+    /// all below it. `start` picks the subfolder with which each folder begins.
+    pub fn walk<'a>(
+        &'a self,
+        address: Address,
+        path: SharePath,
+        start: u64,
+        mut is_wanted: impl FnMut(&SharePath, Address) -> bool + Send + 'a,
+    ) -> impl Iterator<Item = Result<StoredFolder, Fault>> + Send + 'a {
+        let mut waiting = vec![(address, path)];
         let mut next = move || {
             while let Some((address, path)) = waiting.pop() {
-                if matches!(address, Address::Stored(place, _) if !seen.insert(place)) {
+                if !is_wanted(&path, address) {
                     continue;
                 }
                 let (folder, first) = (self.load(address, path)?, waiting.len());
@@ -144,10 +169,10 @@ impl StoredVersion {
     /// the file with which each folder begins.
     pub fn files<'a>(
         &'a self,
-        seen: &'a mut HashSet<Place>,
         start: u64,
+        is_wanted: impl FnMut(&SharePath, Address) -> bool + Send + 'a,
     ) -> impl Iterator<Item = Result<(SharePath, Option<FileCopy>), Fault>> + Send + 'a {
-        self.folders(seen, start).flat_map(move |folder| {
+        self.folders(start, is_wanted).flat_map(move |folder| {
             let folder = match folder {
                 Ok(folder) => folder,
                 Err(fault) => return vec![Err(fault)],
@@ -161,7 +186,7 @@ impl StoredVersion {
 
     /// Reads the whole record, to see that none of it is damaged.
     pub fn check_record(&self) -> Result<(), Fault> {
-        self.folders(&mut HashSet::new(), 0).try_for_each(|folder| folder.map(drop))
+        self.folders(0, |_, _| true).try_for_each(|folder| folder.map(drop))
     }
 
     /// The file at `path`, whether or not this device has a copy.

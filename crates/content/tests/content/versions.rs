@@ -55,23 +55,42 @@ fn sharing_one_path_gives_the_version_that_sharing_all_would() {
 }
 
 #[test]
-fn a_mirror_copies_only_the_folders_that_changed() {
-    let device = show();
-    let manifest = || device.library.manifest(SHARE, device.publish().0.version.root).unwrap();
-    let first = manifest();
-    device.write("sh100/new", b"new");
-    let second = manifest();
-    let (encoded, mut copy, mut fetched) =
-        (second.encoded(), ManifestCopy::new(second.root(), Some(first)), 0);
-    let copied = loop {
-        let piece = &encoded[copy.offset() as usize..];
-        let piece = &piece[..piece.len().min(1000)];
-        fetched += piece.len();
-        if let Some(copied) = copy.add(piece).unwrap() {
-            break copied;
-        }
+fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
+    let (owner, mut mirror) = (show(), Device::with(&[]));
+    mirror.folder = owner.folder.clone();
+    let copy = |shot: &str| {
+        let (root, shot) = (owner.publish().0.version.root, scope(&[shot]));
+        let encoded = owner.library.manifest(SHARE, root).unwrap().encoded();
+        let (mut copy, mut fetched) =
+            (ManifestCopy::new(root, mirror.library.earlier(SHARE, &shot)), 0);
+        let copied = loop {
+            let piece = &encoded[copy.offset() as usize..];
+            let piece = &piece[..piece.len().min(1000)];
+            fetched += piece.len();
+            if let Some(copied) = copy.add(piece).unwrap() {
+                break copied;
+            }
+        };
+        mirror.library.adopt(&reel(), SHARE, &copied, &shot, &mirror.folder, drop).unwrap();
+        assert!(mirror.library.manifest(SHARE, root).unwrap().encoded() == encoded);
+        (100 * fetched / encoded.len(), Holder::new(mirror.server.clone(), root))
     };
-    assert!(copied.encoded() == encoded && fetched < encoded.len() / 20, "{fetched}");
+    assert_eq!(copy("sh007").0, 100);
+    owner.write("sh100/new", b"new");
+    let (percent, holder) = copy("sh008");
+    assert!(percent < 5, "{percent}");
+    assert_eq!(holder.cat("sh008/f.exr").unwrap(), "8");
+    assert_eq!(holder.cat("sh007/f.exr"), Err(countdown_model::Refusal::NotHere));
+
+    // Damage outside its paths is mended too, once a holder has met it.
+    let pack = mirror.stored("0.folders");
+    let mut bytes = fs::read(&pack).unwrap();
+    let at = bytes.windows(11).position(|it| it == b"f.05000.exr").unwrap();
+    bytes[at] ^= 1;
+    fs::write(pack, bytes).unwrap();
+    assert!(holder.pages("long").is_err());
+    assert!(mirror.library.manifest_for(SHARE, holder.terms.root, &scope(&["sh008"])).is_err());
+    assert_eq!(copy("sh008").1.names("long").len(), 10_000);
 }
 
 #[test]
