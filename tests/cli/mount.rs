@@ -140,8 +140,8 @@ fn tools_that_go_by_dates_copy_every_changed_file_even_one_that_was_changed_back
         }
         cluster.share(&[]);
         let _mount = Mount::start(&cluster, 100);
-        let tools =
-            "cp -afu mnt/. copied && rsync -rt mnt/ synced && make && chmod -R u+w copied synced";
+        // The times are the files' own, which may lie within one second.
+        let tools = "cp -afu mnt/. copied && rsync -rt -@-1 mnt/ synced && make && chmod -R u+w copied synced";
         let ran = Ran::of(cluster.command("sh").args(["-c", tools]), "");
         assert_eq!(ran.code, 0, "{}", ran.stderr);
         for copy in ["copied", "synced", "made"] {
