@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::entry::Proposal;
 use crate::members::protocol::Request;
 use crate::members::{Channel, RETRY};
-use crate::office::{Executed, Relayed};
+use crate::office::{Costs, Executed, Relayed};
 use crate::replica::Replica;
 
 /// Credit and enrolments end after one to two times this long without use.
@@ -63,6 +63,10 @@ impl Replica {
         }
     }
 
+    fn costs(&self) -> Costs {
+        Costs { sync: self.log.sync_time(), round_trip: self.members.round_trip() }
+    }
+
     /// Begins an epoch, and logs its entries until one fails. The ledger would leave out the rest.
     async fn hold_office(&self) -> Option<()> {
         let (office, network) = (&self.core.office, &self.members.network);
@@ -76,7 +80,7 @@ impl Replica {
                 biased;
                 Some(applied) = in_flight.next() => matches!(applied, Ok(Ok(_))).then_some(())?,
                 _ = idle.tick() => office.release_idle(),
-                steps = office.next_entry() => {
+                steps = office.next_entry(self.costs()) => {
                     let (responder, applied) = ProgressResponder::complete_only();
                     self.raft.client_write_ff(Proposal::Steps(steps?), Some(responder)).await.ok()?;
                     in_flight.push(applied);

@@ -34,7 +34,8 @@ use intake::Intake;
 pub use intake::{Delivery, Queued};
 pub use outbox::Outbox;
 use outbox::Wakeups;
-use pace::Pace;
+pub use pace::Costs;
+use pace::{Pace, Waiting};
 use relay::Relay;
 pub use relay::Relayed;
 pub use seating::{Merging, Peer};
@@ -242,7 +243,10 @@ impl Office {
     }
 
     /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
-    pub async fn next_entry(&self) -> Option<Steps> {
+    pub async fn next_entry(&self, costs: Costs) -> Option<Steps> {
+        if let Holder::This(term) = &mut *self.holder.lock() {
+            term.pace.costs = costs;
+        }
         loop {
             let now = Instant::now();
             let due_at = match &mut *self.holder.lock() {
@@ -365,9 +369,13 @@ impl Office {
 
 impl Term {
     fn due_at(&self, now: Instant) -> Option<Instant> {
-        let command_waits = self.commands.back().is_some_and(|last| last.serial > self.sent);
+        let waiting = match self.commands.back() {
+            Some(last) if last.serial > self.sent => Waiting::Command,
+            _ if self.batch_bytes() > UNCOMMITTED_BYTES / 8 => Waiting::Backlog,
+            _ => Waiting::Refills,
+        };
         let is_crowded = self.traffic.has_mergers();
-        self.allocator.has_entry().then(|| self.pace.next_at(now, command_waits, is_crowded))?
+        self.allocator.has_entry().then(|| self.pace.next_at(now, waiting, is_crowded))?
     }
 
     fn batch_bytes(&self) -> usize {

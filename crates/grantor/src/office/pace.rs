@@ -2,6 +2,10 @@
 //!
 //! Each entry costs packets and a sync, so only a few are in flight. With a limit alone, the first
 //! arrivals would take every slot at once, and all that follow would wait for a whole commit.
+//!
+//! A slow disk is paced the other way. It writes one sync at a time, and peers report a commit's
+//! units just after it. Had the next sync begun by then, each unit would cost two. So entries leave
+//! together, a little after the last commit.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,23 +21,47 @@ const CLOSE: Duration = Duration::from_micros(500);
 const CROWDED: Duration = Duration::from_millis(1);
 /// Commands may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
+/// The disk rests for one part in this many of a sync, if a report can arrive in that time.
+const REST: u32 = 8;
+/// Even on one machine, a report takes this long to follow a commit.
+const MIN_TURNAROUND: Duration = Duration::from_millis(2);
+
+/// What a commit's time is made of.
+#[derive(Clone, Copy, Default)]
+pub struct Costs {
+    /// At this replica's disk.
+    pub sync: Duration,
+    pub round_trip: Duration,
+}
+
+/// What the next entry holds.
+#[derive(Clone, Copy)]
+pub enum Waiting {
+    Refills,
+    /// So many that one entry for each sync would not keep up.
+    Backlog,
+    Command,
+}
 
 pub struct Pace {
     /// When each uncommitted entry was sent.
     in_flight: VecDeque<Instant>,
     last_sent: Option<Instant>,
     commit: RoundTrip,
+    committed_at: Option<Instant>,
+    pub costs: Costs,
 }
 
 impl Pace {
-    /// When the next entry may leave, unless that takes a commit. It is `hurried` if a command waits.
-    pub fn next_at(&self, now: Instant, hurried: bool, is_crowded: bool) -> Option<Instant> {
+    /// When the next entry may leave, unless that takes a commit.
+    pub fn next_at(&self, now: Instant, waiting: Waiting, is_crowded: bool) -> Option<Instant> {
         let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
         let least = if is_crowded { CROWDED } else { Duration::ZERO };
-        match self.in_flight.len() {
-            count if hurried => (count < SLOTS + SPARE_SLOTS).then_some(now),
-            0 if !is_crowded => Some(now),
-            count => (count < SLOTS).then(|| after_last(self.gap().max(least))),
+        match (waiting, self.rested_at(), self.in_flight.len()) {
+            (Waiting::Command, _, count) => (count < SLOTS + SPARE_SLOTS).then_some(now),
+            (Waiting::Refills, Some(rested), count) => (count == 0).then_some(rested),
+            (.., 0) if !is_crowded => Some(now),
+            (.., count) => (count < SLOTS).then(|| after_last(self.gap().max(least))),
         }
     }
 
@@ -43,7 +71,14 @@ impl Pace {
     }
 
     pub fn on_commit(&mut self, now: Instant) {
+        self.committed_at = Some(now);
         self.in_flight.pop_front().into_iter().for_each(|sent| self.commit.sample(now - sent));
+    }
+
+    /// When a slow disk has rested. If only this replica's is slow, commits are not.
+    fn rested_at(&self) -> Option<Instant> {
+        let rest = self.costs.sync.min(self.commit.smoothed()) / REST;
+        (rest >= self.costs.round_trip.max(MIN_TURNAROUND)).then_some(self.committed_at? + rest)
     }
 
     fn gap(&self) -> Duration {
@@ -55,7 +90,8 @@ impl Pace {
 impl Default for Pace {
     fn default() -> Self {
         let guess = Duration::from_millis(1);
-        Self { in_flight: VecDeque::new(), last_sent: None, commit: RoundTrip::new(guess, guess) }
+        let (in_flight, last_sent, committed_at, costs) = Default::default();
+        Self { in_flight, last_sent, commit: RoundTrip::new(guess, guess), committed_at, costs }
     }
 }
 
@@ -66,12 +102,12 @@ mod tests {
     #[test]
     fn commands_pass_refills_that_wait_for_a_slot() {
         let (mut pace, now) = (Pace::default(), Instant::now());
-        assert_eq!(pace.next_at(now, false, false), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
         pace.on_send(now);
-        assert!(pace.next_at(now, false, false) > Some(now));
+        assert!(pace.next_at(now, Waiting::Refills, false) > Some(now));
         (1..SLOTS).for_each(|_| pace.on_send(now));
-        assert_eq!(pace.next_at(now, false, false), None);
-        assert_eq!(pace.next_at(now, true, false), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Refills, false), None);
+        assert_eq!(pace.next_at(now, Waiting::Command, false), Some(now));
     }
 
     #[test]
@@ -79,8 +115,28 @@ mod tests {
         let (mut pace, now) = (Pace::default(), Instant::now());
         pace.on_send(now);
         pace.on_commit(now);
-        assert_eq!(pace.next_at(now, false, false), Some(now));
-        assert_eq!(pace.next_at(now, false, true), Some(now + CROWDED));
-        assert_eq!(pace.next_at(now, true, true), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Refills, true), Some(now + CROWDED));
+        assert_eq!(pace.next_at(now, Waiting::Command, true), Some(now));
+    }
+
+    #[test]
+    fn a_disk_rests_only_if_it_takes_most_of_a_slow_commit() {
+        let ms = Duration::from_millis;
+        let rests = |sync, round_trip, commit, waiting| {
+            let costs = Costs { sync: ms(sync), round_trip: ms(round_trip) };
+            let (mut pace, mut now) = (Pace { costs, ..Pace::default() }, Instant::now());
+            for _ in 0..50 {
+                pace.on_send(now);
+                now += ms(commit);
+                pace.on_commit(now);
+            }
+            pace.next_at(now, waiting, false) > Some(now)
+        };
+        assert!(rests(50, 2, 52, Waiting::Refills));
+        for (sync, round_trip, commit) in [(5, 0, 5), (1, 50, 51), (50, 40, 90), (900, 0, 1)] {
+            assert!(!rests(sync, round_trip, commit, Waiting::Refills), "{sync} {round_trip}");
+        }
+        assert!(!rests(50, 2, 52, Waiting::Backlog) && !rests(50, 2, 52, Waiting::Command));
     }
 }

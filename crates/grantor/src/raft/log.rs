@@ -33,6 +33,7 @@ const SLOW_WRITE: Duration = Duration::from_millis(250);
 pub struct Log {
     pub store: Store,
     index: Arc<Mutex<Index>>,
+    sync_time: Arc<Mutex<Duration>>,
 }
 
 /// What the snapshot and the entries say about the group's members, at one instant.
@@ -64,7 +65,7 @@ struct Index {
 impl Log {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
         let (store, condition) = Store::open(disk).await?;
-        let log = Self { store, index: Arc::default() };
+        let log = Self { store, index: Arc::default(), sync_time: Arc::default() };
         match log.build_index(condition == Condition::Current).await {
             Ok(()) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
@@ -99,6 +100,12 @@ impl Log {
     /// How long the latest timed write took to become durable.
     pub fn write_time(&self) -> Duration {
         self.index.lock().write_time
+    }
+
+    /// How long the disk takes for an append. It falls at once and rises slowly, since many an
+    /// append also waits for the one before it.
+    pub fn sync_time(&self) -> Duration {
+        *self.sync_time.lock()
     }
 
     /// The installed snapshot's head. `None` if the disk is empty.
@@ -324,11 +331,13 @@ impl RaftLogStorage<Types> for Log {
         let encoded = encoded.collect::<io::Result<Vec<_>>>()?;
         let mut index = self.index.lock();
         entries.iter().for_each(|entry| index.push(entry));
-        let started = Instant::now();
+        let (started, sync_time) = (Instant::now(), self.sync_time.clone());
         self.store.append(encoded, move |result| {
             flushed.io_completed(result);
-            if started.elapsed() > SLOW_WRITE {
-                tracing::warn!("the disk took {:.0?} to store an entry", started.elapsed());
+            let (took, mut usual) = (started.elapsed(), sync_time.lock());
+            *usual = took.min((7 * *usual + took) / 8);
+            if took > SLOW_WRITE {
+                tracing::warn!("the disk took {took:.0?} to store an entry");
             }
         });
         Ok(())

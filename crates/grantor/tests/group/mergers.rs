@@ -11,7 +11,7 @@ use countdown_model::command::Command;
 use countdown_model::group::{Endpoint, Hello, Role, ToGrantor};
 use countdown_model::read::ToPeer;
 use countdown_model::refill::Batch;
-use countdown_model::{DeviceId, Hash, RunId, Scope, limits};
+use countdown_model::{DeviceId, RunId, limits};
 use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -119,14 +119,7 @@ impl Fleet {
 
 impl Peer {
     async fn start(bed: &Bed, device: DeviceId) -> Self {
-        let (port, peer) = (bed.admin.of(device), name(&format!("peer-{}", device.0[0])));
-        let group = Group::new(Arc::new(port.clone()), bed.group.roster());
-        let secret_hash = Hash(blake3::hash(&device.0).into());
-        command(&bed.group, Command::Invite { name: peer.clone(), secret_hash, admin: false })
-            .await;
-        command(&group, Command::Join { secret: device.0 }).await;
-        let scope = Scope::everything();
-        command(&bed.group, Command::Appoint { share: name("reel"), peer, scope }).await;
+        let (port, group) = bed.another_peer(device).await;
         let (run, state, mut tasks) = (start_run(&group).await, Arc::default(), JoinSet::new());
         let leaf = Leaf { cap: grant(&bed.group).await, reader: bed.admin.device() };
         tasks.spawn(refill(group.refills(), run, leaf, Arc::clone(&state)));

@@ -10,7 +10,7 @@ use countdown_grantor::{Grantor, GrantorConfig, Merging, found};
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::refill::{Batch, Report, Verdict};
-use countdown_model::{CapId, DeviceId, Hash, RunId};
+use countdown_model::{CapId, DeviceId, Hash, RunId, Scope};
 use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, Listener, Network, Rank, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -117,8 +117,25 @@ impl Bed {
         Port { conditions: Default::default(), ..self.admin.clone() }
     }
 
+    /// Admits `device`, and appoints it for the share.
+    pub async fn another_peer(&self, device: DeviceId) -> (Port, Group) {
+        let (port, peer) = (self.admin.of(device), name(&format!("peer-{}", device.0[0])));
+        let group = Group::new(Arc::new(port.clone()), self.group.roster());
+        let secret_hash = Hash(blake3::hash(&device.0).into());
+        command(&self.group, Command::Invite { name: peer.clone(), secret_hash, admin: false })
+            .await;
+        command(&group, Command::Join { secret: device.0 }).await;
+        let scope = Scope::everything();
+        command(&self.group, Command::Appoint { share: name("reel"), peer, scope }).await;
+        (port, group)
+    }
+
     pub async fn connect(&self, index: usize) -> Connection {
-        let mut peer = self.admin.dial(&self.grantors[index].0.endpoint()).await.unwrap();
+        self.connect_from(&self.admin, index).await
+    }
+
+    async fn connect_from(&self, port: &Port, index: usize) -> Connection {
+        let mut peer = port.dial(&self.grantors[index].0.endpoint()).await.unwrap();
         let hello = Hello::Device { group: self.group.roster().group, seen: 0 };
         peer.writer.send(&hello).await.unwrap();
         assert!(matches!(next(&mut peer).await, FromGrantor::Welcome { .. }));
@@ -275,6 +292,38 @@ async fn assert_stream_takes(grantor: usize, round_trips: f64) {
     let ((), mean) = tokio::join!(ask, hear);
     println!("the mean wait is {mean:?}");
     assert!(mean <= ROUND_TRIP.mul_f64(round_trips + 0.75), "{mean:?}");
+}
+
+/// Another run's requests come at all times, so they could keep the disks busy without a break.
+#[tokio::test(start_paused = true)]
+async fn a_refill_that_follows_a_commit_costs_one_slow_sync_and_not_two() {
+    const SYNC: Duration = Duration::from_millis(50);
+    let bed = Bed::new().await;
+    let mut peer = bed.peer(0).await;
+    let (port, group) = bed.another_peer(DeviceId([10; 32])).await;
+    let mut other = Asker::new(start_run(&group).await, grant(&bed.group).await);
+    let mut connection = bed.connect_from(&port, 0).await;
+    other.refill(&mut connection).await;
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(1));
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(SYNC));
+    let stream = async {
+        for unit in 2.. {
+            connection.writer.send(&ToGrantor::Refill(other.batch(unit))).await.unwrap();
+            while timeout(SYNC / 10, connection.reader.frame()).await.is_ok() {}
+        }
+    };
+    let mut total_of = async |count| {
+        let mut total = Duration::ZERO;
+        for _ in 0..count {
+            total += time_refill(&mut peer).await;
+        }
+        total
+    };
+    let mean = tokio::select! {
+        () = stream => unreachable!(),
+        total = async { (total_of(20).await, total_of(100).await).1 } => total / 100,
+    };
+    assert!(mean <= SYNC.mul_f64(1.3), "{mean:?}");
 }
 
 #[tokio::test(start_paused = true)]
