@@ -20,7 +20,7 @@ pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, GroupStore, RefillEvent, RefillLink};
 pub use home::Home;
 pub use identity::Identity;
-pub use liveness::{Liveness, Step};
+pub use liveness::{GIVE_UP, Liveness, Step};
 pub use network::{Listener, Network, Rank};
 pub use throttle::Throttle;
 pub use tls::{PROTOCOL, Tls};

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use countdown_model::group::Endpoint;
 use countdown_model::{Backoff, GroupId, RoundTrip};
-use countdown_wire::{Connection, Liveness, Network, Step};
+use countdown_wire::{Connection, GIVE_UP, Liveness, Network, Step};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::protocol::{self, Opening, Request, Response};
 use crate::detector::MIN_PATIENCE;
@@ -27,7 +27,7 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 /// The delays between tries at reaching another grantor. The last is a small part of a failover.
 pub const RETRY: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(40));
 /// A ping and its deadline together take as long as a follower waits for a beacon.
-const MIN_SILENCE: Duration = MIN_PATIENCE.checked_div(2).unwrap();
+const MIN_PING_WAIT: Duration = MIN_PATIENCE.checked_div(2).unwrap();
 const PING_ID: u64 = 0;
 
 type Queued = (Request, Option<oneshot::Sender<Response>>);
@@ -113,11 +113,10 @@ impl Driver {
     }
 
     async fn connect_and_pump(&mut self, retry: &mut Backoff) -> io::Result<()> {
-        let began = Instant::now();
         let mut connection = self.route.dial().await?;
         retry.reset();
-        // A dial takes three round trips.
-        let mut round_trip = RoundTrip::new(began.elapsed() / 3, MIN_SILENCE);
+        // The dial may have waited out an outage, so its time says nothing of the distance.
+        let mut round_trip = RoundTrip::new(time_ping(&mut connection).await?, MIN_PING_WAIT);
         loop {
             let mut liveness = Liveness::new(Instant::now(), round_trip, HEARTBEAT);
             let Some(replacement) = self.pump(connection, &mut liveness).await? else {
@@ -138,8 +137,7 @@ impl Driver {
         let Connection { mut reader, mut writer, .. } = connection;
         let mut waiting = BTreeMap::<u64, oneshot::Sender<Response>>::new();
         let (mut timer, mut redial) = (pin!(sleep_until(Instant::now())), pin!(Fuse::terminated()));
-        // A ping leaves soon, since the guess at the round trip may include a cut.
-        let (mut id, mut received, mut owed_since) = (PING_ID, 0, Some(Instant::now()));
+        let (mut id, mut received, mut owed_since) = (PING_ID, 0, None);
         loop {
             let unsent = writer.pending();
             tokio::select! {
@@ -207,4 +205,11 @@ impl Route {
             }
         }
     }
+}
+
+async fn time_ping(connection: &mut Connection) -> io::Result<Duration> {
+    let sent = Instant::now();
+    connection.writer.send(&(PING_ID, Request::Ping)).await?;
+    timeout(GIVE_UP, connection.reader.message::<(u64, Response)>()).await??;
+    Ok(sent.elapsed())
 }

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_grantor::Grantor;
 use countdown_model::DeviceId;
 use countdown_model::command::Command;
 use countdown_storage::SimDrive;
 use countdown_wire::{Group, Network};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -17,6 +19,10 @@ use crate::paused::{Bed, Port};
 const MS: Duration = Duration::from_millis(1);
 /// They end at many points of TCP's back-off, and of every timer in the group.
 const OUTAGES_MS: [u32; 10] = [130, 250, 470, 650, 900, 1_450, 2_100, 3_150, 3_400, 5_300];
+
+/// A command's dials wait for the kernel to repeat their first packets. The three are up to this
+/// far apart, within each second.
+const DIAL_GAP: Duration = Duration::from_millis(450);
 
 /// The grantors, and a device with a peer's link and a command's.
 struct World {
@@ -34,6 +40,16 @@ enum Cut {
     CannotHear,
     CannotSend,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Paused,
+    CutOff,
+    Killed,
+    PowerCut,
+}
+
+type Restarted = Option<(Grantor, SimDrive)>;
 
 impl World {
     async fn new() -> Self {
@@ -76,6 +92,46 @@ impl World {
         (self.keys[at], drive)
     }
 
+    /// Strikes the grantor `key`, and returns what ends the fault.
+    async fn strike(
+        &mut self,
+        key: DeviceId,
+        fault: Fault,
+    ) -> impl Future<Output = Restarted> + use<> {
+        let at = self.keys.iter().position(|it| *it == key).unwrap();
+        let ports = [self.bed.admin.clone(), self.port.clone()];
+        match fault {
+            Fault::Paused => ports
+                .iter()
+                .for_each(|it| it.conditions.send_modify(|now| _ = now.held.insert(key))),
+            Fault::CutOff => self.cut(at, Cut::BothWays, true),
+            Fault::Killed => {}
+            Fault::PowerCut => {
+                self.cut(at, Cut::BothWays, true);
+                ports
+                    .iter()
+                    .for_each(|it| it.conditions.send_modify(|now| _ = now.dark.insert(key)));
+            }
+        }
+        let stops = matches!(fault, Fault::Killed | Fault::PowerCut);
+        let drive = if stops { Some(self.stop(at).await.1) } else { None };
+        drive.iter().filter(|_| fault == Fault::PowerCut).for_each(SimDrive::power_loss);
+        async move {
+            for port in &ports {
+                port.conditions.send_modify(|now| {
+                    now.held.remove(&key);
+                    now.dark.remove(&key);
+                    let dark = &now.dark;
+                    now.cut.retain(|ends| {
+                        !ends.contains(&key) || ends.iter().any(|end| dark.contains(end))
+                    });
+                });
+            }
+            let drive = drive?;
+            Some((ports[0].start_grantor(key, &drive).await, drive))
+        }
+    }
+
     /// The longest waits of `count` refills, and of as many commands beside them.
     async fn longest_of(&mut self, count: u32) -> [Duration; 2] {
         let commands = async {
@@ -116,10 +172,16 @@ impl Stalls {
     }
 
     fn check(self) {
+        self.check_commands_within(MAX_STALL);
+    }
+
+    fn check_commands_within(self, limit: Duration) {
         for (case, [refill, command]) in &self.0 {
             println!("{case}: a refill stalls {refill:?}, a command {command:?}");
         }
-        assert!(self.0.iter().flat_map(|(_, stalls)| stalls).all(|stall| *stall <= MAX_STALL));
+        assert!(
+            self.0.iter().all(|(_, [refill, command])| *refill <= MAX_STALL && *command <= limit)
+        );
     }
 }
 
@@ -176,10 +238,100 @@ async fn work_resumes_within_250_ms_of_a_restart_that_brings_the_majority_back()
             let restart = async {
                 sleep(outage).await;
                 let start = async |(key, drive): &(_, _)| network.start_grantor(*key, drive).await;
-                futures::future::join_all(stopped[..returning].iter().map(start)).await
+                join_all(stopped[..returning].iter().map(start)).await
             };
             let (waits, _running) = tokio::join!(world.longest_of(20), restart);
             stalls.add(format!("{returning} of {down:?} return"), waits, outage);
+        }
+    }
+    stalls.check();
+}
+
+/// Machines boot at different speeds, and the first to return dial the others in vain.
+#[tokio::test(start_paused = true)]
+async fn refills_resume_within_250_ms_of_the_last_return_from_a_power_cut() {
+    let mut stalls = Stalls::default();
+    for apart in [0, 30, 170, 450, 950, 1_700].map(|ms| ms * MS) {
+        for outage in OUTAGES_MS.map(|ms| ms * MS).into_iter().take(7) {
+            let (mut world, mut ends) = (World::new().await, Vec::new());
+            for key in world.keys {
+                ends.push(world.strike(key, Fault::PowerCut).await);
+            }
+            ends.rotate_left(outage.as_millis() as usize % 3);
+            let returns = ends.into_iter().zip(0..).map(|(end, turn)| async move {
+                sleep(outage + turn * apart).await;
+                end.await
+            });
+            let (waits, _running) = tokio::join!(world.longest_of(20), join_all(returns));
+            stalls.add(format!("they return {apart:?} apart"), waits, outage + 2 * apart);
+        }
+    }
+    stalls.check_commands_within(MAX_STALL + DIAL_GAP);
+}
+
+/// The switch boots last, so every grantor's first dials take as long as it does.
+#[tokio::test(start_paused = true)]
+async fn refills_resume_within_250_ms_of_the_networks_return_after_a_power_cut() {
+    let mut stalls = Stalls::default();
+    for outage in OUTAGES_MS.map(|ms| ms * MS) {
+        let (mut world, mut ends) = (World::new().await, Vec::new());
+        for key in world.keys {
+            ends.push(world.strike(key, Fault::PowerCut).await);
+        }
+        let running: Vec<_> = join_all(ends).await.into_iter().flatten().collect();
+        // The first in turn to campaign has the quickest disk, so its first pre-vote comes too early.
+        for (grantor, drive) in &running {
+            let is_first = Some(&grantor.endpoint().device) == world.keys.iter().min();
+            drive.set_exact_latency(if is_first { MS } else { 5 * MS });
+        }
+        (0..3).for_each(|at| world.cut(at, Cut::BothWays, true));
+        let heal = world.heal_after(outage);
+        let (waits, ()) = tokio::join!(world.longest_of(20), heal);
+        stalls.add("the network returns last".into(), waits, outage);
+    }
+    stalls.check_commands_within(MAX_STALL + DIAL_GAP);
+}
+
+/// The second falls just after the first is back at work, so a majority is always up. If the first
+/// `lags`, only the third can be elected.
+#[tokio::test(start_paused = true)]
+async fn the_second_of_two_leaders_in_a_row_stalls_for_at_most_250_ms() {
+    use Fault::*;
+    let mut stalls = Stalls::default();
+    for first in [Paused, CutOff, Killed, PowerCut] {
+        for (second, lags) in [(Paused, false), (Paused, true), (Killed, true)] {
+            for (outage, rest) in [
+                (250, 100),
+                (900, 100),
+                (1_450, 300),
+                (1_900, 100),
+                (3_400, 150),
+                (4_500, 100),
+                (4_900, 200),
+            ] {
+                let mut world = World::new().await;
+                let end = world.strike(world.keys[0], first).await;
+                let end = async {
+                    sleep(outage * MS).await;
+                    let restarted = end.await;
+                    sleep(rest * MS).await;
+                    restarted
+                };
+                let (_, restarted) = tokio::join!(world.longest_of(outage / 40), end);
+                world.bed.grantors.extend(restarted);
+                if lags {
+                    let way = [world.keys[world.leader()], world.keys[0]];
+                    world.bed.admin.conditions.send_modify(|now| _ = now.cut.insert(way));
+                    world.longest_of(1).await;
+                }
+                let _never = world.strike(world.keys[world.leader()], second).await;
+                let waits = world.longest_of(20).await;
+                stalls.add(
+                    format!("{first:?}, then {second:?}, lags: {lags}"),
+                    waits,
+                    Duration::ZERO,
+                );
+            }
         }
     }
     stalls.check();

@@ -9,6 +9,7 @@ use countdown_model::{DeviceId, Hash, Refusal};
 use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::link::key;
 use crate::paused::Bed;
 
 #[tokio::test(start_paused = true)]
@@ -51,6 +52,29 @@ async fn a_leader_that_cannot_commit_or_be_replaced_says_so_until_it_can() {
     sleep(Duration::from_secs(2)).await;
     command(&bed.group, Command::Revoke { cap: bed.cap }).await;
     assert_eq!(leader.status().trouble, None);
+}
+
+/// Raft refuses the entries of a leader that no majority has answered for 2 s. The allocator has
+/// already counted such an entry, so it must start again from the log, as a new leader would.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_entry_is_refused_begins_an_epoch_within_its_term() {
+    for (pause_ms, begins_epoch) in [(1_500, false), (2_500, true)] {
+        let bed = Bed::new().await;
+        let (mut asker, mut peer) = (Asker::new(bed.run, bed.cap), bed.connect(0).await);
+        asker.refill(&mut peer).await;
+        let (epoch, term) = (asker.epoch, bed.grantors[0].0.status().term);
+        let network = &bed.admin.conditions;
+        network.send_modify(|now| now.held = [key(&bed, 1), key(&bed, 2)].into());
+        sleep(Duration::from_millis(pause_ms)).await;
+        let wake = async {
+            sleep(Duration::from_millis(20)).await;
+            network.send_modify(|now| now.held.clear());
+        };
+        tokio::join!(asker.refill(&mut peer), wake);
+        assert_eq!((asker.epoch > epoch, bed.grantors[0].0.status().term), (begins_epoch, term));
+        assert_eq!(asker.granted, 2);
+        bed.grantors[0].0.ledger().unwrap().1.check().unwrap();
+    }
 }
 
 /// Has the leader log a command, and loses each frame with it from a sender that `is_lossy`.

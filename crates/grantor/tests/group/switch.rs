@@ -11,6 +11,7 @@ use countdown_model::{Backoff, DeviceId};
 use countdown_wire::{
     Connection, FrameReader, FrameWriter, Identity, Listener, Network, Tls, async_trait,
 };
+use futures::future::{FusedFuture, FutureExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -27,6 +28,8 @@ pub struct Conditions {
     /// Packets from the first of each pair to the second are dropped. A frame is then sent again
     /// when TCP would do so.
     pub cut: BTreeSet<[DeviceId; 2]>,
+    /// These have no power, so no connection of theirs is seen to close.
+    pub dark: BTreeSet<DeviceId>,
     /// A frame that passes this test is lost, with all that follow it on its connection.
     pub lost: Option<FrameTest>,
     pub tamper: Option<Tamper>,
@@ -123,9 +126,24 @@ async fn relay(
                 return None;
             }
             writer.push_with(&(), |out| io::Write::write_all(out, &frame)).ok()?.ok()?;
-            writer.flush().await.ok()?;
+            if writer.flush().await.is_err() {
+                return Some(());
+            }
         }
-        Some(())
+        // Nothing says that a machine has lost power, until a packet reaches it after its return.
+        if conditions.borrow().dark.contains(&ends[0]) {
+            std::future::pending::<()>().await;
+        }
+        None
     };
-    tokio::join!(take, give);
+    let (mut take, mut give) = (Box::pin(take.fuse()), Box::pin(give));
+    let is_reset = tokio::select! {
+        biased;
+        _ = &mut take => give.as_mut().await.is_some(),
+        reset = &mut give => reset.is_some(),
+    };
+    drop(give);
+    if !is_reset && !take.is_terminated() {
+        take.await;
+    }
 }
