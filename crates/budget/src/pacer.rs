@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use countdown_model::refill::Pace;
-use countdown_model::{Backoff, RoundTrip};
+use countdown_model::{Backoff, MIN_SILENCE, RoundTrip};
 
 use crate::Time;
 use crate::stock::Path;
 
-/// The leader never counts as silent sooner than this.
-const MIN_SILENCE: Duration = Duration::from_millis(75);
+/// The leader never counts as silent sooner than this. It falls between the link's ping and that
+/// ping's deadline, so the link first has time to leave a silent merger.
+const MIN_ANSWER_WAIT: Duration = MIN_SILENCE.saturating_mul(3).checked_div(2).unwrap();
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A path of up to this round trip is near, and gets advances. A longer one has a batch in flight
 /// for each this much of it, and one of twenty times as much is distant.
@@ -71,15 +72,15 @@ impl Pacer {
         Self {
             unanswered: VecDeque::new(),
             unlogged: VecDeque::new(),
-            answer_time: RoundTrip::new(commit, MIN_SILENCE),
-            commit_time: RoundTrip::new(commit, MIN_SILENCE),
+            answer_time: RoundTrip::new(commit, MIN_ANSWER_WAIT),
+            commit_time: RoundTrip::new(commit, MIN_ANSWER_WAIT),
             silence_ended: Time::ZERO,
             path: None,
             delay: Duration::ZERO,
             pace: Pace::default(),
             last_sent: Time::ZERO,
             owed_since: None,
-            retry: Backoff::new(MIN_SILENCE, MAX_RETRY_DELAY),
+            retry: Backoff::new(MIN_ANSWER_WAIT, MAX_RETRY_DELAY),
             unanswered_since: None,
             is_silent: false,
         }

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+pub use countdown_model::MIN_SILENCE;
+
 /// A call that makes no progress for this long ends, which leaves a margin to the promised 10 s.
 pub const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
 /// A peer has this long to finish a handshake, or to make progress toward a read.
@@ -15,11 +17,9 @@ pub const SECOND_OPINION: Duration = Duration::from_millis(750);
 /// often all such reads together check on one peer.
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A peer that owes a reply is pinged after this much quiet beyond one round trip.
+/// A peer that owes a reply is pinged after this much quiet beyond one round trip. With
+/// [`MIN_SILENCE`] that leaves 30 of a failover's 100 ms to the mirror's handshake and first refill.
 pub const PING_AFTER: Duration = Duration::from_millis(20);
-/// The least time that a peer gets to answer a ping. With [`PING_AFTER`] it leaves 30 of the 100 ms
-/// that a failover may take to the mirror's handshake and first refill.
-pub const MIN_SILENCE: Duration = Duration::from_millis(50);
 /// The longest stall that a slow link is allowed beyond its round trip, and how long a connection
 /// may be silent before a new one is tried. TCP itself backs off far longer after a cut.
 pub const MAX_STALL: Duration = Duration::from_secs(1);

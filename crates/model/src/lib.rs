@@ -26,5 +26,5 @@ pub use encoding::encode_into;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
-pub use round_trip::RoundTrip;
+pub use round_trip::{MIN_SILENCE, RoundTrip};
 pub use scope::{Frames, Scope};

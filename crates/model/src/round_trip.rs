@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A healthy machine can be this late, so a device gives every remote this long to answer a ping.
+/// Twice as long is about an election, so a peer whose leader is paused usually moves only once.
+pub const MIN_SILENCE: Duration = Duration::from_millis(50);
 /// No remote is waited for longer than this, however slow it has been.
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 

@@ -1,5 +1,6 @@
 //! A device's link while grantors fail, on a paused clock. Each hop takes a millisecond.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use countdown_model::command::Command;
 use countdown_model::group::{Endpoint, FromGrantor, Role, Roster};
 use countdown_model::{DeviceId, limits};
 use countdown_wire::{Connection, Group, Listener, Network, RefillEvent, RefillLink, async_trait};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -205,6 +207,36 @@ async fn a_command_leaves_a_failed_grantor_within_250_ms() {
             assert!(stall <= MAX_STALL, "{role} {fault:?}: {stall:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_device_dials_one_grantor_that_is_slow_and_leaves_one_that_is_paused() {
+    let (bed, port) = bed().await;
+    let ask = async || {
+        let (group, asked) =
+            (Group::new(Arc::new(port.clone()), bed.group.roster()), Instant::now());
+        assert!(is_live(&group, bed.cap).await);
+        asked.elapsed()
+    };
+    port.conditions.send_modify(|now| now.held = [key(&bed, 1)].into());
+    let mut longest = Duration::ZERO;
+    for _ in 0..12 {
+        longest = longest.max(ask().await);
+    }
+    assert!((MAX_STALL / 5..=MAX_STALL).contains(&longest), "{longest:?}");
+
+    let dialed = Arc::new(Mutex::new(BTreeSet::new()));
+    let (seen, device, start) = (dialed.clone(), port.device(), Instant::now());
+    port.conditions.send_modify(|now| {
+        (now.held, now.delay) = (BTreeSet::new(), Duration::from_millis(60));
+        now.tamper = Some(Arc::new(move |[from, to], frame| {
+            let is_hello = from == device && start.elapsed() < Duration::from_millis(120);
+            seen.lock().extend(is_hello.then_some(to));
+            vec![frame]
+        }));
+    });
+    ask().await;
+    assert_eq!(dialed.lock().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,15 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use countdown_model::Position;
 use countdown_model::merge::Seat;
 use countdown_model::read::ToPeer;
 use countdown_model::refill::{Batch, Notice};
+use countdown_model::{MIN_SILENCE, Position};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
-use super::health::MIN_SILENCE;
 use crate::{Cipher, Connection, Network, Rank};
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use super::dial::Dialed;
-use super::health::{Health, MIN_SILENCE};
+use super::health::Health;
 use crate::{Connection, Rank, Step, decode};
 
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
@@ -19,8 +19,9 @@ const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_s
 const URGENCY: u32 = 5;
 /// How long a link with no work stays away from a full grantor, where it would only evict another.
 const AFTER_EVICTION: Duration = Duration::from_secs(60);
-/// Each further dial that a device has open waits this many times as long as the one before.
-const STAGGER_GROWTH: u32 = 8;
+/// How long a device gives its first open dial before it adds another, and then each later one. The
+/// first is as long as a stall of 250 ms allows, since in a crowd most second dials only add work.
+const STAGGER: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(400)];
 
 /// The group's members, in the order in which this link tries them.
 #[derive(Default)]
@@ -163,7 +164,7 @@ impl Grantors {
                 Want::Search(_) => Rank::Spare,
                 _ => Rank::Peer,
             };
-            self.next_dial = Some(now + MIN_SILENCE * STAGGER_GROWTH.pow(dialing as u32));
+            self.next_dial = Some(now + STAGGER[dialing.min(1)]);
             self.all[at].dial = Some(dial(self.all[at].endpoint.clone(), rank));
         }
     }

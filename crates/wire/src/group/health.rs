@@ -4,14 +4,11 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use countdown_model::group::Leader;
-use countdown_model::{Backoff, DeviceId, RoundTrip};
+use countdown_model::{Backoff, DeviceId, MIN_SILENCE, RoundTrip};
 use tokio::time::Instant;
 
 use crate::liveness::{GIVE_UP, Liveness};
 
-/// A healthy machine can be this late. A ping and its deadline together take twice as long, which
-/// is about an election, so a peer whose leader is paused usually moves only once.
-pub const MIN_SILENCE: Duration = Duration::from_millis(50);
 /// Finds a grantor that has vanished while the link had no work for it.
 pub const HEARTBEAT: Duration = Duration::from_secs(5);
 
