@@ -50,3 +50,25 @@ A link changes a file's status time, so the stamp of a fetched file leaves that 
 
 The first build reused bytes from any older version if their stamp was unchanged. A test of rot then failed: the damaged copy was dropped
 from the newest version, and taken back from the one before. Such bytes are now hashed again.
+
+A mirror of one shot first loaded the whole manifest for each version, several times: 8 s and 2.1 GB for a million files. Folders that it neither
+serves nor needs to change now stay in the library, which made that 0.2 to 1.4 s and 380 MB, the first copy included.
+
+## Figures
+
+Release builds on a busy machine, so the times are rough. The show is 1,000 folders of 1,000 files, from `crates/content/examples/measure.rs`.
+
+| | Before | After |
+|---|---|---|
+| Library for the first version | 155 MiB | 87 MiB |
+| Share; share again | 4.0 s; 2.1 s | 3.6 s; 1.4 s |
+| Open and first read | 0.8, 1.7 ms | 3.6, 3.7 ms; 25 ms in a version of the old format |
+| Median first read of each file, side by side | 27.5, 25.8, 28.8 µs | 24.2, 26.7, 27.5 µs |
+| Listing all of it | 0.8, 0.9 s | 1.2, 2.1 s |
+| Serving process, after touching every folder | 188 MiB | 297 MiB |
+| 50,000 files of 1 KB: `get` | 7.6, 8.1 s | 8.6, 8.4 s |
+| `mirror add` | 8.8, 10.1 s | 25.5, 13.2 s |
+| One more file, with `share --wait` | 0.95, 0.98 s | 1.9, 1.9 s |
+| That mirror's peak memory | 125 MB | 227, 266 MB |
+
+A mirror of a whole share got slower: it looks at every file for each version, as before, and now at its tree too.

@@ -144,8 +144,9 @@ impl Tree {
             let is_own =
                 has_attributes(&found, entry.attributes) || (redated && *entry == names[0].1);
             let source = if is_own { source.into() } else { self.twin(source, *entry)? };
-            let (there, wanted) = (place.symlink_metadata().ok(), source.symlink_metadata()?);
-            if there.as_ref().is_some_and(|there| there.ino() == wanted.ino()) {
+            let wanted = if is_own { found.ino() } else { source.symlink_metadata()?.ino() };
+            let there = place.symlink_metadata().ok();
+            if there.as_ref().is_some_and(|there| there.ino() == wanted) {
                 continue;
             }
             // Files that were fetched before release 0.3 count as touched by a new link.
