@@ -319,11 +319,19 @@ async fn a_refill_that_follows_a_commit_costs_one_slow_sync_and_not_two() {
         }
         total
     };
-    let mean = tokio::select! {
-        () = stream => unreachable!(),
-        total = async { (total_of(20).await, total_of(100).await).1 } => total / 100,
+    let entries = || bed.grantors[0].0.stats().entries_total;
+    // A simulated sync takes in what arrives during it. So only lone refills show the leader how slow
+    // it is, and only the count of entries shows that none had begun.
+    total_of(20).await;
+    let measure = async {
+        let before = entries();
+        (total_of(100).await / 100, entries() - before)
     };
-    assert!(mean <= SYNC.mul_f64(1.3), "{mean:?}");
+    let (mean, entries) = tokio::select! {
+        () = stream => unreachable!(),
+        measured = measure => measured,
+    };
+    assert!(mean <= SYNC.mul_f64(1.3) && entries <= 101, "{mean:?}, {entries} entries");
 }
 
 #[tokio::test(start_paused = true)]
