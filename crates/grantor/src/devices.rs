@@ -253,7 +253,8 @@ impl<'a> Session<'a> {
         self.is_seated |= matches!(message, FromGrantor::Seat(_));
         match message {
             FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
-                self.hold.before_notice(notice, notice.pace.gap(), writer);
+                // Units that come in mid-gap can be served, and reported, by the next batch.
+                self.hold.before_notice(notice, notice.pace.gap() / 2, writer);
             }
             _ => self.hold.release(),
         }

@@ -16,8 +16,9 @@ const LONGEST_ROUND: u32 = 10;
 const MIN_RUNS: usize = 8;
 /// A healthy leader's answers are up to this late. The rest of a delay is a queue.
 const HARMLESS: Duration = Duration::from_millis(1);
-/// A leaf can still read a window in each gap, and no run takes it for silence.
-const MAX_GAP: Duration = Duration::from_millis(50);
+/// A unit takes a gap or two to come back into the window. With a wider gap a fast reader would
+/// fall ever further behind, and its waiting reads would keep the leader crowded.
+const MAX_GAP: Duration = Duration::from_millis(20);
 /// A gap of this much costs a read more than a merger would.
 const COSTLY: Duration = Duration::from_millis(2);
 /// More rounds with a queue than one stall causes.

@@ -27,7 +27,7 @@ const GRACE: Duration = Duration::from_millis(500);
 const FEW_BATCHES: f64 = 8_000.0;
 /// A merger is slow if its members' delay is this much over twice that at the median merger.
 const SLOWER: Duration = Duration::from_millis(2);
-/// How long a run goes without a seat after it has left one, and a device without a post after it has failed.
+/// How long a run goes without a seat after it has left one, and is the last choice for a post after it has failed.
 const AFTER_LEAVING: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(60));
 const AFTER_FAILING: Duration = Duration::from_secs(30);
 
@@ -272,12 +272,13 @@ impl Seating {
         let wanted = (self.runs.values().filter(needs_seat).count() / MEMBERS + 1).max(MIN_MERGERS);
         self.failed.retain(|_, at| now < *at + AFTER_FAILING);
         while self.mergers.len() < wanted {
-            let fit = self.runs.iter().filter(|(id, run)| {
-                run.is_eligible(now)
-                    && !self.failed.contains_key(&run.device)
-                    && !self.mergers.contains_key(id)
-            });
-            let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| run.reports) else {
+            let fit = self
+                .runs
+                .iter()
+                .filter(|(id, run)| run.is_eligible(now) && !self.mergers.contains_key(id));
+            let Some((&run, &Run { device, .. })) =
+                fit.min_by_key(|(_, run)| (self.failed.get(&run.device), run.reports))
+            else {
                 return;
             };
             self.mergers.insert(run, Merger { is_linked: false, sound_at: now });

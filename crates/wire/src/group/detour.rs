@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use countdown_model::merge::Seat;
 use countdown_model::read::ToPeer;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{MIN_SILENCE, Position};
+use countdown_model::{MIN_SILENCE, Position, RoundTrip};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -19,8 +19,8 @@ use crate::{Cipher, Connection, Network, Rank};
 pub struct Detour {
     dial: Option<BoxFuture<'static, io::Result<Open>>>,
     open: Option<Open>,
-    /// When the leader answered a ping while the merger owed an answer.
-    suspected: Option<Instant>,
+    /// Set if the leader has answered a ping while the merger owed an answer.
+    silent_at: Option<Instant>,
 }
 
 struct Open {
@@ -51,13 +51,16 @@ impl Detour {
     }
 
     /// The leader is well, so if the answer that is owed does not follow soon, the merger is not.
-    pub fn suspect(&mut self, now: Instant) {
-        self.suspected = self.suspected.or(self.is_open().then_some(now));
+    /// The more slowly answers have been coming, the longer it gets: leaving a merger that is only
+    /// busy would add to the leader's load.
+    pub fn suspect(&mut self, now: Instant, answers: &RoundTrip) {
+        let grace = (2 * answers.smoothed() + 4 * answers.variation()).max(MIN_SILENCE / 4);
+        self.silent_at = self.silent_at.or(self.is_open().then_some(now + grace));
     }
 
     /// When to give the merger up.
     pub fn silent_at(&self) -> Option<Instant> {
-        self.suspected.map(|since| since + MIN_SILENCE / 4)
+        self.silent_at
     }
 
     /// The next notice. After an error, batches and notices may have been lost.
@@ -71,7 +74,7 @@ impl Detour {
         connection.writer.try_flush(context)?;
         let heard: (Position, Notice) =
             cipher.open(&ready!(connection.reader.poll_frame(context))?)?;
-        self.suspected.take_if(|_| heard.1.answers.is_some());
+        self.silent_at.take_if(|_| heard.1.answers.is_some());
         Poll::Ready(Ok(heard))
     }
 }

@@ -215,7 +215,7 @@ impl Driver {
             FromGrantor::Pong { in_majority, .. } => {
                 health.on_pong(now, in_majority);
                 if is_current && self.unanswered.is_some() {
-                    self.detour.suspect(now);
+                    self.detour.suspect(now, &self.progress.waits);
                 }
             }
             FromGrantor::Merge { run } if is_current => {

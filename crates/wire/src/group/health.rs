@@ -29,7 +29,7 @@ pub struct Progress {
     pub waiting_since: Option<Instant>,
     /// That wait began with a request, so it lasts at least a round trip.
     from_request: bool,
-    waits: RoundTrip,
+    pub waits: RoundTrip,
     /// Grows until an answer comes, across moves too, so that a slow group is given enough time.
     overdue: Backoff,
 }
