@@ -266,19 +266,23 @@ impl Seating {
         });
     }
 
-    /// Takes the runs that serve least, among those that the leader has just heard from.
+    /// Takes the runs that serve least, among the steady ones: those that send at least half as many
+    /// batches as the average seated run. A laptop that is read now and then would serve less still.
     fn appoint(&mut self, now: Instant, orders: &mut Vec<Order>) {
-        let needs_seat = |run: &&Run| run.seat.is_some() || run.is_eligible(now);
-        let wanted = (self.runs.values().filter(needs_seat).count() / MEMBERS + 1).max(MIN_MERGERS);
+        let seated = self.runs.values().filter(|run| run.seat.is_some() || run.is_eligible(now));
+        let (count, batches) =
+            seated.fold((0, 0), |sum, run| (sum.0 + 1, sum.1 + run.batches as usize));
         self.failed.retain(|_, at| now < *at + AFTER_FAILING);
-        while self.mergers.len() < wanted {
+        while self.mergers.len() < (count / MEMBERS + 1).max(MIN_MERGERS) {
             let fit = self
                 .runs
                 .iter()
                 .filter(|(id, run)| run.is_eligible(now) && !self.mergers.contains_key(id));
-            let Some((&run, &Run { device, .. })) =
-                fit.min_by_key(|(_, run)| (self.failed.get(&run.device), run.reports))
-            else {
+            let demerit = |run: &Run| {
+                let is_unsteady = 2 * count * (run.batches as usize) < batches;
+                (self.failed.get(&run.device), is_unsteady, run.reports)
+            };
+            let Some((&run, &Run { device, .. })) = fit.min_by_key(|(_, run)| demerit(run)) else {
                 return;
             };
             self.mergers.insert(run, Merger { is_linked: false, sound_at: now });
