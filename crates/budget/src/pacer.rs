@@ -21,8 +21,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// for each this much of it, and one of twenty times as much is distant.
 const NEAR: Duration = Duration::from_millis(5);
 const MAX_STREAMS: u32 = 8;
-/// The way through a merger is longer, and a batch there costs the leader no packet.
-const MERGED_STREAMS: u32 = 3;
 /// On a near path, a routine batch leaves this many round trips after the last, so
 /// that it can often share a packet with the next request.
 const ROUND_TRIPS_HELD: u32 = 4;
@@ -120,18 +118,13 @@ impl Pacer {
     /// The earliest time for a batch of this urgency, unless an answer has to come first.
     pub fn ready_at(&self, urgency: Urgency) -> Option<Time> {
         let (path, gap) = (self.path.unwrap_or_default(), self.pace.gap());
-        let by_distance = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
-        let streams = if self.pace == Pace::Merged { MERGED_STREAMS } else { by_distance };
+        let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         let wait = match self.unanswered.len() as u32 {
             _ if urgency < Urgency::Routine => return None,
-            count if count < streams && urgency == Urgency::Routine && path <= NEAR => {
-                ROUND_TRIPS_HELD * path
-            }
+            0 if urgency == Urgency::Routine && path <= NEAR => ROUND_TRIPS_HELD * path,
             0 => Duration::ZERO,
-            count if count < by_distance => path / streams,
-            count if count < streams || (count == streams && urgency == Urgency::Now) => {
-                Duration::ZERO
-            }
+            count if count < streams => path / streams,
+            count if count == streams && urgency == Urgency::Now => Duration::ZERO,
             _ => return None,
         };
         Some(self.last_sent + wait.max(gap))
@@ -159,7 +152,6 @@ impl Pacer {
     /// What was in flight may be lost. `path` is the new connection's quickest round trip.
     pub fn on_new_connection(&mut self, path: Option<Duration>) {
         self.path = path;
-        self.pace = if self.pace == Pace::Merged { Pace::default() } else { self.pace };
         self.start_over();
     }
 
