@@ -1,6 +1,8 @@
 //! Whole groups in one process, over TLS on loopback.
 
+mod card;
 mod cluster;
+mod crowd;
 mod divergence;
 mod founding;
 mod link;

@@ -162,7 +162,7 @@ async fn refill(mut link: RefillLink, run: RunId, leaf: Leaf, state: Arc<Mutex<S
     }
 }
 
-async fn take_members(mut listener: Listener, group: Group) {
+pub async fn take_members(mut listener: Listener, group: Group) {
     let mut arrivals = JoinSet::new();
     while let Some(mut connection) = listener.accept().await {
         let group = group.clone();

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::card::{self, Card};
 use crate::cluster::*;
 use crate::switch::{Conditions, relayed};
 
@@ -30,6 +31,8 @@ pub struct Port {
     draws: Arc<AtomicU64>,
     /// For the grantors that it starts.
     merging: Merging,
+    /// If there is one, it carries all connections, and `conditions` do not apply.
+    card: Option<Arc<Mutex<Card>>>,
 }
 
 /// Three grantors, the leader first, and a peer that holds a capability.
@@ -57,8 +60,12 @@ impl Network for Port {
         while ways.iter().any(|way| self.conditions.borrow().cut.contains(way)) {
             sleep(rank.connect_again_after().unwrap_or(Duration::from_secs(1))).await;
         }
-        let (near, far) = tokio::io::duplex(1 << 16);
         let listener = self.listeners.lock()[&to.device].clone();
+        if let Some(card) = &self.card {
+            let (near, far) = card::connect(card, self.device, to.device);
+            return listener.unbounded_send(far).map(|()| near).map_err(io::Error::other);
+        }
+        let (near, far) = tokio::io::duplex(1 << 16);
         listener.unbounded_send(Connection::new(self.device, far)).map_err(io::Error::other)?;
         Ok(relayed(self.device, Connection::new(to.device, near), self.conditions.subscribe()))
     }
@@ -95,7 +102,15 @@ impl Bed {
     }
 
     pub async fn merging(merging: Merging) -> Self {
-        let admin = Port { device: DeviceId([9; 32]), merging, ..Port::default() };
+        Self::on(Port { merging, ..Port::default() }).await
+    }
+
+    pub async fn with_card(merging: Merging, card: Arc<Mutex<Card>>) -> Self {
+        Self::on(Port { merging, card: Some(card), ..Port::default() }).await
+    }
+
+    async fn on(network: Port) -> Self {
+        let admin = network.of(DeviceId([9; 32]));
         let mut grantors = Vec::new();
         for number in 1..=3 {
             let drive = SimDrive::new(number.into());

@@ -1,0 +1,224 @@
+//! A cut of `scripts/many-hosts.py`: more refills than the leader's machine has packets for.
+//!
+//! The load is the same throughout. It grows for the leader's card, where each packet of a peer
+//! stands for ever more. First the card has no limit, which shows what the load costs directly.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_budget::{Budget, Leaf, Taken, Time};
+use countdown_grantor::{GrantorStats, Merging};
+use countdown_model::{DeviceId, RunId};
+use countdown_wire::{Network, RefillEvent, RefillLink};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::card::Card;
+use crate::cluster::*;
+use crate::link::key;
+use crate::mergers::take_members;
+use crate::paused::Bed;
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const PACKETS_A_SECOND: u32 = 75_000;
+/// Sent directly, the load then needs two, four and eight times what the card passes.
+const WEIGHTS: [u32; 3] = [6, 12, 24];
+const PEERS: u8 = 56;
+const READERS: usize = 200;
+/// In each millisecond so many readers move to another peer, and make a burst of reads there.
+const HOPS: usize = 10;
+const BURST: u64 = 4;
+
+struct Crowd {
+    bed: Bed,
+    card: Arc<Mutex<Card>>,
+    reads: Arc<Mutex<Reads>>,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Reads {
+    asked: u64,
+    served: u64,
+    refused: u64,
+}
+
+/// What happened in one second.
+#[derive(Debug)]
+struct Counts {
+    reads: Reads,
+    /// Weighted, at the leader's card.
+    packets: u64,
+    batches: u64,
+    merged_batches: u64,
+    elections: u64,
+}
+
+enum Visit {
+    Begins(Leaf),
+    Ends(Leaf),
+}
+
+impl Crowd {
+    async fn new(merging: Merging) -> Self {
+        let (card, reads) = (Arc::<Mutex<Card>>::default(), Arc::default());
+        let bed = Bed::with_card(merging, card.clone()).await;
+        let (mut tasks, mut peers, mut leaves) = (JoinSet::new(), Vec::new(), Vec::new());
+        for number in 0..PEERS {
+            let (port, group) = bed.another_peer(DeviceId([100 + number; 32])).await;
+            let (run, (peer, visits)) = (start_run(&group).await, unbounded_channel());
+            tasks.spawn(serve(group.refills(), run, visits, Arc::clone(&reads)));
+            tasks.spawn(take_members(port.listen("").await.unwrap(), group));
+            peers.push(peer);
+        }
+        for _ in 0..READERS {
+            leaves.push(Leaf { cap: grant(&bed.group).await, reader: bed.admin.device() });
+        }
+        tasks.spawn(hop(leaves, peers, Arc::clone(&reads)));
+        {
+            let mut card = card.lock();
+            (card.owner, card.weight) = (key(&bed, 0), WEIGHTS[0]);
+            card.grantors = (0..3).map(|index| key(&bed, index)).collect();
+        }
+        sleep(SECOND).await;
+        Self { bed, card, reads, _tasks: tasks }
+    }
+
+    fn leader(&self) -> GrantorStats {
+        self.bed.grantors[0].0.stats()
+    }
+
+    async fn count(&self) -> Counts {
+        let latest_term = || self.bed.grantors.iter().map(|it| it.0.status().term).max().unwrap();
+        let (before, term) = (self.leader(), latest_term());
+        (*self.reads.lock(), self.card.lock().packets) = Default::default();
+        sleep(SECOND).await;
+        let after = self.leader();
+        let counts = Counts {
+            reads: *self.reads.lock(),
+            packets: self.card.lock().packets,
+            batches: after.refill_batches_total - before.refill_batches_total,
+            merged_batches: after.merged_batches_total - before.merged_batches_total,
+            elections: latest_term() - term,
+        };
+        println!("weight {}: {counts:?}", self.card.lock().weight);
+        counts
+    }
+
+    /// Plays two seconds at `weight`, in which reads must be served, and returns the second one.
+    async fn surge(&self, weight: u32) -> Counts {
+        {
+            let mut card = self.card.lock();
+            (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, weight);
+        }
+        let [onset, settled] = [self.count().await, self.count().await];
+        for counts @ Counts { reads, elections, .. } in [&onset, &settled] {
+            assert_eq!((reads.refused, *elections), (0, 0), "weight {weight}: {counts:?}");
+            assert!(reads.served >= reads.asked * 8 / 10, "weight {weight}: {counts:?}");
+        }
+        settled
+    }
+
+    /// The packets that a second of the load takes while nothing holds it back, unweighted.
+    async fn direct_packets(&self) -> u64 {
+        let counts = self.count().await;
+        assert_eq!((counts.merged_batches, self.leader().batch_gap_us), (0, 0));
+        let packets = counts.packets / u64::from(WEIGHTS[0]);
+        let most = packets * u64::from(WEIGHTS[2]);
+        assert!(most > 6 * u64::from(PACKETS_A_SECOND), "the load is too light: {counts:?}");
+        packets
+    }
+}
+
+/// The readers keep their pace however long their reads wait.
+async fn hop(leaves: Vec<Leaf>, peers: Vec<UnboundedSender<Visit>>, reads: Arc<Mutex<Reads>>) {
+    let mut places = vec![0; leaves.len()];
+    for turn in 0_usize.. {
+        let draw = blake3::hash(&(turn as u64).to_le_bytes()).as_bytes()[0];
+        let (reader, next) = (turn % leaves.len(), usize::from(draw) * peers.len() / 256);
+        let last = std::mem::replace(&mut places[reader], next);
+        peers[last].send(Visit::Ends(leaves[reader])).unwrap();
+        peers[next].send(Visit::Begins(leaves[reader])).unwrap();
+        reads.lock().asked += BURST;
+        if turn % HOPS == 0 {
+            sleep(MS).await;
+        }
+    }
+}
+
+/// A peer with no content: a read is served as soon as it has a unit.
+async fn serve(
+    mut link: RefillLink,
+    run: RunId,
+    mut visits: UnboundedReceiver<Visit>,
+    reads: Arc<Mutex<Reads>>,
+) {
+    let (start, mut budget) = (Instant::now(), Budget::new(run, 4 * MS));
+    let mut timer = pin!(sleep_until(start));
+    let finish = |budget: &mut Budget<()>, taken: Taken| {
+        let mut reads = reads.lock();
+        match taken {
+            Ok(unit) => {
+                budget.spend(start.elapsed(), unit);
+                reads.served += 1;
+            }
+            Err(_) => reads.refused += 1,
+        }
+    };
+    budget.resynchronise(Time::ZERO, link.path());
+    loop {
+        let wake = budget.poll_timeout();
+        wake.inspect(|at| timer.as_mut().reset(start + *at));
+        tokio::select! {
+            biased;
+            event = link.next() => match event {
+                RefillEvent::Notice(notice) => budget.handle_notice(start.elapsed(), notice),
+                RefillEvent::Moved => budget.resynchronise(start.elapsed(), link.path()),
+            },
+            Some(visit) = visits.recv() => match (visit, start.elapsed()) {
+                (Visit::Ends(leaf), now) => budget.release(now, leaf),
+                (Visit::Begins(leaf), now) => for _ in 0..BURST {
+                    if let Some(taken) = budget.take(now, leaf, || ()) {
+                        finish(&mut budget, taken);
+                    }
+                },
+            },
+            () = &mut timer, if wake.is_some() => {}
+        }
+        while let Some(((), taken)) = budget.poll_woken() {
+            finish(&mut budget, taken);
+        }
+        std::iter::from_fn(|| budget.poll_batch(start.elapsed())).for_each(|it| link.send(it));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_gap_alone_keeps_a_crowded_leader_in_office_and_reads_served() {
+    let crowd = Crowd::new(Merging::Never).await;
+    crowd.direct_packets().await;
+    let [twice, more @ ..] = WEIGHTS;
+    // A card that is never idle has a standing queue, in which the group's own packets wait too.
+    let counts = crowd.surge(twice).await;
+    assert!(counts.packets <= u64::from(PACKETS_A_SECOND) * 97 / 100, "{counts:?}");
+    // Now even the widest gap fills the card.
+    for weight in more {
+        assert_eq!(crowd.surge(weight).await.merged_batches, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn mergers_come_by_themselves_and_save_a_crowded_leader_most_packets() {
+    let crowd = Crowd::new(Merging::default()).await;
+    let direct = crowd.direct_packets().await;
+    for weight in WEIGHTS {
+        let counts = crowd.surge(weight).await;
+        let Counts { reads, batches, merged_batches, packets, .. } = counts;
+        assert!(crowd.leader().mergers > 1 && merged_batches > batches * 9 / 10, "{counts:?}");
+        assert!(reads.served >= reads.asked * 99 / 100, "{counts:?}");
+        assert!(packets / u64::from(weight) <= direct / 4, "{counts:?} against {direct}");
+    }
+}
