@@ -68,7 +68,8 @@ impl<'a> Reducer<'a> {
                     Some(leaf.refused_as_revoked.unwrap_or(NEVER).min(read.ended));
             }
             Answer::Exhausted | Answer::Starved => {
-                leaf.dry.get_or_insert_with(Dry::default).last = read.sent;
+                let dry = leaf.dry.get_or_insert_with(Dry::default);
+                (dry.last, dry.reopened) = (read.sent, false);
                 leaf.exhausted |= read.answer == Answer::Exhausted;
             }
             _ => {}

@@ -260,6 +260,18 @@ fn a_window_that_comes_back_after_the_load_was_slow_and_not_stranded() {
 }
 
 #[test]
+fn a_window_that_is_held_again_after_it_came_back_is_stranded() {
+    let mut run = Run::perfect();
+    run.spoil((9, 10), |read| read.cap == KEPT, Answer::Starved);
+    run.read_after_load(KEPT, Answer::Discarded);
+    let mut later = *run.record.reads.last().unwrap();
+    (later.sent, later.ended) = (later.sent + SECOND, later.ended + SECOND);
+    later.answer = Answer::Starved;
+    run.record.reads.push(later);
+    run.fails(&[EntitledServed, NotStranded]);
+}
+
+#[test]
 fn a_read_after_the_load_excuses_neither_exhausted_nor_the_last_units_of_a_count() {
     let mut run = Run::perfect();
     run.spoil((9, 10), |read| read.cap == KEPT, Answer::Exhausted);
