@@ -27,7 +27,8 @@ def test_listings_describe_files_and_folders(share, fs):
     cap = share({"a/p.1.exr": b"1", "a/p.2.exr": b"22", "a/b/c": b""})
     assert fs.ls(f"{cap}/a", detail=False) == [f"{cap}/a/{n}" for n in ["b", "p.1.exr", "p.2.exr"]]
     assert fs.glob(f"countdown://{cap}/*/p.*.exr") == [f"{cap}/a/p.1.exr", f"{cap}/a/p.2.exr"]
-    assert fs.info(f"{cap}/a/").items() > {"name": f"{cap}/a", "type": "directory"}.items()
+    folder = {key: value for key, value in fs.info(f"{cap}/a/").items() if "mtime" not in key}
+    assert folder == {"name": f"{cap}/a", "type": "directory", "size": 0}
     assert fs.ls(f"{cap}/a/p.2.exr") == [fs.info(f"{cap}/a/p.2.exr")]
     assert fs.ukey(f"{cap}/a/b/c").startswith("af1349b9f5f9a1a6"), "the BLAKE3 of nothing"
     assert fs.du(cap) == 3

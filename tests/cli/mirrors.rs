@@ -253,8 +253,11 @@ fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lac
     write(cluster.path("theirs/note"), "second version");
     cluster.device("peer-1").ok("share theirs --name reel --wait");
     assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
-    let mut fetched = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap();
-    assert!(fetched.all(|version| !version.unwrap().path().join("big").exists()));
+    let is_fetched = |name| {
+        let mut versions = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap();
+        versions.any(|version| version.unwrap().path().join(name).exists())
+    };
+    assert!(is_fetched("note") && !is_fetched("big"));
 
     let cap = cluster.grant(100);
     cluster.stop("peer-1");

@@ -23,6 +23,14 @@ fn the_demo_leaks_no_more_than_its_receipt_says_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn the_version_names_the_release_and_the_wire() {
+    let printed = Sandbox::new().device("new").ok("--version");
+    let release = printed.split(' ').nth(1).unwrap();
+    assert!(release != "0.1.0" && include_str!("../../CHANGELOG.md").contains(release));
+    assert!(printed.ends_with(&format!("(wire {})", countdown_wire::PROTOCOL)), "{printed}");
+}
+
+#[test]
 fn bad_usage_exits_with_2_and_is_json_when_asked() {
     let sandbox = Sandbox::new();
     let device = sandbox.device("new");
