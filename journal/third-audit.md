@@ -106,7 +106,7 @@ Each was compared with its version at 8d05549.
 
 ## Again, with late advances and renouncing
 
-Both came after the runs above, so the audit was repeated by someone who wrote neither them nor it. **Every check passed in
+Both came after the runs above, so the audit was repeated. **Every check passed in
 all seven runs, each on its first try.** Debug builds, three or four runs side by side on ten cores. The two commits have the same product code.
 
 | Seed | Code | Served | Receipts | Worst leak | Most without a majority | Counts met exactly | Read p99 and longest, ms |
