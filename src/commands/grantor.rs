@@ -84,6 +84,10 @@ impl GrantorCommand {
             }
             Self::Add { member } => {
                 let (group, _waiting) = (context.group()?, context.out.waiting("adding"));
+                // A member that has moved may be the leader, which only this address then reaches.
+                if group.roster().members.iter().any(|known| known.device == member.device) {
+                    context.home.save_hints(std::slice::from_ref(&member))?;
+                }
                 countdown_grantor::add(&group, member).await?;
                 current_roster(context).await?
             }

@@ -107,6 +107,34 @@ fn a_peer_with_nothing_to_do_follows_grantors_that_move_one_by_one() {
 }
 
 #[test]
+fn a_grantor_that_leads_from_a_new_address_is_replaced_or_else_can_be_added() {
+    for others in [1, 2] {
+        let sandbox = Sandbox::new();
+        let admin = sandbox.device("admin");
+        let mut grantors = start_grantors(&sandbox, &admin, 81..=83);
+        admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+        let leader = eventually("a leader", || {
+            let leader = admin.json("status")["leader"].as_str()?.to_owned();
+            grantors.iter().position(|grantor| grantor.first_line.contains(&leader))
+        });
+        let followers = [1, 2].map(|turn| (leader + turn) % 3);
+        followers.iter().for_each(|at| grantors[*at].kill());
+        // The leader logs this alone, so no other can be elected with its vote.
+        admin.refused(6, "invite early");
+        move_grantor(&sandbox, 81 + leader as u8, &mut grantors[leader]);
+        for at in &followers[..others] {
+            grantors[*at] = host(&sandbox, 81 + *at as u8).start("grantor run");
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        if others == 1 {
+            let moved = endpoints(&grantors[leader..=leader]);
+            assert_eq!(admin.once_available(&format!("grantor add {moved}")).code, 0);
+        }
+        assert_eq!(admin.once_available("invite late").code, 0);
+    }
+}
+
+#[test]
 fn a_group_that_moved_at_once_is_located_and_until_then_status_calls_its_peer_cut_off() {
     let sandbox = Sandbox::new();
     let admin = sandbox.device("admin");

@@ -33,6 +33,8 @@ pub struct Progress {
 pub struct Detector {
     latest: Option<Beacon>,
     beacons: u64,
+    /// The beacons in a row that came from a leader which this replica could not reach.
+    one_way: u32,
     gaps: RoundTrip,
     /// Whether the latest leader has hung up, or a later term has begun, since its last beacon.
     leader_is_gone: bool,
@@ -55,11 +57,19 @@ impl Detector {
         Self {
             latest: None,
             beacons: 0,
+            one_way: 0,
             gaps: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
             leader_is_gone: false,
             campaign: (0, CAMPAIGN),
             hold_until: now,
         }
+    }
+
+    /// Call at each beacon, with whether its sender can be reached. Returns whether it counts. A
+    /// leader at an address that nobody knows can dial and commit, but no work gets to it.
+    pub fn heeds(&mut self, is_reached: bool) -> bool {
+        self.one_way = if is_reached { 0 } else { self.one_way.saturating_add(1) };
+        BEACON_EVERY * self.one_way <= STALL
     }
 
     pub fn on_beacon(&mut self, now: Instant, from: DeviceId, term: u64) {

@@ -96,7 +96,9 @@ impl Replica {
     /// Answers a beacon. Returns whether this replica knows of no later term.
     pub fn hear_beacon(&self, from: DeviceId, term: u64, has_majority: bool) -> bool {
         let is_current = self.term() <= term;
-        if has_majority && is_current {
+        let round_trip = || self.members.link(from, Channel::Control)?.round_trip();
+        let is_reached = from == self.members.me() || round_trip().is_some();
+        if has_majority && is_current && self.detector.lock().heeds(is_reached) {
             let mut detector = self.detector.lock();
             let due = detector.campaign_at();
             detector.on_beacon(Instant::now(), from, term);
