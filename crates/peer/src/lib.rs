@@ -166,7 +166,7 @@ impl Peer {
         // The ledger stops a run in the same words for both causes.
         loop {
             match self.group.query(Query::Myself).await {
-                Err(Refusal::NoMajority) => {}
+                Err(Refusal::NoMajority | Refusal::Unavailable(_)) => {}
                 Err(Refusal::Removed) => return Refusal::Removed,
                 _ => return refusal,
             }

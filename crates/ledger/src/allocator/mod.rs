@@ -105,6 +105,11 @@ impl Allocator {
         self.ledger.run_of(by, run).is_some()
     }
 
+    /// Whether a notice may yet leave for `run`, which is the run of the device `by`.
+    pub fn may_notify(&self, by: DeviceId, run: RunId) -> bool {
+        self.outbox.reaches(by, run)
+    }
+
     /// Whether [`Self::take_entry`] has one.
     pub fn has_entry(&self) -> bool {
         self.outbox.has_entry()

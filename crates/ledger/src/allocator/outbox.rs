@@ -127,8 +127,14 @@ impl Outbox {
         is_newer
     }
 
+    /// Keeps a run that has yet to be told of its end, since an idle one would never ask.
     pub fn forget_unless(&mut self, exists: impl Fn(RunId) -> bool) {
-        self.runs.retain(|run, _| exists(*run));
+        let is_owed = |run| self.entries.iter().any(|it| it.confirmations.contains_key(&run));
+        self.runs.retain(|run, _| exists(*run) || is_owed(*run));
+    }
+
+    pub fn reaches(&self, device: DeviceId, run: RunId) -> bool {
+        self.runs.get(&run).is_some_and(|to| to.device == device)
     }
 
     /// What `run` will be told once all that was decided so far is committed.

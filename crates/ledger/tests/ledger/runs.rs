@@ -141,6 +141,21 @@ fn a_dismissed_peer_is_turned_away_and_loses_its_mirror_capability() {
 }
 
 #[test]
+fn an_idle_run_is_told_of_its_removal_although_an_idle_check_precedes_the_commit() {
+    let mut world = World::new();
+    let run = world.runs["p0"];
+    world.batch("p0", run, Vec::new());
+    let id = world.next_request();
+    let _ = world.submit("admin", id, remove("p0", false));
+    world.leader.release_idle(&mut world.out);
+    assert!(world.leader.may_notify(key("p0"), run));
+    world.commit();
+    assert!(world.out.iter().any(|(_, it)| (it.run, it.status) == (run, Superseded)));
+    world.leader.release_idle(&mut world.out);
+    assert!(!world.leader.may_notify(key("p0"), run));
+}
+
+#[test]
 fn a_removed_devices_batches_make_commits_only_to_settle_units() {
     let mut world = World::new();
     let (cap, run) = (world.grant("ann", 100), world.runs["p0"]);
