@@ -36,8 +36,8 @@ pub use outbox::Outbox;
 use outbox::Wakeups;
 pub use pace::Costs;
 use pace::{Pace, Waiting};
-use relay::Relay;
 pub use relay::Relayed;
+use relay::{Early, Relay};
 pub use seating::{Merging, Peer};
 use traffic::Traffic;
 pub use traffic::{ForMerger, Via};
@@ -54,6 +54,8 @@ pub struct Office {
     /// On their way to the leader, and to followers.
     pub batches: Relay,
     pub notices: Relay,
+    /// Locked before `holder`.
+    early: Mutex<Early>,
     holder: Mutex<Holder>,
     /// An entry may be due.
     due: Notify,
@@ -119,6 +121,7 @@ impl Office {
             attached,
             batches,
             notices,
+            early: Mutex::default(),
             holder,
             due,
             progress,
@@ -143,6 +146,7 @@ impl Office {
 
     /// `ledger` has just begun the epoch that was proposed with `token`.
     pub fn on_epoch(&self, token: u64, ledger: &Ledger) {
+        let mut early = self.early.lock();
         let secret = match *self.holder.lock() {
             Holder::Candidate(own, secret) if own == token => Some(secret),
             _ => None,
@@ -158,6 +162,7 @@ impl Office {
             self.resign();
         }
         self.attached.announce(ledger.epoch());
+        early.take().for_each(|(from, batches)| self.decide_relayed(from, &batches));
     }
 
     /// `steps` have committed at `position`, and are the ledger's next. Returns what
@@ -205,7 +210,17 @@ impl Office {
         replied.await.ok()
     }
 
-    pub fn on_relayed_batches(&self, from: DeviceId, batches: &[Relayed]) {
+    pub fn on_relayed_batches(&self, from: DeviceId, batches: Vec<Relayed>) {
+        let mut early = self.early.lock();
+        if matches!(*self.holder.lock(), Holder::Candidate(..)) {
+            early.keep(from, batches);
+        } else {
+            drop(early);
+            self.decide_relayed(from, &batches);
+        }
+    }
+
+    fn decide_relayed(&self, from: DeviceId, batches: &[Relayed]) {
         let batch = |relayed: &Relayed| match decode(&relayed.frame) {
             Ok((ToGrantor::Refill(batch), _)) => Some((relayed.device, batch)),
             _ => None,
@@ -238,7 +253,7 @@ impl Office {
     pub fn release_idle(&self) {
         self.with_term(|Term { allocator, traffic, out, .. }| {
             allocator.release_idle(out);
-            traffic.forget_unless(|device, run| allocator.knows(device, run));
+            traffic.forget_unless(|device, run| allocator.may_notify(device, run));
         });
     }
 

@@ -30,6 +30,27 @@ pub struct Relay {
     wake: Notify,
 }
 
+/// Batches that reach a leader before it has applied its own epoch, which a follower may apply and
+/// announce first.
+#[derive(Default)]
+pub struct Early {
+    by_follower: Vec<(DeviceId, Vec<Relayed>)>,
+    bytes: usize,
+}
+
+impl Early {
+    pub fn keep(&mut self, from: DeviceId, batches: Vec<Relayed>) {
+        if self.bytes < WAITING_BYTES {
+            self.bytes += batches.iter().map(|it| HEADER_BYTES + it.frame.len()).sum::<usize>();
+            self.by_follower.push((from, batches));
+        }
+    }
+
+    pub fn take(&mut self) -> impl Iterator<Item = (DeviceId, Vec<Relayed>)> + use<> {
+        std::mem::take(self).by_follower.into_iter()
+    }
+}
+
 impl Relay {
     pub fn push(&self, to: DeviceId, device: DeviceId, run: RunId, frame: Bytes) {
         let mut waiting = self.waiting.lock();
