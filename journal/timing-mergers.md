@@ -1,0 +1,68 @@
+# Timing mergers
+
+Release 097e837 (old) and 1618ee5 (new) were timed alternately, three runs each, on an otherwise idle virtual machine of 32 AMD EPYC cores.
+Each used its own programs and scripts. The commands are in [docs/performance.md](../docs/performance.md). Waits are in ms, and *late* is over 200.
+
+Mergers end the collapse at the full load. They do not reach its p99 of 7 ms, and the model still collapses at twice that load and with hopping agents.
+
+## The host
+
+A run is one pass through the experiments below. The host's wait is how long the machine's cores, summed, waited for the host's. The new runs waited
+much longer, but they also did more work and had two more experiments each. The wait is not known for each experiment.
+
+| | Old | New |
+|---|---|---|
+| Length, s | 79, 78, 78 | 194, 192, 161 |
+| CPU, s | 735, 729, 699 | 2,058; 1,925; 1,395 |
+| The host's wait (`vcpu_wait_s`), s | 3.7, 4.4, 3.4 | 107, 40, 38 |
+
+## Old against new
+
+| Command | Figure | Old | New |
+|---|---|---|---|
+| `model 6` | Reads missed, of 3.89 M | 3,310,718; 3,413,410; 3,464,588 | 0, 0, 0 |
+| | Read p50 | Missed | 6.40, 5.25, 3.33 |
+| | Read p99 | Missed | 29.7, 25.6, 15.9 |
+| | Longest wait | Missed | 94, 88, 61 |
+| | Refill p99 | 19,399 in each | 16.9, 13.6, 11.5 |
+| | Late or refused | 99.95%, 99.98%, 99.98% | None |
+| | A new job's first reads, p50; p99 | Not printed | 24.6, 25.1, 22.5; 62, 53, 40 |
+| | The generator's lateness, p99 | Not printed | 4.0, 3.6, 2.2 |
+| | Packets a second at the leader | 13,422; 13,380; 13,364 | 8,843; 9,607; 10,009 |
+| | At all mergers | | 39,344; 42,737; 44,791 |
+| | Verdict | Void, fail, fail | Pass, pass, pass |
+| `refill` | Thousands a second | 749, 872, 749 | 1,047; 958; 1,035 |
+| | p50; p99 | 25, 21, 25; 68, 57, 65 | 18, 20, 17; 42, 46, 41 |
+| `refill --rate 100000` | p50 | 4.4, 5.0, 4.8 | 2.6, 2.9, 4.4 |
+| | p99 | 15.2, 18.9, 17.0 | 12.7, 13.6, 15.6 |
+| | Batches that were merged | | 86%, 91%, none |
+| `bursts 1`, 10 s | Read p50 | 0.94, 0.91, 0.96 | 1.01, 1.12, 1.02 |
+| | Read p99 | 2.17, 2.24, 2.24 | 2.50, 2.88, 2.43 |
+| | Refill p99 | 0.91, 0.91, 0.91 | 1.12, 1.31, 1.12 |
+| | The generator's lateness, p99 | Not printed | 0.53, 0.62, 0.53 |
+| | Verdict | Pass, with no miss | Pass, with no miss |
+
+The small cluster is slower in every run, by 0.2 to 0.6 ms at p99. That was not traced. Its scenario starts no new jobs, so the target
+for their first reads was not measured there.
+
+## The new code alone
+
+Each is one run of the model. The faults come at 20 s, in the surge, and last 2 s.
+
+| Change | In run | Missed | Read p50; p99 | Refill p99 | Late or refused | The generator's lateness, p99 | Packets a second at the leader; at mergers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `hopping-sixth.toml` | 1 | 2,411,749 | Missed | 14,942 | 98.4% | 279 | 7,624; 35,846 | Void |
+| `--weight 12` | 1 | 3,784,407 | Missed | 19,399 | 99.96% | 5.1 | 6,942; 150 | Void |
+| All mergers killed | 2 | 0 | 4.9; 94 | 80 | 0.054% | 7.0 | 9,633; 41,952 | Pass |
+| The leader paused | 2 | 0 | 4.0; 369 | 303 | 3.0% | 27 | 7,276 and 4,172 at two leaders; 42,824 | Void |
+| `COUNTDOWN_MERGERS=never` | 3 | 0 | 32; 328 | 319 | 2.7% | 28 | 14,067; 0 | Void |
+
+- Both collapses began in the warm-up, which missed 617,282 and 825,444 reads. Neither was traced.
+- At weight 12 the mergers passed almost no packets after the warm-up.
+- With hopping agents the generator was far behind, so this machine may be too small for that load.
+- The number of mergers killed was not kept, so only the slower reads show that any were. Nor were the stalls around each fault kept. The longest waits were 319 with mergers killed and 950 with the leader paused.
+- Without mergers the new code misses nothing at the full load. Mergers take the p50 from 32 to 3.3, in the same run.
+
+`refill --rate 100000 --surge` ran once, in run 3. Its peak was 1,056,503 refills a second. Asked for 3,169,509, the group served 1,001,854 (95%),
+with a p50 of 3,279 and no election. Five revocations took 49 at p50 and 59 at most. The p99 was 20.5 before and 11.4 after.
+Only 10% of the batches were merged in the surge, against all of them before and after.
