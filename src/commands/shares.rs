@@ -168,17 +168,25 @@ async fn free(context: &Context, client: &Client, name: &Name) -> Result<Freed> 
         client.myself()
     )?;
     let mirrors: Vec<Name> = mirrors.into_iter().map(|mirror| mirror.peer).collect();
-    let (_waiting, mut bytes) = (context.out.waiting("freeing"), 0);
-    // A mirror's `serve` does it, since that may be fetching into the same folders.
-    if !mirrors.contains(&myself.name) {
+    let _waiting = context.out.waiting("freeing");
+    let free_here = async || -> Result<u64> {
+        // A mirror's `serve` does it, since that may be fetching into the same folders.
+        if mirrors.contains(&myself.name) {
+            return Ok(0);
+        }
         ShareRecords::new(&context.home).record(client, name, share.id, &share.creator).await?;
         let library = Arc::new(context.library()?);
-        bytes = countdown_mirror::prune(client, &context.home, library, name, share.id).await?;
-    }
+        Ok(countdown_mirror::prune(client, &context.home, library, name, share.id).await?)
+    };
+    let mut bytes = free_here().await?;
     if share.publisher != myself.name {
-        let publisher = share.publisher;
+        let publisher = &share.publisher;
         context.out.note(format_args!("to free the library of {publisher}, run this there too"));
     }
     wait_for_copies(client, name, Wanted::Pruned(&mirrors), |_| ()).await?;
+    // Again, for the versions that were kept only because a mirror was copying them.
+    if !mirrors.is_empty() {
+        bytes += free_here().await?;
+    }
     Ok(Freed { bytes, mirrors })
 }

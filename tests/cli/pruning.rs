@@ -173,6 +173,38 @@ fn a_prune_that_is_killed_or_runs_beside_share_loses_nothing_that_is_named() {
 }
 
 #[test]
+fn prune_frees_the_owner_of_a_version_that_a_mirror_was_still_copying() {
+    let cluster = show();
+    let admin = cluster.admin();
+    let share = |take| {
+        write(cluster.path("reel/shot"), shot(take));
+        admin.ok("share reel --name reel");
+    };
+    cluster.stop("admin");
+    share(2);
+    eventually("the mirror is copying", || {
+        (admin.json("versions reel")[0]["grants"] == 1).then_some(())
+    });
+    cluster.kill("peer-1");
+    cluster.restart("admin");
+    share(3);
+    admin.refused(6, "prune reel --keep 1");
+    share(4);
+    assert_eq!(stored_versions(&cluster, "admin"), 3);
+
+    // The mirror carries on only once the owner has pruned.
+    write(cluster.path("homes/peer-1/publishing/reel.lock"), "");
+    let held_up = fs::File::open(cluster.path("homes/peer-1/publishing/reel.lock")).unwrap();
+    held_up.lock().unwrap();
+    cluster.restart("peer-1");
+    let mut prune = Process::spawn(admin.command("prune reel --keep 1").stdout(Stdio::null()));
+    eventually("version 3 is gone", || (stored_versions(&cluster, "admin") == 2).then_some(()));
+    drop(held_up);
+    assert_eq!(eventually("prune has ended", || prune.exit_code()), 0);
+    assert_eq!((mirrored_files(&cluster), stored_versions(&cluster, "admin")), (2, 1));
+}
+
+#[test]
 fn peers_that_have_served_a_share_let_go_of_its_disk_and_serve_its_successor() {
     let cluster = show();
     let (admin, agent) = (cluster.admin(), cluster.agent(1));
