@@ -16,8 +16,8 @@ const MIN_MERGERS: usize = 2;
 /// A run that has sent no batch for this long gets no seat or post. After `FORGET` it loses them.
 const IDLE: Duration = Duration::from_millis(100);
 const FORGET: Duration = Duration::from_secs(10);
-/// A run is busy from this many batches in a third of a second. When thousands of idle peers greet a
-/// new leader, they neither need mergers nor would make steady ones.
+/// A run is busy from this many batches in a row, each sent soon after the last was answered, however
+/// slow that answer was. Idle peers that greet a new leader neither need mergers nor make steady ones.
 const BUSY_BATCHES: u32 = 5;
 /// What one batch or report adds to a sum that loses one such part in each review.
 const PARTS: u32 = 16;
@@ -90,6 +90,8 @@ struct Run {
     device: DeviceId,
     heard: Instant,
     delay: Duration,
+    /// Its batches in a row.
+    streak: u32,
     /// When it was last heard while it was near and busy.
     eligible_at: Option<Instant>,
     /// Its batches and reports lately, in [`PARTS`].
@@ -142,11 +144,12 @@ impl Seating {
     pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
         let Arrival { from, is_near, is_merged, delay, reports } = arrival;
         let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
-        run.heard = now;
+        let follows = now < run.heard + IDLE + 2 * delay;
+        (run.heard, run.streak) = (now, if follows { run.streak.saturating_add(1) } else { 1 });
         run.delay = (7 * run.delay + delay) / 8;
         run.batches = run.batches.saturating_add(PARTS);
         run.reports = run.reports.saturating_add(PARTS * reports as u32);
-        let is_busy = run.batches >= PARTS * BUSY_BATCHES;
+        let is_busy = run.streak >= BUSY_BATCHES;
         if (is_near || is_merged) && (is_busy || self.mode == Merging::Always) {
             run.eligible_at = Some(now);
         }
@@ -331,6 +334,7 @@ impl Run {
             device,
             heard: now,
             delay: Duration::ZERO,
+            streak: 0,
             eligible_at: None,
             batches: 0,
             reports: 0,

@@ -222,3 +222,19 @@ async fn mergers_come_by_themselves_and_save_a_crowded_leader_most_packets() {
         assert!(packets / u64::from(weight) <= direct / 4, "{counts:?} against {direct}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn mergers_come_even_if_a_sudden_surge_leaves_each_peer_few_answers() {
+    let crowd = Crowd::new(Merging::default()).await;
+    {
+        let mut card = crowd.card.lock();
+        (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, 32);
+    }
+    // The load is over ten times the card's, so seats take seconds to arrange, and reads are refused.
+    for _ in 0..4 {
+        assert_eq!(crowd.count().await.elections, 0);
+    }
+    let counts = crowd.surge(32).await;
+    assert!(counts.merged_batches > counts.batches * 9 / 10, "{counts:?}");
+    assert!(counts.reads.served >= counts.reads.asked * 99 / 100, "{counts:?}");
+}
