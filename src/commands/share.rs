@@ -35,7 +35,8 @@ pub struct Share {
     /// Publish even if the folder has lost a disk, or over half of its files or bytes
     #[arg(long)]
     allow_shrink: bool,
-    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated
+    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. Remembered
+    /// for the share, until `--exclude` is given again
     #[arg(long = "exclude", value_name = "GLOB")]
     excludes: Vec<String>,
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
@@ -47,6 +48,12 @@ pub struct Share {
     /// Keep running, and publish changes as files settle
     #[arg(long, conflicts_with = "wait")]
     watch: bool,
+}
+
+/// What a home remembers of `--exclude` for one share.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Excludes {
+    patterns: Vec<String>,
 }
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
@@ -65,8 +72,12 @@ struct Round {
 }
 
 impl Share {
-    pub async fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(mut self, context: &Context) -> Result<()> {
         let (client, library) = (context.client()?, context.library()?);
+        if self.excludes.is_empty() {
+            let remembered = context.home.load(&self.excludes_file())?;
+            self.excludes = remembered.map(|Excludes { patterns }| patterns).unwrap_or_default();
+        }
         if is_a_mirrors_own(&context.home, &self.folder) {
             let folder = shown(&self.folder);
             bail!(Refusal::BadInput(format!(
@@ -78,6 +89,10 @@ impl Share {
             return self.watch(context, &client, &library, only).await;
         }
         self.publish(context, &client, &library, Round { only, ..Round::default() }).await.map(drop)
+    }
+
+    fn excludes_file(&self) -> String {
+        format!("excludes-{}.json", self.name)
     }
 
     async fn watch(
@@ -166,6 +181,12 @@ impl Share {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
+        }
+        // Before publishing, so that no later run can publish what this one has left out.
+        if last.is_none() && !self.excludes.is_empty() {
+            context
+                .home
+                .save(&self.excludes_file(), &Excludes { patterns: self.excludes.clone() })?;
         }
         for skipped in &shared.skipped {
             context.out.note(format_args!("skipped {skipped}"));

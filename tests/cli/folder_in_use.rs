@@ -57,6 +57,27 @@ fn one_run_names_all_that_cannot_be_shared_and_each_way_to_leave_it_out_works() 
 }
 
 #[test]
+fn an_exclude_holds_until_another_is_given() {
+    let cluster = Cluster::new();
+    cluster.share(&[("good", 9)]);
+    write(cluster.path("reel/secret.key"), "not for readers");
+    let share = |more: &[&str]| {
+        assert!(
+            cluster
+                .admin()
+                .command("share reel --name reel")
+                .args(more)
+                .status()
+                .unwrap()
+                .success()
+        );
+        names(&cluster, "")
+    };
+    assert_eq!([share(&["--exclude", "*.key"]), share(&[])], ["good", "good"]);
+    assert_eq!([share(&["--exclude", ""]), share(&[])], ["good secret.key", "good secret.key"]);
+}
+
+#[test]
 fn things_that_come_and_go_during_a_scan_are_no_error() {
     let cluster = Cluster::new();
     cluster.share(&[("stays", 9)]);
