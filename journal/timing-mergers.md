@@ -66,3 +66,18 @@ Each is one run of the model. The faults come at 20 s, in the surge, and last 2 
 `refill --rate 100000 --surge` ran once, in run 3. Its peak was 1,056,503 refills a second. Asked for 3,169,509, the group served 1,001,854 (95%),
 with a p50 of 3,279 and no election. Five revocations took 49 at p50 and 59 at most. The p99 was 20.5 before and 11.4 after.
 Only 10% of the batches were merged in the surge, against all of them before and after.
+
+## The two collapses again
+
+| Code | Load | Reads missed of 3.9 M | The generator's lateness at p99 | What the leader did |
+|---|---|---|---|---|
+| `9213299` | `--weight 12` | 3.80, 3.83, 3.85 M | 113, 3, 30 | Appointed two mergers, and seated almost nobody |
+| `45d8358` | `--weight 12` | 0.15 M | 344 | Seated all within six seconds |
+| `9213299` | `hopping-sixth.toml` | 3.14, 2.85 M | 541, 352 | Seated all at once |
+| `45d8358` | `hopping-sixth.toml` | 2.60 M | 623 | The same |
+| `9213299` | `--weight 6` | 0, with a p99 of 27 | 4 | The same |
+
+The runs of `45d8358` were on a machine that had just been busy. The first collapse was the rule for who is busy (`adbf4b9`; [the ladder](ladder.md), 11).
+The second is not the leader's packets: its round trip stayed under 5 ms at the median. Nearly every read waited for a logged refill, so the leaves were parked from the start, and the readers' machines were behind as well.
+Which of those came first is not known. An 8 s cut of that load had no miss and a p99 of 20 in the [trials](mergers.md#settings-that-were-tried), when a member had four batches in flight and the
+client's waiting reads did not yet take turns. Those two changes are the first to try.
