@@ -53,3 +53,7 @@ On clusters made by `up`, at cbd1a14:
 | Budget, client, grantor, and the rest of the ledger | Yes. Two new tests of power cuts allow a command one more gap between dials |
 
 Nothing tested what `--version` prints. `usage.rs` now does.
+
+## After the last fix
+
+Seed 51 ran on the code of `45d8358`, beside the whole test suite. It passed all nine checks, with 337,128 reads served.
