@@ -212,13 +212,11 @@ impl Share {
             Some(share) => {
                 bind(share.id).await?;
                 let is_new = (share.newest, &share.publisher) != (version, &myself.name);
-                // Publishing the same version again has every mirror check its disk again.
-                if is_new
-                    || share.ended
-                    || share.unconfirmed.is_some()
-                    || (self.wait && !share.appointments.is_empty())
-                {
+                if is_new || share.ended || share.unconfirmed.is_some() {
                     client.publish(name.clone(), version).await?;
+                }
+                if self.wait && !share.appointments.is_empty() {
+                    client.check_copies(name.clone()).await?;
                 }
             }
             // A new share gets its number by being published. It has no mirror or holder yet.

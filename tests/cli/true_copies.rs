@@ -203,6 +203,49 @@ fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
     cluster.device("peer-1").refused(2, &format!("share {TREE} --name taken-over"));
 }
 
+/// Publishes without asking the mirror to look at anything else.
+fn publish_lightly(cluster: &Cluster, change: &str) {
+    shell(cluster, &format!("cd reel; {change}"));
+    cluster.admin().ok("share reel --name reel --allow-shrink");
+    let state = || cluster.admin().json("mirror list")[0]["state"].take();
+    eventually("the mirror has it", || (state() == "complete").then_some(()));
+}
+
+#[test]
+fn a_mirror_that_works_only_on_what_changed_keeps_a_true_tree() {
+    let cluster = Cluster::with(1, 1);
+    share_show(&cluster);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    for change in [
+        "mkdir -p a/b/c d; echo same > a/b/c/f; cp -p a/b/c/f d/f; echo other > d/g",
+        // The same file on the mirror's disk, of which only one name gets a new time.
+        "touch -d 2021-01-01 d/f",
+        "touch -d 2022-01-01 d/g; chmod +x a/b/c/f",
+        "mv a/b/c d/c; ln -s ../d a/link",
+        "rm -r d/c; echo 'was a folder' > d/c; rm a/link; mkdir a/link",
+        "mv sh010 sh020; ln -sfn v004 sh020/latest",
+        "mv sh020 sh010; rm -r a",
+    ] {
+        publish_lightly(&cluster, change);
+        assert_true_copy(&cluster, TREE);
+    }
+    let cap = cluster.grant(1000);
+    cluster.stop("admin");
+    cluster.agent(1).once_available(&format!("get {cap} out"));
+    assert_true_copy(&cluster, "out");
+}
+
+#[test]
+fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("unchanged/f", 10), ("changed/f", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    shell(&cluster, "rm homes/peer-1/mirrors/reel/*/unchanged/f");
+    publish_lightly(&cluster, "echo second > changed/f");
+    assert!(!cluster.path(TREE).join("unchanged/f").exists());
+    publish(&cluster, "echo third > changed/f");
+}
+
 #[test]
 fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
     let cluster = Cluster::with(1, 1);

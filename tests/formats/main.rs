@@ -31,7 +31,7 @@ async fn every_stored_home_opens_whole() -> Result<()> {
         the_ledger_is_as_it_was(&stage, copy.path()).await?;
         let peer = stage.peer().await?;
         the_download_pays_only_for_what_is_missing(&stage, &copy.path().join("download")).await?;
-        the_library_serves_every_file(&stage, copy.path()).await?;
+        the_library_serves_every_file(&stage, copy.path(), &fixture.path()).await?;
         peer.stop().await;
         grantor.ledger().expect("the grantor works").1.check().unwrap();
         grantor.stop().await;
@@ -72,7 +72,7 @@ async fn the_download_pays_only_for_what_is_missing(stage: &Stage, download: &Pa
     Ok(())
 }
 
-async fn the_library_serves_every_file(stage: &Stage, folder: &Path) -> Result<()> {
+async fn the_library_serves_every_file(stage: &Stage, folder: &Path, fixture: &Path) -> Result<()> {
     let issue = Issue { to: vec![name("guest")], reads: 100, scope: None, leaves: None };
     let owner = stage.client("owner")?;
     let cap = owner.grant(name("reel"), issue).await?[0];
@@ -90,5 +90,13 @@ async fn the_library_serves_every_file(stage: &Stage, folder: &Path) -> Result<(
     let again = library.share(&name("reel"), stage::reel()?, drop)?.version;
     assert_eq!((again.files, again.bytes), (share.newest.files, share.newest.bytes));
     assert_eq!(library.manifest(share.id, share.newest.root)?.encoded(), manifest.encoded());
+    // Only a library with the stored key comes to that root, so the key was read.
+    let root_with = |key: Option<&str>| -> Result<_> {
+        let empty = TempDir::new()?;
+        key.map(|key| fs::copy(fixture.join(key), empty.path().join("key"))).transpose()?;
+        Ok(Library::open(&empty)?.share(&name("reel"), stage::reel()?, drop)?.version.root)
+    };
+    assert_eq!(root_with(Some("owner/library/key"))?, again.root);
+    assert_ne!(root_with(None)?, again.root);
     Ok(())
 }

@@ -130,6 +130,11 @@ impl Client {
         self.plain(Command::VerifyCopy { share, peer }).await
     }
 
+    /// Has every mirror of `share` look at all its files before it next reports its copy complete.
+    pub async fn check_copies(&self, share: Name) -> Result<(), Refusal> {
+        self.plain(Command::CheckCopies { share }).await
+    }
+
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
     /// its parent's count as it reads; any other takes its count at once.
     pub async fn delegate(

@@ -131,7 +131,9 @@ fn ask(source: &impl Source, root: Hash, operation: &Operation) -> Result<Bytes>
     let (holder, scope) = (DeviceId::default(), Scope::everything());
     let (terms, mut out) = (Terms { holder, share: 0, root, scope, for_mirror: false }, Vec::new());
     match source.answer(&terms, operation, Wait::No, &mut out) {
-        Err(Unserved::WouldBlock) => source.answer(&terms, operation, Wait::Yes, &mut out)?,
+        Err(Unserved::WouldBlock | Unserved::Loading) => {
+            source.answer(&terms, operation, Wait::Yes, &mut out)?
+        }
         answered => answered?,
     }
     Ok(out.into())

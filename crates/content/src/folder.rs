@@ -22,6 +22,10 @@ use crate::{BadProof, FileEntry, Modified};
 /// Stands for the top of the tree over no rows.
 pub(crate) const NO_ROWS: Value = [0; 32];
 
+/// The rows below the smallest nodes that are kept in memory. Keeping all would take 64 bytes a
+/// row, where this takes 16 and a proof hashes three rows again.
+const RUN: u64 = 4;
+
 /// Blinds one row, so that its leaf confirms no guess at its name or content.
 pub(crate) type Salt = [u8; 16];
 
@@ -30,7 +34,7 @@ pub(crate) struct Folder {
     pub key: FolderKey,
     pub modified: Option<Modified>,
     pub rows: Vec<Row>,
-    /// The tree over the rows, in order. It is never stored.
+    /// The tree over runs of [`RUN`] rows, in order. It is never stored.
     places: OnceLock<Box<[Value]>>,
 }
 
@@ -90,22 +94,41 @@ impl Folder {
     }
 
     pub fn reference(&self) -> FolderRef {
-        let top = self.top().map_or(NO_ROWS, |top| *self.value(top));
+        let top = self.top().map_or(NO_ROWS, |top| self.value(top));
         FolderRef::new(self.summary(), top, self.modified)
     }
 
     /// The value of a node in the tree over its rows. The first call hashes them all.
-    pub fn value(&self, span: Span) -> &Value {
+    pub fn value(&self, span: Span) -> Value {
+        let rows = self.rows.len() as u64;
+        if !span.start.is_multiple_of(RUN) || (!span.end.is_multiple_of(RUN) && span.end < rows) {
+            return self.hash(span);
+        }
         let hash = || {
-            let mut places = vec![[0; 32]; 2 * self.rows.len()];
-            for (position, row) in self.rows.iter().enumerate() {
-                places[2 * position] = row.leaf(&self.key.salt(position as u64));
+            let top = Span::top(rows).in_units_of(RUN);
+            let mut places = vec![[0; 32]; 2 * top.end as usize];
+            for run in 0..top.end {
+                let span = Span { start: run * RUN, end: rows.min((run + 1) * RUN) };
+                places[2 * run as usize] = self.hash(span);
             }
-            let top = Span::top(self.rows.len() as u64);
             top.fill(&mut places, &|_, left, right| branch(left, right));
             places.into()
         };
-        &self.places.get_or_init(hash)[span.place() as usize]
+        self.places.get_or_init(hash)[span.in_units_of(RUN).place() as usize]
+    }
+
+    fn hash(&self, span: Span) -> Value {
+        match span.children() {
+            Some((left, right)) => branch(&self.hash(left), &self.hash(right)),
+            None => self.rows[span.start as usize].leaf(&self.key.salt(span.start)),
+        }
+    }
+
+    /// About what it takes in memory, with its tree.
+    pub fn memory(&self) -> usize {
+        let each = size_of::<Row>() + 2 * size_of::<Value>() / RUN as usize;
+        let name = |row: &Row| if row.name.is_heap_allocated() { row.name.len() } else { 0 };
+        self.rows.iter().map(|row| each + name(row)).sum()
     }
 
     /// Frees its tree, which is made again if it is needed.
@@ -114,7 +137,7 @@ impl Folder {
     }
 
     pub fn is_hashed(&self) -> bool {
-        self.rows.is_empty() || self.places.get().is_some()
+        self.rows.len() as u64 <= RUN || self.places.get().is_some()
     }
 
     /// Its own share of the totals, without that of the folders in it.

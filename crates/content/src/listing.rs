@@ -226,7 +226,7 @@ impl Checker<'_, '_> {
     fn finish(self, summary: Value, top: Value, next: Option<u64>) -> (Target, Listing) {
         let Self { modified, entries, .. } = self;
         (
-            Target::Folder(FolderRef::new(summary, top, modified)),
+            Target::Folder(FolderRef::new(summary, top, modified).into()),
             Listing::Page { entries, next, modified },
         )
     }

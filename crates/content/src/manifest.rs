@@ -45,8 +45,7 @@ impl Manifest {
         type Rows = Vec<(Row, Option<Arc<Subtree>>)>;
         let mut waiting: BTreeMap<SharePath, Rows> =
             folders.into_iter().chain([SharePath::root()]).map(|path| (path, Vec::new())).collect();
-        let row =
-            |path: &SharePath, target| Row { name: path.name().into(), spelling: None, target };
+        let row = |path: &SharePath, target| Row::new(path.name(), path.name(), target);
         for (path, entry) in files {
             let folder = path.parent().ok_or_else(|| refused("its top is not a folder"))?;
             waiting.entry(folder).or_default().push((row(&path, Target::File(entry)), None));
@@ -64,7 +63,7 @@ impl Manifest {
             let below = below.into_iter().enumerate().filter_map(|(at, it)| Some((at, it?)));
             let done = Subtree::new(Folder::keyed(key, &path, None, rows), below.collect());
             let Some(above) = path.parent() else { return Self::new(done) };
-            let target = Target::Folder(done.folder.reference());
+            let target = Target::Folder(done.folder.reference().into());
             waiting.entry(above).or_default().push((row(&path, target), Some(done)));
         }
     }
@@ -108,6 +107,14 @@ impl Manifest {
     pub fn entries(&self, scope: &Scope) -> impl Iterator<Item = (SharePath, Entry)> {
         let rows = (&*self.top).walk(scope).flat_map(|visit| visit.expect(WHOLE).shown);
         rows.map(|(path, row)| (path, row.entry()))
+    }
+
+    /// The folders among [`Self::entries`] whose own entries are not. See
+    /// [`crate::Library::manifest_for`].
+    pub fn left_out(&self, scope: &Scope) -> impl Iterator<Item = SharePath> {
+        let rows = (&*self.top).walk(scope).flat_map(|visit| visit.expect(WHOLE).shown);
+        let folders = rows.filter(|(_, row)| row.target.is_folder()).map(|(path, _)| path);
+        folders.filter(|path| (&*self.top).get(path).is_err())
     }
 
     /// The first item of `scope` that matches nothing here, as a person would type it.
@@ -157,6 +164,10 @@ impl<'a> Node<'a> for &'a Subtree {
     fn below(self, position: usize) -> Result<Self, Fault> {
         let below = &*self.below[&position];
         if below.is_left_out { Err(Refusal::NotHere.into()) } else { Ok(below) }
+    }
+
+    fn has_below(self, position: usize) -> bool {
+        !self.below[&position].is_left_out
     }
 
     fn totals_below(self, position: usize) -> Result<Totals, Fault> {

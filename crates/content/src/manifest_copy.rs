@@ -111,7 +111,7 @@ impl Open {
     fn next_folder(&self) -> Option<(usize, FolderRef)> {
         let first = self.below.last_key_value().map_or(0, |(last, _)| last + 1);
         (first..self.folder.rows.len()).find_map(|at| match &self.folder.rows[at].target {
-            Target::Folder(folder) => Some((at, *folder)),
+            Target::Folder(folder) => Some((at, **folder)),
             _ => None,
         })
     }

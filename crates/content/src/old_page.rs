@@ -38,7 +38,7 @@ fn upgrade(mut page: Reader, is_whole: bool, out: &mut Vec<u8>) -> Result<(), Tr
             }
             tag => {
                 let target = match tag {
-                    FOLDER => Target::Folder(FolderRef::Undated(page.array()?)),
+                    FOLDER => Target::Folder(FolderRef::Undated(page.array()?).into()),
                     _ => file(&mut page)?,
                 };
                 out.push(ROW);

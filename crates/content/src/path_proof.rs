@@ -27,7 +27,7 @@ pub(crate) fn write<'a>(trail: &[(impl Node<'a>, usize)], out: &mut Vec<u8>) -> 
             on_left = on_left << 1 | u32::from(goes_right);
             steps += 1;
         }
-        write_text(folder.rows[position].spelling.as_deref().unwrap_or_default().as_bytes(), out);
+        write_text(folder.rows[position].spelling().unwrap_or_default().as_bytes(), out);
         out.extend(folder.key.salt(position as u64));
         out.push(steps as u8);
         out.extend(on_left.to_le_bytes());
@@ -51,7 +51,7 @@ pub(crate) fn check(
     for name in path.parts().rev() {
         let name = match str::from_utf8(proof.text()?) {
             Ok("") => name,
-            Ok(spelling) if *canonical(spelling).0 == *name => spelling,
+            Ok(spelling) if canonical(spelling) == name => spelling,
             _ => return Err(BadProof("it proves another name")),
         };
         spelled(name);

@@ -7,6 +7,9 @@
 //! A file without attributes and a folder without a time hash as they did before release 0.3, so
 //! older versions keep their roots.
 
+use std::borrow::Cow;
+
+use compact_str::CompactString;
 use countdown_model::{Hash, SharePath};
 use unicode_normalization::UnicodeNormalization;
 
@@ -26,11 +29,12 @@ const EXECUTABLE: u8 = 2;
 const HARD_LINKED: u8 = 4;
 const SPARSE: u8 = 8;
 
+/// A peer keeps a million of these, so whatever few rows have is boxed.
 #[derive(Clone)]
 pub(crate) struct Row {
     /// Canonical. A folder's rows are sorted by it.
-    pub name: Box<str>,
-    pub spelling: Option<Box<str>>,
+    pub name: CompactString,
+    spelling: Option<Box<Box<str>>>,
     pub target: Target,
 }
 
@@ -38,17 +42,28 @@ pub(crate) struct Row {
 #[derive(Clone)]
 pub(crate) enum Target {
     File(FileEntry),
-    Folder(FolderRef),
+    Folder(Box<FolderRef>),
     Link(Link),
 }
 
 impl Row {
+    /// The row whose canonical `name` its owner has `spelled` so.
+    pub fn new(name: &str, spelled: &str, target: Target) -> Self {
+        let spelling = (spelled != name).then(|| Box::new(spelled.into()));
+        Self { name: name.into(), spelling, target }
+    }
+
+    /// The name at its owner's, if that is in another Unicode form.
+    pub fn spelling(&self) -> Option<&str> {
+        self.spelling.as_deref().map(|spelling| &**spelling)
+    }
+
     pub fn spelled(&self) -> &str {
-        self.spelling.as_deref().unwrap_or(&self.name)
+        self.spelling().unwrap_or(&self.name)
     }
 
     pub fn entry(&self) -> Entry {
-        let (name, spelling) = (self.name.to_string(), self.spelling.clone());
+        let (name, spelling) = (self.name.to_string(), self.spelling().map(Box::from));
         Entry { name, spelling, kind: self.target.kind() }
     }
 
@@ -66,23 +81,18 @@ impl Row {
     pub fn read(folder: &SharePath, reader: &mut Reader) -> Result<(Self, SharePath), BadProof> {
         let unsafe_name = BadProof("it lists something that is not a name");
         let spelled = str::from_utf8(reader.text()?).map_err(|_| unsafe_name)?;
-        let (name, spelling) = canonical(spelled);
+        let name = canonical(spelled);
         if name.is_empty() || name.contains('/') {
             return Err(unsafe_name);
         }
         let path = folder.join(&name).map_err(|_| unsafe_name)?;
-        Ok((Self { name, spelling, target: Target::read(&path, reader)? }, path))
+        Ok((Self::new(&name, spelled, Target::read(&path, reader)?), path))
     }
 }
 
-/// The canonical form of a name, and its spelling if that differs.
-pub(crate) fn canonical(spelled: &str) -> (Box<str>, Option<Box<str>>) {
-    if spelled.is_ascii() {
-        return (spelled.into(), None);
-    }
-    let name: String = spelled.nfc().collect();
-    let spelling = (name != spelled).then(|| spelled.into());
-    (name.into(), spelling)
+/// The canonical form of a name.
+pub(crate) fn canonical(spelled: &str) -> Cow<'_, str> {
+    if spelled.is_ascii() { spelled.into() } else { spelled.nfc().collect() }
 }
 
 impl Target {
@@ -132,7 +142,7 @@ impl Target {
     pub fn read(path: &SharePath, reader: &mut Reader) -> Result<Self, BadProof> {
         Ok(match reader.u8()? {
             FILE => Self::File(FileEntry::read(reader)?),
-            FOLDER => Self::Folder(FolderRef::read(reader)?),
+            FOLDER => Self::Folder(FolderRef::read(reader)?.into()),
             LINK => {
                 let (modified, target) = (Modified(reader.i64()?), str::from_utf8(reader.text()?));
                 let link = target.ok().and_then(|target| Link::new(path, target, modified).ok());

@@ -19,6 +19,11 @@ pub(crate) trait Node<'a>: Copy {
     /// The folder that the row at `position` stands for.
     fn below(self, position: usize) -> Result<Self, Fault>;
 
+    /// Whether that folder is at hand. [`Self::walk`] does not enter one that is not.
+    fn has_below(self, _position: usize) -> bool {
+        true
+    }
+
     /// The totals of that folder, mostly without loading it.
     fn totals_below(self, position: usize) -> Result<Totals, Fault>;
 
@@ -61,7 +66,7 @@ pub(crate) trait Node<'a>: Copy {
             for (position, row) in node.folder().rows.iter().enumerate() {
                 let child = path.join(&row.name).map_err(Fault::damaged)?;
                 if whole || listing::shows(scope, &child, row.target.is_folder()) {
-                    if row.target.is_folder() {
+                    if row.target.is_folder() && node.has_below(position) {
                         waiting.push((child.clone(), Some((node, position))));
                     }
                     shown.push((child, row));

@@ -119,6 +119,7 @@ impl Ledger {
             }
             Command::ReportCopy { share, report } => self.report_copy(call, share, report),
             Command::VerifyCopy { share, peer } => self.verify_copy(call, share, peer),
+            Command::CheckCopies { share } => self.check_copies(call, share),
             Command::Prune { share, keep } => self.prune(call, share, *keep),
             Command::Unshare { share, revoke } => self.unshare(call, share, *revoke),
             Command::Delegate { parent, issue, pooled } => {

@@ -166,6 +166,14 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
+    pub(crate) fn check_copies(&mut self, call: &Call, name: &Name) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "have its mirrors check it")?;
+        for (&peer, scope) in &self.shares[share].appointments {
+            self.copies.appointed(share, peer, Some(scope), Some(scope));
+        }
+        Ok(Done::Ok)
+    }
+
     /// Keeps a mirror's report in place of its last, unless that was about a later target.
     pub(crate) fn report_copy(
         &mut self,
@@ -314,6 +322,7 @@ impl Ledger {
             missed: replaced[replaced.len().saturating_sub(missed as usize)..].to_vec(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
+            asked: progress.appointed,
             must_verify: self.added.to_verify.contains(&(id, peer)),
             must_prune: self.added.pruning.due.contains(&(id, peer)),
             ended: self.is_ended(id),

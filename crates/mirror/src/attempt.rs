@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::store::Store;
+use crate::tended::Whole;
 use crate::{Replicator, blocking, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
@@ -34,6 +35,8 @@ pub(crate) struct Attempt<'a> {
     reported: Mutex<Option<CopyReport>>,
     /// This device's capabilities for copying the share.
     caps: Mutex<Vec<HeldCap>>,
+    /// The copy whose unchanged folders need no look.
+    earlier: Mutex<Option<Whole>>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,10 +61,16 @@ impl<'a> Attempt<'a> {
             bytes_done: Arc::default(),
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
+            earlier: Mutex::default(),
         }
     }
 
-    /// Checks every file, fetches what is missing, and reports the result.
+    /// Works only on the folders that differ from `earlier`.
+    pub fn build_on(&mut self, earlier: Whole) {
+        *self.earlier.get_mut() = Some(earlier);
+    }
+
+    /// Checks the files, fetches what is missing, and reports the result.
     pub async fn run(&self) -> Result<(), Refusal> {
         let result = self.with_reports(self.copy_all()).await;
         let state = match &result {
@@ -103,6 +112,8 @@ impl<'a> Attempt<'a> {
                 earlier.insert(0, (cap.root, None));
             }
         }
+        // Copying that version again could give it other files than its tree has.
+        self.earlier.lock().take_if(|whole| earlier.iter().any(|(root, _)| *root == whole.root));
         for (root, version) in earlier.into_iter().filter(|(root, _)| *root != newest.root) {
             // An owner serves in place, so what it has overwritten since may be gone for good.
             if let Err(refusal) = self.copy(root, version).await {
@@ -110,6 +121,10 @@ impl<'a> Attempt<'a> {
             }
         }
         self.copy(newest.root, Some(*newest)).await?;
+        if !self.passes_a_look().await {
+            self.earlier.lock().take();
+            self.copy(newest.root, Some(*newest)).await?;
+        }
         // A copy passes only when a whole pass finds nothing, so a repair is checked as well.
         if self.appointment.must_verify && self.rehash().await? > 0 {
             self.copy(newest.root, Some(*newest)).await?;
@@ -122,6 +137,18 @@ impl<'a> Attempt<'a> {
         self.update_tree().await?;
         // Again, for what the copy was built on.
         self.prune().await
+    }
+
+    /// Looks at the files that were passed over, if somebody has asked for that.
+    async fn passes_a_look(&self) -> bool {
+        let Appointment { share_id, scope, newest, asked, .. } = self.appointment.clone();
+        let library = self.replicator.library.clone();
+        let is_asked = self.earlier.lock().is_some_and(|earlier| earlier.target.revision < asked);
+        !is_asked || blocking(move || library.holds(share_id, newest.root, &scope)).await
+    }
+
+    fn since(&self) -> Option<Hash> {
+        self.earlier.lock().map(|earlier| earlier.root)
     }
 
     async fn prune(&self) -> Result<(), Refusal> {
@@ -139,9 +166,10 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
+        let since = self.since();
         let update = move || {
             let (manifest, catalog) = (
-                library.manifest_for(share_id, newest.root, &scope)?,
+                library.manifest_for(share_id, newest.root, &scope, since)?,
                 library.catalog(share_id, newest.root)?,
             );
             tree::update(&folder, &manifest, &scope, &catalog)
@@ -211,9 +239,11 @@ impl<'a> Attempt<'a> {
 
     async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
-        let scope = self.appointment.scope.clone();
+        let (scope, since) = (self.appointment.scope.clone(), self.since());
         let stored = move || {
-            library.manifest_for(share, root, &scope).map_err(|_| library.earlier(share, &scope))
+            library
+                .manifest_for(share, root, &scope, since)
+                .map_err(|_| library.earlier(share, &scope, since))
         };
         match blocking(stored).await {
             Ok(manifest) => Ok(manifest),

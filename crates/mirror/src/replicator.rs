@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::Attempt;
 use crate::store::Store;
-use crate::tended::{FIRST_RETRY, ROUND, Tended};
+use crate::tended::{FIRST_RETRY, ROUND, Start, Tended, Whole};
 use crate::{ShareRecords, blocking, nudge, scrub};
 
 /// The least time between two rounds, however many nudges come.
@@ -121,8 +121,8 @@ impl Replicator {
                 tokio::select! {
                     biased;
                     Some(ended) = tasks.join_next() => {
-                        let (share, is_whole) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-                        if !copies.entry(share).or_default().end(is_whole, Instant::now(), self.random()) {
+                        let (share, whole) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                        if !copies.entry(share).or_default().end(whole, Instant::now(), self.random()) {
                             continue;
                         }
                     }
@@ -143,7 +143,7 @@ impl Replicator {
         &self,
         appointments: &[Appointment],
         copies: &mut BTreeMap<Name, Tended>,
-        tasks: &mut JoinSet<(Name, bool)>,
+        tasks: &mut JoinSet<(Name, Option<Whole>)>,
         common: &Common,
     ) {
         for appointment in appointments {
@@ -151,31 +151,35 @@ impl Replicator {
             if appointment.is_complete() && !self.is_known(appointment).await {
                 copy.note_damage();
             }
-            if let Some(may_be_whole) = copy.start(appointment, Instant::now()) {
-                tasks.spawn(self.clone().tend(appointment.clone(), may_be_whole, common.clone()));
+            if let Some(start) = copy.start(appointment, Instant::now()) {
+                tasks.spawn(self.clone().tend(appointment.clone(), start, common.clone()));
             }
         }
         let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
         copies.retain(|share, copy| copy.is_busy() || mirrored.contains(share));
     }
 
-    /// Makes one attempt at a copy, unless it `may_be_whole` and a look at the disk shows that it is.
-    /// Returns whether it is whole now.
+    /// Makes one attempt at a copy, unless it may be whole and a look at the disk shows that it is.
+    /// Returns what is whole now.
     async fn tend(
         self,
         appointment: Appointment,
-        may_be_whole: bool,
+        start: Start,
         mut common: Common,
-    ) -> (Name, bool) {
+    ) -> (Name, Option<Whole>) {
         let _turn = common.turns.acquire().await;
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
-        let attempt = Attempt::new(&self, &appointment);
-        if may_be_whole
+        let whole = Whole { root: version, target: appointment.target };
+        let mut attempt = Attempt::new(&self, &appointment);
+        if let Start::From(earlier) = start {
+            attempt.build_on(earlier);
+        }
+        if start == Start::MayBeWhole
             && blocking(move || library.holds(share_id, version, &scope)).await
             && attempt.update_tree().await.is_ok()
         {
-            return (share, true);
+            return (share, Some(whole));
         }
         // Somebody waits for that request, and the ledger ignores reports about earlier targets.
         let is_asked_anew = |it: &Appointment| {
@@ -184,13 +188,13 @@ impl Replicator {
         let attempt = tokio::select! {
             biased;
             attempt = attempt.run() => attempt,
-            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, false),
+            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, None),
         };
         match &attempt {
             Ok(()) => tracing::info!(%share, %version, "mirrored"),
             Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),
         }
-        (share, attempt.is_ok())
+        (share, attempt.ok().map(|()| whole))
     }
 
     /// Whether the library has the newest version. Without it, it could not even withdraw a file.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use countdown_model::Backoff;
-use countdown_model::mirror::Appointment;
+use countdown_model::mirror::{Appointment, CopyState, Target};
+use countdown_model::{Backoff, Hash};
 use tokio::time::Instant;
 
 /// An idle peer asks the grantors one question after this long, in case a nudge was lost. It is
@@ -13,8 +13,8 @@ pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(1);
 
 /// What this run of the peer knows of one copy.
 pub(crate) struct Tended {
-    /// Whether this run has seen it whole. The ledger's report may be from before a restart.
-    is_whole: bool,
+    /// What this run has last seen whole. The ledger's report may be from before a restart.
+    whole: Option<Whole>,
     /// Whether the library has withdrawn a file since the last task began.
     is_damaged: bool,
     /// Whether a task is under way.
@@ -26,11 +26,28 @@ pub(crate) struct Tended {
     retry: Option<Instant>,
 }
 
+/// A copy at one of its targets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Whole {
+    pub root: Hash,
+    pub target: Target,
+}
+
+/// What a task may start from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Start {
+    Afresh,
+    /// The ledger says that the copy is complete, and a look at the disk may bear that out.
+    MayBeWhole,
+    /// The copy of an earlier version, and its tree, are whole.
+    From(Whole),
+}
+
 impl Default for Tended {
     fn default() -> Self {
         let backoff = Backoff::new(FIRST_RETRY, ROUND);
         Self {
-            is_whole: false,
+            whole: None,
             is_damaged: false,
             is_busy: false,
             was_passed_over: false,
@@ -41,8 +58,8 @@ impl Default for Tended {
 }
 
 impl Tended {
-    /// `Some` if a task should start now, with whether the copy may turn out to be whole already.
-    pub fn start(&mut self, appointment: &Appointment, now: Instant) -> Option<bool> {
+    /// `Some` if a task should start now, with what it may start from.
+    pub fn start(&mut self, appointment: &Appointment, now: Instant) -> Option<Start> {
         if self.is_busy {
             self.was_passed_over = true;
             return None;
@@ -51,23 +68,37 @@ impl Tended {
             return None;
         }
         let has_failed = !self.backoff.current().is_zero();
-        let may_be_whole = appointment.is_complete() && !self.is_damaged && !has_failed;
-        if may_be_whole && self.is_whole {
-            return None;
-        }
+        // Any other report is from a process that has looked at the copy since, and found less.
+        let is_reported = |whole: &Whole| {
+            let report = appointment.report.as_ref();
+            report.is_some_and(|it| it.target == whole.target && it.state == CopyState::Complete)
+        };
+        let start = match self.whole {
+            _ if self.is_damaged || has_failed => Start::Afresh,
+            Some(_) if appointment.is_complete() => return None,
+            None if appointment.is_complete() => Start::MayBeWhole,
+            Some(whole)
+                if is_reported(&whole)
+                    && whole.root != appointment.newest.root
+                    && !appointment.must_verify =>
+            {
+                Start::From(whole)
+            }
+            _ => Start::Afresh,
+        };
         (self.is_busy, self.is_damaged, self.retry) = (true, false, None);
-        Some(may_be_whole)
+        Some(start)
     }
 
     /// The task has ended. Returns whether to look at the ledger again at once.
-    pub fn end(&mut self, is_whole: bool, now: Instant, random: u64) -> bool {
-        (self.is_busy, self.is_whole) = (false, is_whole);
-        if is_whole {
+    pub fn end(&mut self, whole: Option<Whole>, now: Instant, random: u64) -> bool {
+        (self.is_busy, self.whole) = (false, whole);
+        if whole.is_some() {
             self.backoff.reset();
         } else {
             self.retry = Some(now + self.backoff.next_jittered(random));
         }
-        std::mem::take(&mut self.was_passed_over) && is_whole
+        std::mem::take(&mut self.was_passed_over) && whole.is_some()
     }
 
     pub fn note_damage(&mut self) {

@@ -33,7 +33,8 @@ const COPY_BYTES: u64 = 1 << 20;
 type Wanted = Vec<(PathBuf, Kind)>;
 
 /// Makes the tree in `folder` what `scope` shows of `manifest`, whose files `catalog` finds. There is
-/// no tree if some of them lie elsewhere, such as in an adopted folder, which is never touched.
+/// no tree if some of them lie elsewhere, such as in an adopted folder, which is never touched. The
+/// folders that `manifest` leaves out must be in the tree already, if there is one.
 ///
 /// Returns whether a fetched file was changed so that the library must look at it again.
 pub(crate) fn update(
@@ -44,6 +45,10 @@ pub(crate) fn update(
 ) -> Result<bool, Refusal> {
     let folder = folder.canonicalize().map_err(local)?;
     let top = folder.join(TREE);
+    let left_out: HashSet<_> = manifest.left_out(scope).collect();
+    if !left_out.is_empty() && !top.exists() {
+        return Ok(false);
+    }
     let mut places = HashMap::from([(SharePath::root(), top.clone())]);
     let mut wanted = vec![(top.clone(), Kind::Folder(manifest.modified()))];
     let mut files = HashMap::<PathBuf, Vec<(PathBuf, FileEntry)>>::new();
@@ -60,7 +65,8 @@ pub(crate) fn update(
         }
         wanted.push((place, entry.kind));
     }
-    match (Tree { folder, changed: HashSet::new() }).update(&wanted, files) {
+    let unchanged = left_out.iter().map(|path| places[path].clone()).collect();
+    match (Tree { folder, unchanged, changed: HashSet::new() }).update(&wanted, files) {
         // A share's longest paths do not fit below the home. They are served all the same.
         Err(error) if error.kind() == ErrorKind::InvalidFilename => {
             tracing::warn!("the tree in {} is not complete: {error}", top.display());
@@ -72,6 +78,8 @@ pub(crate) fn update(
 
 struct Tree {
     folder: PathBuf,
+    /// The folders that are right already, with all below them.
+    unchanged: HashSet<PathBuf>,
     /// The folders whose names have changed.
     changed: HashSet<PathBuf>,
 }
@@ -113,6 +121,9 @@ impl Tree {
     fn make_folders(&mut self, wanted: &Wanted) -> io::Result<()> {
         let kinds: HashMap<_, _> = wanted.iter().map(|(place, kind)| (&**place, kind)).collect();
         for (folder, _) in wanted.iter().filter(|(_, kind)| kind.is_folder()) {
+            if self.unchanged.contains(folder) {
+                continue;
+            }
             if !folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
                 remove(folder)?;
                 fs::create_dir(folder)?;
@@ -133,7 +144,8 @@ impl Tree {
     /// Returns whether the library will find `source` touched.
     fn place_files(&mut self, source: &Path, names: &[(PathBuf, FileEntry)]) -> io::Result<bool> {
         let mut found = source.symlink_metadata()?;
-        let redated = !names.iter().any(|(_, entry)| has_attributes(&found, entry.attributes));
+        let redated = !names.iter().any(|(_, entry)| has_attributes(&found, entry.attributes))
+            && !self.may_have_other_names(&found, names);
         let mut touched = redated;
         if redated {
             set_attributes(&File::open(source)?, names[0].1.attributes)?;
@@ -159,6 +171,13 @@ impl Tree {
             }
         }
         Ok(touched)
+    }
+
+    /// Whether an unchanged folder may hold the file that `found` describes, and need its time.
+    fn may_have_other_names(&self, found: &Metadata, names: &[(PathBuf, FileEntry)]) -> bool {
+        let is_it = |place: &Path| place.symlink_metadata().is_ok_and(|it| it.ino() == found.ino());
+        !self.unchanged.is_empty()
+            && found.nlink() > 1 + names.iter().filter(|(place, _)| is_it(place)).count() as u64
     }
 
     /// A file with the bytes of `source`, and the time and mode of `entry`.

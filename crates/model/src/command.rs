@@ -73,6 +73,9 @@ pub enum Command {
     /// `Revoked`. Ends a share until it is published again, and has the mirrors delete their copies.
     /// Without `revoke` it is refused while a grant is live. For the share's owners.
     Unshare { share: Name, revoke: bool },
+    /// `Ok`. Gives each mirror a new target, which it completes only by looking at every file's size
+    /// and times. For the share's owners.
+    CheckCopies { share: Name },
 }
 
 /// One version of a share.

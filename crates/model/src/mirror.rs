@@ -21,6 +21,9 @@ pub struct Appointment {
     /// The versions, the newest included, since the last one that it reported complete.
     pub versions_behind: u64,
     pub target: Target,
+    /// The revision at which it was last asked to look at every file. A new version alone has it
+    /// look only at the folders that changed.
+    pub asked: u64,
     /// Whether it must hash its whole copy before it next reports that complete.
     pub must_verify: bool,
     /// Whether it must delete the versions that are not kept before it next reports its copy complete.

@@ -15,9 +15,11 @@ use super::run::Run;
 use super::scan::Item;
 use super::stored_folder::{Below, FolderWriter, Held};
 use super::stored_version::StoredVersion;
-use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads};
+use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads, problems};
 use crate::row::Target;
 use crate::{FileEntry, Manifest};
+
+const MAX_SOUGHT: usize = 1_000;
 
 type Copies = HashMap<SharePath, FileCopy>;
 type Missing = BTreeMap<SharePath, FileEntry>;
@@ -30,7 +32,7 @@ impl Library {
     /// It adds to what is held: bytes that some version of the share has on disk, under any name,
     /// stay where they are, and are hashed only if they were touched or have a new name. The others are looked for in
     /// `folder`, under their own paths. Fetch what is missing, then call this again. Whatever is
-    /// served is on disk.
+    /// served is on disk. Folders that `manifest` leaves out are neither looked at nor counted.
     pub fn adopt(
         &self,
         name: &Name,
@@ -85,8 +87,10 @@ impl Library {
                 None => Either::Right((path, entry)),
             });
         if !missing.is_empty() {
-            let versions = self.layout.roots(share)?.into_iter().filter_map(open);
-            let (elsewhere, mut found) = (held_elsewhere(versions, &missing), Found::new());
+            let (roots, mut found) = (self.layout.roots(share)?, Found::new());
+            let contents = self.contents.lock().entry(share).or_default().clone();
+            let versions = || roots.iter().copied().filter_map(open);
+            let elsewhere = contents.lock().find(versions, missing.values());
             for item in hash(&run, scope, &missing, elsewhere, origin, progress)? {
                 let Some(copy) = item.copy else { continue };
                 if let Some(&entry) =
@@ -101,7 +105,11 @@ impl Library {
         }
         let (files, bytes) = (copies.len() as u64, copies.values().map(|it| it.entry.size).sum());
         store(&run, manifest, copies, &earlier)?;
-        self.bind(name, manifest.root(), share)?;
+        self.layout.bind(share, manifest.root(), name)?;
+        // A withdrawn file may lie in a folder that was not looked at.
+        if manifest.left_out(scope).next().is_none() {
+            problems::clear(&run.share_dir)?;
+        }
         Ok(Adopted { files, bytes, missing: missing.into_iter().collect() })
     }
 }
@@ -118,26 +126,6 @@ fn untouched(
         copy.entry.content() == entry.content() && run.trusts(path, copy) && copy.is_untouched(path)
     });
     copy.map(|copy| FileCopy { entry, ..copy })
-}
-
-/// The copies in `versions` that once had missing bytes. Their stamps prove nothing: one that was
-/// found to be rotten is dropped only from the version that it was read under.
-fn held_elsewhere(
-    versions: impl Iterator<Item = StoredVersion>,
-    missing: &Missing,
-) -> Vec<(SharePath, FileCopy)> {
-    let wanted: HashSet<_> = missing.values().map(FileEntry::content).collect();
-    let (mut copies, mut seen) = (BTreeMap::new(), HashSet::new());
-    for version in versions {
-        let files =
-            version.files(0, |_, address| address.may_have_copies() && address.is_new(&mut seen));
-        for (path, copy) in files.flatten() {
-            if let Some(copy) = copy.filter(|copy| wanted.contains(&copy.entry.content())) {
-                copies.insert(copy.place(&path), (path, copy));
-            }
-        }
-    }
-    copies.into_values().collect()
 }
 
 /// Gives each missing file the copy of its bytes that was `found`.
@@ -159,6 +147,10 @@ fn hash(
     origin: Origin,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Vec<Item>, LibraryError> {
+    // Looking for a few files by name spares a scan of all the others.
+    let few = (missing.len() <= MAX_SOUGHT).then(|| missing.keys().cloned().collect());
+    let few = few.and_then(|paths| Scope::new(paths, Vec::new()).ok());
+    let scope = few.as_ref().unwrap_or(scope);
     let items = run.scan(scope, &Excludes::none())?.folders.into_iter().flat_map(|it| it.items);
     let is_wanted = |item: &Item| {
         item.is_file() && missing.get(&item.path).is_some_and(|it| it.size == item.status.size)
@@ -172,14 +164,19 @@ fn hash(
     let again = |(path, copy): (SharePath, FileCopy)| {
         let status = copy.status(&path).ok().filter(|it| it.size == copy.entry.size)?;
         let is_new = !scanned.contains(&copy.place(&path));
-        let item = Item { path, spelling: copy.spot.spelling, status, link: None, copy: None };
-        is_new.then_some((copy.spot.folder, item))
+        let item = Item {
+            path,
+            spelling: copy.spot.site.spelling.clone(),
+            status,
+            link: None,
+            copy: None,
+        };
+        is_new.then_some((copy.spot.site.clone(), item))
     };
-    let (folders, mut others): (Vec<_>, Vec<_>) = elsewhere.into_iter().filter_map(again).unzip();
+    let (sites, mut others): (Vec<_>, Vec<_>) = elsewhere.into_iter().filter_map(again).unzip();
     let unknown = files.iter_mut().filter(|item| item.copy.is_none());
-    let here = unknown.map(|item| Job { folder: &run.folder, tree: Some(&run.tree), item });
-    let there =
-        folders.iter().zip(&mut others).map(|(folder, item)| Job { folder, tree: None, item });
+    let here = unknown.map(|item| Job { site: &run.site, tree: Some(&run.tree), item });
+    let there = sites.iter().zip(&mut others).map(|(site, item)| Job { site, tree: None, item });
     let is_missing = |error: &_| durable::is_lost(error) || blames_the_path(error);
     run.hasher(origin, progress)?.run(here.chain(there).collect(), is_missing)?;
     files.append(&mut others);

@@ -143,7 +143,6 @@ fn supersedes(newest: &StoredVersion, path: &SharePath, old: &FileCopy) -> bool 
     let changed = newest
         .entry_of(path)
         .is_ok_and(|entry| entry.map(|it| it.content()) != Some(old.entry.content()));
-    let overwritten =
-        matches!(newest.copy_of(path), Ok(Some(new)) if new.spot.folder == old.spot.folder);
+    let overwritten = matches!(newest.copy_of(path), Ok(Some(new)) if new.spot.site.folder == old.spot.site.folder);
     changed && (overwritten || old.is_gone(path))
 }

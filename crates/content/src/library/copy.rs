@@ -22,27 +22,47 @@ pub(super) struct FileCopy {
 /// Where a copy is, and where the tree of its hashes is.
 #[derive(Clone, PartialEq)]
 pub(super) struct Spot {
-    /// The top of the folder that it is in. Canonical when it was hashed.
-    pub folder: Arc<Path>,
-    /// Its path in that folder, if that is not its path in the share.
-    pub spelling: Option<Box<str>>,
+    pub site: Arc<Site>,
     pub stamp: u64,
     pub pack: u32,
     pub tree_at: u64,
 }
 
+/// Where copies lie. All in one folder that have their own paths share one.
+#[derive(PartialEq)]
+pub(super) struct Site {
+    /// The top of that folder. Canonical when the copy was hashed.
+    pub folder: Arc<Path>,
+    /// The copy's path in it, if that is not its path in the share.
+    pub spelling: Option<Box<str>>,
+}
+
+impl Site {
+    pub fn new(folder: Arc<Path>) -> Arc<Self> {
+        Arc::new(Self { folder, spelling: None })
+    }
+
+    /// The site of a copy in the same folder.
+    pub fn spelled(self: &Arc<Self>, spelling: Option<&str>) -> Arc<Self> {
+        if self.spelling.as_deref() == spelling {
+            return self.clone();
+        }
+        Arc::new(Self { folder: self.folder.clone(), spelling: spelling.map(Box::from) })
+    }
+}
+
 impl FileCopy {
     /// The path in its folder of the copy of what the share calls `path`.
     pub fn on_disk<'a>(&'a self, path: &'a SharePath) -> &'a str {
-        self.spot.spelling.as_deref().unwrap_or(path.as_str())
+        self.spot.site.spelling.as_deref().unwrap_or(path.as_str())
     }
 
     pub fn place(&self, path: &SharePath) -> PathBuf {
-        self.spot.folder.join(self.on_disk(path))
+        self.spot.site.folder.join(self.on_disk(path))
     }
 
     pub fn open(&self, path: &SharePath) -> io::Result<File> {
-        Tree::open(&self.spot.folder)?.entry(self.on_disk(path))
+        Tree::open(&self.spot.site.folder)?.entry(self.on_disk(path))
     }
 
     pub fn status(&self, path: &SharePath) -> io::Result<Status> {
@@ -72,8 +92,8 @@ impl FileCopy {
 
     /// This copy of `path`, serving as the copy of `other`, which has the same bytes.
     pub fn standing_for(&self, path: &SharePath, other: &SharePath, entry: FileEntry) -> Self {
-        let spelling = Some(self.on_disk(path)).filter(|it| *it != other.as_str()).map(Box::from);
-        Self { entry, spot: Spot { spelling, ..self.spot.clone() } }
+        let spelling = Some(self.on_disk(path)).filter(|it| *it != other.as_str());
+        Self { entry, spot: Spot { site: self.spot.site.spelled(spelling), ..self.spot.clone() } }
     }
 }
 

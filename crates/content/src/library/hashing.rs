@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use rustix::fs::FileType;
 use tempfile::NamedTempFile;
 
-use super::copy::{FileCopy, Spot, is_gone};
+use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::{Status, Tree};
 use super::layout::{self, ShareDir, TREES};
 use super::scan::Item;
@@ -44,7 +44,7 @@ impl FileEntry {
 
 /// A file to hash.
 pub(super) struct Job<'a> {
-    pub folder: &'a Arc<Path>,
+    pub site: &'a Arc<Site>,
     /// That folder, if it is open.
     pub tree: Option<&'a Tree>,
     pub item: &'a mut Item,
@@ -120,7 +120,7 @@ impl<'a> Hasher<'a> {
             batch.par_iter_mut().try_for_each(|job| {
                 let hashed = self.hash(job);
                 self.advance(1, 0);
-                let place = || job.folder.join(job.item.on_disk());
+                let place = || job.site.folder.join(job.item.on_disk());
                 let cause = match hashed {
                     Ok(copy) => {
                         job.item.copy = copy.map(Box::new);
@@ -141,7 +141,8 @@ impl<'a> Hasher<'a> {
                 Ok(())
             })?;
         }
-        if self.pack_bytes.into_inner() > Format::BYTES as u64 {
+        let mut copies = small.iter().chain(&large).filter_map(|job| job.item.copy.as_ref());
+        if copies.any(|copy| copy.tree_bytes() > 0) {
             layout::commit(self.pack, &self.pack_path)
                 .map_err(LibraryError::store(&self.pack_path))?;
         }
@@ -149,11 +150,11 @@ impl<'a> Hasher<'a> {
     }
 
     /// Takes the file as it is now, whatever the scan saw. `None` if it is no longer there.
-    fn hash(&self, Job { folder, tree, item }: &Job) -> Result<Option<FileCopy>, Stop> {
+    fn hash(&self, Job { site, tree, item }: &Job) -> Result<Option<FileCopy>, Stop> {
         let is_here = tree.is_some();
         let opened = match tree {
             Some(tree) => tree.entry(item.on_disk()),
-            None => Tree::open(folder).and_then(|tree| tree.entry(item.on_disk())),
+            None => Tree::open(&site.folder).and_then(|tree| tree.entry(item.on_disk())),
         };
         let file = match opened {
             Err(error) if is_gone(&error) => return Ok(None),
@@ -178,8 +179,7 @@ impl<'a> Hasher<'a> {
             return Err(Stop::Changed);
         }
         let spot = Spot {
-            folder: Arc::clone(folder),
-            spelling: item.spelling.clone(),
+            site: site.spelled(item.spelling.as_deref()),
             stamp: if self.origin == Origin::Download {
                 status.linkable_stamp
             } else {

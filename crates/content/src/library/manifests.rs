@@ -12,24 +12,32 @@ use crate::manifest::Subtree;
 use crate::source::Fault;
 use crate::{Earlier, Manifest};
 
+/// Which folders of a version to load.
+struct Needed {
+    scope: Scope,
+    since: Option<StoredVersion>,
+}
+
 impl Library {
     /// The whole manifest of a bound version. Refused as not here if there is none.
     pub fn manifest(&self, share: ShareId, root: Hash) -> Result<Manifest, LibraryError> {
-        self.manifest_for(share, root, &Scope::everything())
+        self.manifest_for(share, root, &Scope::everything(), None)
     }
 
     /// Like [`Self::manifest`], to be adopted here. It leaves in the library what `scope` does not
-    /// show, so it must be asked only about `scope`.
+    /// show, so it must be asked only about `scope`. It also leaves there the folders that are just as
+    /// in the version `since`, whose copies the caller knows to be whole.
     pub fn manifest_for(
         &self,
         share: ShareId,
         root: Hash,
         scope: &Scope,
+        since: Option<Hash>,
     ) -> Result<Manifest, LibraryError> {
         let version = self.bound_version(share, root)?;
+        let needed = self.needed(share, &version, scope, since);
         let load = || {
-            let top =
-                load(&version, version.top_address(), SharePath::root(), &needed(&version, scope))?;
+            let top = load(&version, version.top_address(), SharePath::root(), &needed)?;
             let manifest = Some(Manifest::new(top)?).filter(|manifest| manifest.root() == root);
             manifest.ok_or_else(|| Fault::damaged("the library's record is of another version"))
         };
@@ -38,20 +46,30 @@ impl Library {
 
     /// The folders of the share's newest version, for a copy of another that is to be adopted here.
     /// That copy is then like one from [`Self::manifest_for`].
-    pub fn earlier(&self, share: ShareId, scope: &Scope) -> Option<Earlier> {
+    pub fn earlier(&self, share: ShareId, scope: &Scope, since: Option<Hash>) -> Option<Earlier> {
         let version = self.bound_version(share, self.layout.newest(share).ok()??).ok()?;
-        let scope = needed(&version, scope);
+        let needed = self.needed(share, &version, scope, since);
         Some(Earlier(Arc::new(move |path, wanted| {
-            load(&version, version.address_if(path, wanted)?, path.clone(), &scope).ok()
+            load(&version, version.address_if(path, wanted)?, path.clone(), &needed).ok()
         })))
     }
-}
 
-/// Damage to the library's own record may lie anywhere, and is mended only where it is read.
-fn needed(version: &StoredVersion, scope: &Scope) -> Scope {
-    let notes = problems::list(&version.share_dir);
-    let is_sound = notes.is_ok_and(|notes| notes.iter().all(|note| !note.problem.path.is_root()));
-    if is_sound { scope.clone() } else { Scope::everything() }
+    /// A damaged file or record may lie anywhere, and is mended only where it is read.
+    fn needed(
+        &self,
+        share: ShareId,
+        version: &StoredVersion,
+        scope: &Scope,
+        since: Option<Hash>,
+    ) -> Needed {
+        let notes = problems::list(&version.share_dir).ok();
+        let since = since.filter(|_| notes.as_ref().is_some_and(Vec::is_empty));
+        let is_sound = notes.is_some_and(|all| all.iter().all(|it| !it.problem.path.is_root()));
+        Needed {
+            scope: if is_sound { scope.clone() } else { Scope::everything() },
+            since: since.and_then(|root| self.bound_version(share, root).ok()),
+        }
+    }
 }
 
 /// Leaves out the folders that `scope` does not show, unless they hold copies that must be dropped.
@@ -59,10 +77,12 @@ fn load(
     version: &StoredVersion,
     address: Address,
     path: SharePath,
-    scope: &Scope,
+    Needed { scope, since }: &Needed,
 ) -> Result<Arc<Subtree>, Fault> {
-    let is_needed =
-        |path: &SharePath, address: Address| address.may_have_copies() || scope.reveals(path);
+    let is_needed = |path: &SharePath, address: Address| {
+        (address.may_have_copies() || scope.reveals(path))
+            && !since.as_ref().is_some_and(|since| since.has_at(path, address))
+    };
     let folders =
         version.walk(address, path.clone(), 0, is_needed).collect::<Result<Vec<_>, _>>()?;
     let mut done = HashMap::new();

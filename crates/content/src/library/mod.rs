@@ -4,6 +4,7 @@
 mod adopting;
 mod catalog;
 mod check;
+mod contents;
 mod copies;
 mod copy;
 mod disk;
@@ -23,15 +24,19 @@ mod shrink;
 mod stored_folder;
 mod stored_version;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath, escape};
+use parking_lot::Mutex;
 
 pub use self::catalog::Catalog;
 pub use self::check::Pass;
+use self::contents::Contents;
 pub use self::excludes::Excludes;
 use self::layout::Layout;
 pub use self::problems::Problem;
@@ -49,6 +54,7 @@ pub struct Library {
     key: [u8; 32],
     /// Tells this library's entries in the process-wide caches from those of others.
     serial: u64,
+    contents: Mutex<HashMap<ShareId, Arc<Mutex<Contents>>>>,
 }
 
 /// How far hashing has come. Files that need none are not counted.
@@ -135,7 +141,8 @@ impl Library {
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, LibraryError> {
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let layout = Layout::create(dir.as_ref())?;
-        Ok(Self { key: layout.key()?, layout, serial: OPENED.fetch_add(1, Ordering::Relaxed) })
+        let serial = OPENED.fetch_add(1, Ordering::Relaxed);
+        Ok(Self { key: layout.key()?, layout, serial, contents: Mutex::default() })
     }
 
     /// Starts serving the version `root` of `name` to capabilities for `share`, the id that the

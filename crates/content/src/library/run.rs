@@ -9,7 +9,7 @@ use countdown_host::durable;
 use countdown_model::{Hash, Name, Scope, SharePath};
 use rayon::prelude::*;
 
-use super::copy::{FileCopy, Spot};
+use super::copy::{FileCopy, Site, Spot};
 use super::disk::Tree;
 use super::hashing::Hasher;
 use super::layout::{self, ShareDir, TREES};
@@ -21,6 +21,8 @@ use super::{Excludes, Library, LibraryError, Origin, Progress, problems};
 pub(super) struct Run {
     pub share_dir: ShareDir,
     pub folder: Arc<Path>,
+    /// That of the copies in `folder`.
+    pub site: Arc<Site>,
     pub tree: Tree,
     packs: Vec<u32>,
     /// Files that were withdrawn, and their bytes, which a mirror keeps once for all their names.
@@ -48,8 +50,9 @@ impl Run {
                 suspects.insert(problem.path.clone());
             }
         }
-        let (packs, folder) = (share_dir.packs(&TREES)?, folder.into());
-        Ok(Self { share_dir, folder, tree, packs, suspects, suspect_bytes, _lock })
+        let (packs, folder) = (share_dir.packs(&TREES)?, Arc::<Path>::from(folder));
+        let site = Site::new(folder.clone());
+        Ok(Self { share_dir, folder, site, tree, packs, suspects, suspect_bytes, _lock })
     }
 
     pub fn scan(&self, only: &Scope, excludes: &Excludes) -> Result<Scan, LibraryError> {
@@ -83,8 +86,8 @@ impl Run {
                 if entry.attributes.modified.is_none() {
                     entry.attributes = item.status.attributes();
                 }
-                let (folder, spelling) = (self.folder.clone(), item.spelling.clone());
-                Box::new(FileCopy { entry, spot: Spot { folder, spelling, ..spot } })
+                let site = self.site.spelled(item.spelling.as_deref());
+                Box::new(FileCopy { entry, spot: Spot { site, ..spot } })
             });
         });
     }

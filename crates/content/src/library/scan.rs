@@ -154,7 +154,7 @@ impl Scanner<'_> {
             let entry = entry?;
             let why = match entry.file_name().to_str() {
                 Ok("." | "..") => continue,
-                Ok(name) => match path.join(&canonical(name).0) {
+                Ok(name) => match path.join(&canonical(name)) {
                     Ok(child) if whole || self.only.reveals(&child) => {
                         names.push((child, name.to_owned()));
                         continue;

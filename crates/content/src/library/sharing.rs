@@ -206,18 +206,16 @@ impl<'a> Rest<'a> {
 }
 
 /// `None` for what has gone, or could not be read.
-fn row_of(item: Item, done: &mut Done) -> Option<(Row, Held)> {
-    let name = item.path.name().into();
-    let spelling = Some(item.spelled()).filter(|it| *it != item.path.name()).map(Box::from);
+fn row_of(mut item: Item, done: &mut Done) -> Option<(Row, Held)> {
     let (target, held) = match item.status.kind {
         FileType::Directory => {
             let (folder, address) = done.remove(&item.path)?;
-            (Target::Folder(folder), Held::Folder(Below::new(address)))
+            (Target::Folder(folder.into()), Held::Folder(Below::new(address)))
         }
-        FileType::Symlink => (Target::Link(item.link?), Held::Nothing),
-        _ => item.copy.map(|copy| (Target::File(copy.entry), Held::File(copy.spot)))?,
+        FileType::Symlink => (Target::Link(item.link.take()?), Held::Nothing),
+        _ => item.copy.take().map(|copy| (Target::File(copy.entry), Held::File(copy.spot)))?,
     };
-    Some((Row { name, spelling, target }, held))
+    Some((Row::new(item.path.name(), item.spelled(), target), held))
 }
 
 /// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took.
@@ -235,9 +233,11 @@ fn hash(
         run.recognise(&mut files, earlier);
     }
     let unknown = files.into_iter().filter(|item| item.copy.is_none());
-    let jobs =
-        unknown.map(|item| Job { folder: &run.folder, tree: Some(&run.tree), item }).collect();
+    let jobs: Vec<_> =
+        unknown.map(|item| Job { site: &run.site, tree: Some(&run.tree), item }).collect();
+    let count = jobs.len();
     let (bytes, failures) = run.hasher(Origin::Owner, progress)?.run(jobs, blames_the_path)?;
+    let has_hashed_any = failures.len() < count;
     for failure in failures {
         if failure.cause.is_none() && options.unsettled.is_some() {
             rest.unsettled.insert(failure.path);
@@ -249,6 +249,10 @@ fn hash(
             Some(error) => Some(Unshareable::unreadable(failure.place, &error)),
             None => Some(Unshareable::new(failure.place, "it changed while it was being hashed")),
         });
+    }
+    // A run that is refused is stored only to spare the next its hashing.
+    if !has_hashed_any {
+        require_shareable(scan, options)?;
     }
     Ok(bytes)
 }

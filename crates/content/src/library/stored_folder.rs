@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use super::LibraryError;
-use super::copy::{FileCopy, Spot};
+use super::copy::{FileCopy, Site, Spot};
 use super::layout::{self, FOLDERS, ShareDir};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::folder::{Folder, FolderKey, Totals, read_time, write_time};
@@ -95,14 +95,14 @@ impl StoredFolder {
         let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
         let count = body.u32()? as usize;
         let (mut rows, mut held) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let (mut places, mut folder) = (vec![head], None);
+        let (mut places, mut site) = (vec![head], None);
         while !body.0.is_empty() {
             let place = Place::read(&mut body)?;
             let chunk = place.fetch(share_dir, &mut packs)?;
             let mut chunk = Reader(&chunk);
             while !chunk.0.is_empty() {
                 let (row, _) = Row::read(&path, &mut chunk)?;
-                held.push(Held::read(&row, &mut folder, &mut chunk)?);
+                held.push(Held::read(&row, &mut site, &mut chunk)?);
                 rows.push(row);
             }
             places.push(place);
@@ -122,8 +122,7 @@ impl StoredFolder {
 
     /// About what it takes in memory, with its tree.
     pub fn memory(&self) -> usize {
-        let each = size_of::<Row>() + size_of::<Held>() + 2 * blake3::OUT_LEN;
-        size_of::<Self>() + self.folder.rows.iter().map(|row| each + row.name.len()).sum::<usize>()
+        size_of::<Self>() + self.folder.memory() + size_of_val(&*self.held)
     }
 }
 
@@ -140,15 +139,15 @@ impl Held {
             Self::Nothing if matches!(row.target, Target::Link(_)) => {}
             Self::Nothing => out.push(NO_COPY),
             Self::File(spot) => {
-                if folder.replace(&spot.folder).map(Path::as_os_str)
-                    == Some(spot.folder.as_os_str())
+                if folder.replace(&spot.site.folder).map(Path::as_os_str)
+                    == Some(spot.site.folder.as_os_str())
                 {
                     out.push(IN_SAME_FOLDER);
                 } else {
                     out.push(IN_NEW_FOLDER);
-                    write_text(spot.folder.as_os_str().as_bytes(), out);
+                    write_text(spot.site.folder.as_os_str().as_bytes(), out);
                 }
-                write_text(spot.spelling.as_deref().unwrap_or_default().as_bytes(), out);
+                write_text(spot.site.spelling.as_deref().unwrap_or_default().as_bytes(), out);
                 out.extend(spot.stamp.to_le_bytes());
                 out.extend(spot.pack.to_le_bytes());
                 out.extend(spot.tree_at.to_le_bytes());
@@ -161,7 +160,7 @@ impl Held {
         }
     }
 
-    fn read(row: &Row, folder: &mut Option<Arc<Path>>, chunk: &mut Reader) -> Result<Self, Fault> {
+    fn read(row: &Row, site: &mut Option<Arc<Site>>, chunk: &mut Reader) -> Result<Self, Fault> {
         match row.target {
             Target::Link(_) => return Ok(Self::Nothing),
             Target::Folder(_) => return Ok(Self::Folder(Below::new(Address::read(chunk)?))),
@@ -169,13 +168,19 @@ impl Held {
         }
         match chunk.u8()? {
             NO_COPY => return Ok(Self::Nothing),
-            IN_NEW_FOLDER => *folder = Some(Path::new(OsStr::from_bytes(chunk.text()?)).into()),
+            IN_NEW_FOLDER => {
+                let folder = Path::new(OsStr::from_bytes(chunk.text()?));
+                site.take_if(|site| *site.folder != *folder);
+                site.get_or_insert_with(|| Site::new(folder.into()));
+            }
             _ => {}
         }
         let spelling = str::from_utf8(chunk.text()?).map_err(Fault::damaged)?;
         Ok(Self::File(Spot {
-            folder: folder.clone().ok_or(Truncated)?,
-            spelling: (!spelling.is_empty()).then(|| spelling.into()),
+            site: site
+                .as_ref()
+                .ok_or(Truncated)?
+                .spelled(Some(spelling).filter(|it| !it.is_empty())),
             stamp: chunk.u64()?,
             pack: chunk.u32()?,
             tree_at: chunk.u64()?,

@@ -117,10 +117,20 @@ impl StoredVersion {
 
     /// Where the folder at `path` is stored, if it is the one that `wanted` stands for.
     pub fn address_if(&self, path: &SharePath, wanted: &FolderRef) -> Option<Address> {
+        self.subfolder(path).filter(|(found, _)| *found == wanted).map(|(_, address)| address)
+    }
+
+    /// Whether its folder at `path` is stored at `address`, and so has the same rows and copies.
+    pub fn has_at(&self, path: &SharePath, address: Address) -> bool {
+        matches!((self.subfolder(path), address),
+            (Some((_, Address::Stored(own, _))), Address::Stored(other, _)) if own == other)
+    }
+
+    fn subfolder(&self, path: &SharePath) -> Option<(&FolderRef, Address)> {
         let above = self.folder(&path.parent()?).ok()??;
         let position = above.folder.position(path.name())?;
         match (&above.folder.rows[position].target, &above.held[position]) {
-            (Target::Folder(found), Held::Folder(below)) if found == wanted => Some(below.address),
+            (Target::Folder(found), Held::Folder(below)) => Some((found, below.address)),
             _ => None,
         }
     }

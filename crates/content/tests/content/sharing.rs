@@ -148,7 +148,7 @@ fn control_characters_are_served_as_they_are_and_escaped_in_messages() {
 }
 
 #[test]
-fn a_file_that_grows_while_it_is_hashed_is_named_and_never_shared() {
+fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_of_it_is_stored() {
     let device = Device::with(&[("growing", &noise(1, 9 * MIB))]);
     let file = File::options().append(true).open(device.folder.join("growing")).unwrap();
     let grow = |progress: Progress| {
@@ -158,6 +158,10 @@ fn a_file_that_grows_while_it_is_hashed_is_named_and_never_shared() {
     };
     let error = device.library.share(&reel(), &device.folder, grow).unwrap_err();
     assert!(error.to_string().contains("growing`: it changed while"), "{error}");
+    let mut stored: Vec<_> =
+        fs::read_dir(device.stored("")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    stored.sort();
+    assert_eq!(stored, ["lock", "withdrawn"]);
     let options = ShareOptions { skip_unshareable: true, ..ShareOptions::default() };
     let shared = device.library.share_with(&reel(), &device.folder, &options, grow).unwrap();
     assert_eq!((shared.version.files, shared.skipped.len()), (0, 1));

@@ -62,7 +62,7 @@ fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
         let (root, shot) = (owner.publish().0.version.root, scope(&[shot]));
         let encoded = owner.library.manifest(SHARE, root).unwrap().encoded();
         let (mut copy, mut fetched) =
-            (ManifestCopy::new(root, mirror.library.earlier(SHARE, &shot)), 0);
+            (ManifestCopy::new(root, mirror.library.earlier(SHARE, &shot, None)), 0);
         let copied = loop {
             let piece = &encoded[copy.offset() as usize..];
             let piece = &piece[..piece.len().min(1000)];
@@ -89,7 +89,9 @@ fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
     bytes[at] ^= 1;
     fs::write(pack, bytes).unwrap();
     assert!(holder.pages("long").is_err());
-    assert!(mirror.library.manifest_for(SHARE, holder.terms.root, &scope(&["sh008"])).is_err());
+    assert!(
+        mirror.library.manifest_for(SHARE, holder.terms.root, &scope(&["sh008"]), None).is_err()
+    );
     assert_eq!(copy("sh008").1.names("long").len(), 10_000);
 }
 

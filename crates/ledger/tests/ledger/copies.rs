@@ -46,6 +46,20 @@ fn a_request_to_verify_lasts_until_a_later_report_says_complete() {
 }
 
 #[test]
+fn a_mirror_is_asked_to_look_at_every_file_by_a_check_and_not_by_a_version() {
+    let mut world = World::new();
+    let before = p0(&world).target;
+    world.ok("p0", report(before, CopyState::Complete));
+    world.ok("owner", publish(2));
+    let published = p0(&world);
+    assert!(published.asked <= before.revision);
+
+    world.ok("owner", Command::CheckCopies { share: name("reel") });
+    world.ok("p0", report(published.target, CopyState::Complete));
+    assert!(p0(&world).asked > published.target.revision && !p0(&world).is_complete());
+}
+
+#[test]
 fn a_late_report_does_not_replace_one_about_a_later_target() {
     let mut world = World::new();
     let old = p0(&world).target;

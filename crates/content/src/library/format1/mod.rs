@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use countdown_model::{Hash, SharePath};
 
 use self::paged::Paged;
-use super::copy::Spot;
+use super::copy::{Site, Spot};
 use super::stored_folder::{Address, Below, Held, StoredFolder};
 use crate::FileEntry;
 use crate::codec::{Format, Reader};
@@ -74,15 +74,15 @@ impl Image {
             let mut record = Reader(&record);
             let name =
                 self.file.at(self.names_at() + u64::from(record.u32()?), record.u16()?.into())?;
-            let name = str::from_utf8(&name).map_err(Fault::damaged)?.into();
+            let name = str::from_utf8(&name).map_err(Fault::damaged)?;
             let target = if record.u16()? == 0 {
                 held.push(self.spot(number, &mut last)?.map_or(Held::Nothing, Held::File));
                 Target::File(FileEntry::new(record.u64()?, Hash(record.array()?)))
             } else {
                 held.push(Held::Folder(Below::new(Address::Format1(number))));
-                Target::Folder(self.reference(&self.extent(number)?)?)
+                Target::Folder(self.reference(&self.extent(number)?)?.into())
             };
-            rows.push(Row { name, spelling: None, target });
+            rows.push(Row::new(name, name, target));
         }
         Ok(StoredFolder::new(path, Folder::new(self.key(number), None, rows), held, Vec::new()))
     }
@@ -127,17 +127,17 @@ impl Image {
     }
 
     /// `last` is the folder of the copy before, which is mostly the same.
-    fn spot(&self, number: u32, last: &mut Option<Arc<Path>>) -> Result<Option<Spot>, Fault> {
+    fn spot(&self, number: u32, last: &mut Option<Arc<Site>>) -> Result<Option<Spot>, Fault> {
         let offset = self.copies_at() + u64::from(number) * COPY_BYTES;
         let record = self.file.at(offset, COPY_BYTES as usize)?;
         let mut record = Reader(&record);
         let Some(folder) = self.text(record.u64()?)? else { return Ok(None) };
         let folder = Path::new(OsStr::from_bytes(&folder));
-        last.take_if(|last| **last != *folder);
+        last.take_if(|last| *last.folder != *folder);
         let spelling = self.text(record.u64()?)?.map(String::from_utf8);
+        let spelling = spelling.transpose().map_err(Fault::damaged)?;
         Ok(Some(Spot {
-            folder: last.get_or_insert_with(|| folder.into()).clone(),
-            spelling: spelling.transpose().map_err(Fault::damaged)?.map(Box::from),
+            site: last.get_or_insert_with(|| Site::new(folder.into())).spelled(spelling.as_deref()),
             stamp: record.u64()?,
             pack: record.u32()?,
             tree_at: record.u64()?,
