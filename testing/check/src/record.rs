@@ -4,13 +4,15 @@
 //! Times are microseconds since the agreed start, by this machine's clock. Take a `sent` time
 //! before the request leaves, and an `ended` or `acknowledged` time after the answer has arrived.
 
+use std::collections::BTreeSet;
+
 use countdown_model::Refusal;
 use countdown_model::limits::OPERATION_BYTES;
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node};
+use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
 use crate::summary::SMALL_KIB;
-use crate::{Histogram, Micros, NEVER};
+use crate::{Histogram, LATE, Micros, NEVER};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,6 +48,10 @@ pub struct Record {
 pub struct ControlWaits {
     pub(crate) small: Histogram,
     pub(crate) large: Histogram,
+    /// The schedule was played up to here.
+    pub until: Micros,
+    /// The reads that were late or missed, by their agent, scheduled time and offset.
+    pub(crate) late: BTreeSet<(u32, Micros, u64)>,
 }
 
 /// One request and its answer.
@@ -258,10 +264,28 @@ impl ControlWaits {
         if length <= SMALL_KIB << 10 { &mut self.small } else { &mut self.large }
     }
 
+    /// Records how long `agent` waited for `read`, or that it got no answer.
+    pub fn add(&mut self, agent: u32, read: &PlannedRead, wait: Option<Micros>) {
+        match wait {
+            Some(wait) => self.of_length(read.length).add(wait, 1),
+            None => self.of_length(read.length).add_misses(1),
+        }
+        if wait.is_none_or(|wait| wait >= LATE) {
+            self.late.insert((agent, read.at, read.offset));
+        }
+    }
+
+    /// Whether a plain server delivered the same read in time.
+    pub(crate) fn was_in_time(&self, agent: u32, read: &Read) -> bool {
+        read.scheduled < self.until && !self.late.contains(&(agent, read.scheduled, read.offset))
+    }
+
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: &Self) {
         self.small.merge(&other.small);
         self.large.merge(&other.large);
+        self.until = self.until.max(other.until);
+        self.late.extend(&other.late);
     }
 }
 

@@ -81,6 +81,11 @@ impl Run<'_> {
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),
             ("ms for a revocation at p99", marks.revoke_p99_ms, figures.revoke_wait_ms.p99),
             ("% late or refused", marks.late_or_refused_pct, in_reach.late_or_refused_pct),
+            (
+                "% late or refused where a plain server is in time",
+                marks.late_beyond_plain_pct,
+                in_reach.late_beyond_plain_pct.unwrap_or(f64::INFINITY),
+            ),
             ("ms in the longest stall", marks.stall_ms, in_reach.longest_stall_ms),
             (
                 "% refused for a stuck window",

@@ -19,6 +19,8 @@ pub struct InReach {
     /// Refused or failed.
     pub refused: u64,
     pub late_or_refused_pct: f64,
+    /// The same, among the reads that the control run delivered within 200 ms.
+    pub late_beyond_plain_pct: Option<f64>,
     /// The longest wait of one read, or of an agent's reads that were refused one after another.
     pub longest_stall_ms: f64,
     pub stuck_windows: StuckWindows,
@@ -60,11 +62,14 @@ pub(super) fn in_reach(run: &Run) -> InReach {
     let examples =
         [Count::InReachLate, Count::InReachRefused].map(|it| run.totals.examples.get(&it));
     let stalls = run.totals.bins.values().map(|bin| bin.longest_stall);
+    let in_time = count(Count::PlainInTime);
     InReach {
         reads: count(Count::InReach),
         late,
         refused,
         late_or_refused_pct: percent(late + refused),
+        late_beyond_plain_pct: (in_time > 0)
+            .then(|| 100.0 * count(Count::OnlyPlainInTime) as f64 / in_time as f64),
         longest_stall_ms: millis(stalls.max().unwrap_or(0)),
         stuck_windows: StuckWindows {
             reads: count(Count::StuckReads),

@@ -69,6 +69,9 @@ impl fmt::Display for InReach {
 
 fn write_stalls(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
     writeln!(f, "late or refused with a mirror and a majority in reach: {}", figures.in_reach)?;
+    if let Some(percent) = figures.in_reach.late_beyond_plain_pct {
+        writeln!(f, "  of the reads that a plain server delivered in time: {percent:.3}%")?;
+    }
     let mut faults = Vec::from_iter(&figures.faults);
     // One event that strikes many peers is a fault for each.
     faults.dedup_by_key(|it| (it.longest_stall_ms, it.late_or_refused));

@@ -227,6 +227,8 @@ pub struct Marks {
     pub late_or_refused_pct: Option<f64>,
     pub stall_ms: Option<f64>,
     pub stuck_window_pct: Option<f64>,
+    /// Like `late_or_refused_pct`, for links on which a plain server is late too. It needs a control run.
+    pub late_beyond_plain_pct: Option<f64>,
 }
 
 /// `[[value, weight], ...]`.

@@ -153,6 +153,9 @@ pub(crate) enum Count {
     /// Those refused for a full window while one of the leaf's peers was silent, and spells of them.
     StuckReads,
     StuckSpells,
+    /// The reads in reach that a plain server delivered in time, and those that the product did not.
+    PlainInTime,
+    OnlyPlainInTime,
 }
 
 /// Why an entitled read was missed.

@@ -46,6 +46,10 @@ impl<'a> Reducer<'a> {
                 self.blame(if refused { Count::InReachRefused } else { Count::InReachLate }, read);
                 self.bin(read.scheduled).late_or_refused += 1;
             }
+            if self.record.control.was_in_time(agent, read) {
+                self.totals.add(Count::PlainInTime, 1);
+                self.totals.add(Count::OnlyPlainInTime, (refused || late).into());
+            }
             let mut spell = earlier.unwrap_or(Spell { from: read.scheduled, stuck: false });
             if read.answer == Answer::Starved && self.any_silent(&peers, self.span(read.sent, end))
             {

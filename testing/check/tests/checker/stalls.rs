@@ -1,6 +1,7 @@
 //! The figures that excuse no settling time, and their pass marks.
 
 use countdown_check::plan::Node::{Device, Grantor};
+use countdown_check::plan::PlannedRead;
 use countdown_check::record::{Answer, FaultKind, Read};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
@@ -88,4 +89,31 @@ fn a_full_window_counts_as_stuck_only_while_one_of_its_peers_is_silent() {
     let stuck = run.fails(&[Check::EntitledServed, Check::Targets]).figures.in_reach.stuck_windows;
     // Two agents share the leaf.
     assert_eq!((stuck.reads, stuck.spells, stuck.leaves), (starved, 2, 1));
+}
+
+#[test]
+fn a_read_that_a_plain_server_delivers_late_too_is_not_held_against_the_product() {
+    let mut run = with_target("late_beyond_plain_pct = 0");
+    assert_eq!(run.fails(&[Check::Targets]).figures.in_reach.late_beyond_plain_pct, None);
+
+    run.record.control.until = 8 * SECOND;
+    run.record.control.of_length(1).add(MS, 1_000);
+    let make_late = |run: &mut Run, from| {
+        let read = run.reads(KEPT, from).next().unwrap();
+        read.ended = read.scheduled + 300 * MS;
+        let Read { agent, cap, file, offset, length, peer, scheduled: at, .. } = *read;
+        (agent.unwrap(), PlannedRead { at, cap, file, offset, length, peer, stray: false })
+    };
+    // One is as late there, one is missed there, and one was not played there.
+    for (from, plain) in [(5 * SECOND, Some(200 * MS)), (6 * SECOND, None)] {
+        let (agent, read) = make_late(&mut run, from);
+        run.record.control.add(agent, &read, plain);
+    }
+    make_late(&mut run, 8 * SECOND);
+    let in_reach = run.fails(&[]).figures.in_reach;
+    assert_eq!((in_reach.late, in_reach.late_beyond_plain_pct), (3, Some(0.0)));
+
+    let (agent, read) = make_late(&mut run, 7 * SECOND);
+    run.record.control.add(agent, &read, Some(199 * MS));
+    assert!(run.fails(&[Check::Targets]).figures.in_reach.late_beyond_plain_pct > Some(0.0));
 }

@@ -83,6 +83,7 @@ pub async fn read(part: &'static Part, clock: Clock, until: Micros) -> Result<Co
     open.wait().await;
     let mut waits = ControlWaits::default();
     fetchers.values().for_each(|fetcher| waits.merge(&fetcher.waits.lock()));
+    waits.until = until;
     Ok(waits)
 }
 
@@ -114,13 +115,10 @@ impl Fetcher {
         let give_up = clock.instant(read.at + part.plan.give_up);
         let replies =
             tokio::time::timeout_at(give_up.into(), join_all(pieces.collect::<Vec<_>>())).await;
-        match replies {
-            _ if read.at < part.plan.warmup => {}
-            Ok(replies) if replies.iter().all(Result::is_ok) => {
-                let wait = clock.now().saturating_sub(read.at);
-                self.waits.lock().of_length(read.length).add(wait, 1);
-            }
-            _ => self.waits.lock().of_length(read.length).add_misses(1),
+        if read.at >= part.plan.warmup {
+            let served = replies.is_ok_and(|replies| replies.iter().all(Result::is_ok));
+            let wait = served.then(|| clock.now().saturating_sub(read.at));
+            self.waits.lock().add(agent, &read, wait);
         }
     }
 }

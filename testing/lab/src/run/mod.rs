@@ -278,7 +278,7 @@ impl Machine<'_> {
         let mut faults = self.args.story.outside_faults(self.plan)?;
         faults.extend(record.shared_faults());
         let mut report = verdict::report_of(self.plan, record, &faults)?;
-        if self.args.control || is_failed_by_timing(&report) {
+        if self.wants_control() || is_failed_by_timing(&report) {
             record.control = self.control(None).await?;
             report = verdict::report_of(self.plan, record, &faults)?;
         }
@@ -289,7 +289,7 @@ impl Machine<'_> {
         let end = self.plan.duration + self.plan.give_up.max(LAST_ANSWER) + LINGER;
         let clock = Clock::starting_at(origin);
         clock.sleep_until(end).await;
-        if self.args.control {
+        if self.wants_control() {
             record.control = self.control(Some(origin + (end + CHANGE_OVER) as i64)).await?;
             clock.sleep_until(end + CHANGE_OVER + self.control_length() + self.plan.give_up).await;
         }
@@ -306,6 +306,10 @@ impl Machine<'_> {
         let mut waits = ControlWaits::default();
         self.results("control")?.iter().for_each(|part| waits.merge(part));
         Ok(waits)
+    }
+
+    fn wants_control(&self) -> bool {
+        self.args.control || self.plan.scenario.pass.targets.late_beyond_plain_pct.is_some()
     }
 
     fn control_length(&self) -> Micros {
