@@ -4,6 +4,7 @@
 //! depend on neither distance nor disks. What does stretch them, such as a busy machine or lost
 //! packets, is learned by the estimator that also times round trips.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use countdown_model::{Backoff, DeviceId, Position, RoundTrip};
@@ -42,6 +43,8 @@ pub struct Detector {
     campaign: (u64, Backoff),
     /// No campaign starts before this.
     hold_until: Instant,
+    /// Those that have campaigned with a shorter log than this replica's since the latest beacon.
+    behind: BTreeSet<DeviceId>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +65,7 @@ impl Detector {
             leader_is_gone: false,
             campaign: (0, CAMPAIGN),
             hold_until: now,
+            behind: BTreeSet::new(),
         }
     }
 
@@ -80,6 +84,7 @@ impl Detector {
         }
         self.latest = Some(Beacon { from, term, at: now });
         (self.leader_is_gone, self.campaign, self.hold_until) = (false, (term, CAMPAIGN), now);
+        self.behind.clear();
     }
 
     /// A member's last connection has ended, as when its process dies.
@@ -90,6 +95,15 @@ impl Detector {
     /// A candidate has begun `term`, which ends every earlier leader's, whoever wins.
     pub fn on_candidate(&mut self, term: u64) {
         self.leader_is_gone |= self.latest.is_some_and(|latest| latest.term < term);
+    }
+
+    pub fn on_shorter_log(&mut self, candidate: DeviceId) {
+        self.behind.insert(candidate);
+    }
+
+    /// Whether it is worth letting `other` campaign first.
+    pub fn may_win(&self, other: DeviceId) -> bool {
+        self.leader() != Some(other) && !self.behind.contains(&other)
     }
 
     /// A campaign for `term` has begun, by this replica or with its vote. `cost` is what its round

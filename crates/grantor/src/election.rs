@@ -70,6 +70,10 @@ impl Replica {
         if self.detector.lock().leader_seems_alive(Instant::now()) {
             return None;
         }
+        if request.last_log_id < self.log.last() {
+            self.detector.lock().on_shorter_log(request.vote.leader_id.voted_for);
+            self.alarm.notify_one();
+        }
         self.lift_lease().await;
         let term = request.vote.leader_id.term;
         self.yield_to(term, self.raft.pre_vote(request).await.ok()?)
@@ -177,8 +181,8 @@ impl Replica {
 
     /// Replicas take turns by key, so that votes seldom split.
     fn stagger(&self, spread: u64) -> Duration {
-        let (me, leader) = (self.members.me(), self.detector.lock().leader());
-        let ahead = |other: &DeviceId| *other < me && Some(*other) != leader;
+        let me = self.members.me();
+        let ahead = |other: &DeviceId| *other < me && self.detector.lock().may_win(*other);
         let turn = self.members.others().into_iter().filter(ahead).count() as f64;
         (STAGGER + self.members.round_trip()).mul_f64(turn + (spread % 256) as f64 / 1024.0)
     }

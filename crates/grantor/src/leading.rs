@@ -72,6 +72,8 @@ impl Replica {
         let (office, network) = (&self.core.office, &self.members.network);
         let (token, secret) = (network.random(), std::array::from_fn(|_| network.random() as u8));
         office.stand(token, secret);
+        // Raft takes no entry from a leader that no majority has answered yet.
+        self.raft.wait(None).metrics(|it| it.last_quorum_acked.is_some(), "answered").await.ok()?;
         self.raft.client_write(Proposal::Epoch { token, at_unix_ms: (self.clock)() }).await.ok()?;
         let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
         idle.set_missed_tick_behavior(MissedTickBehavior::Delay);

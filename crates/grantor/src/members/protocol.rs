@@ -10,8 +10,8 @@ use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_storage::{Incoming, SnapshotInfo};
 use countdown_wire::{Connection, Network, Rank};
 use openraft::raft::{
-    AppendEntriesRequest, StreamAppendResult, TransferLeaderRequest, TransferLeaderResponse,
-    VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -115,7 +115,7 @@ pub enum Response {
     /// The sender has a tombstone.
     Removed,
     Done,
-    Appended(StreamAppendResult<Types>),
+    Appended(Appended),
     Executed(Position, Result<Done, Refusal>),
     Voted(VoteResponse<Types>),
     TookOver(TransferLeaderResponse<Types>),
@@ -129,6 +129,43 @@ pub enum Response {
     },
     Compacted,
     Digests(History),
+}
+
+/// A follower's answer to entries.
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Through(Option<LogId>),
+    /// It lacks the entry `previous`. What it `has` spares the leader a search of its log, at a
+    /// round trip for each halving.
+    Conflict {
+        previous: LogId,
+        has: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Through(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { previous: log_id, has: hint.map(|hint| hint.log_ids) }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Through(last) => Ok(last),
+            Appended::Conflict { previous, has } => {
+                Err(AppendError::Conflict { log_id: previous, hint: has.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
 }
 
 /// Connects to a grantor. If it refuses, the error holds its [`Refusal`].

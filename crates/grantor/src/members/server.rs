@@ -198,8 +198,7 @@ async fn answer(
         Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,
         Request::Append(append) => {
-            let result = replica?.raft.append_entries(append).await.ok()?;
-            Response::Appended(result.map_err(Into::into))
+            Response::Appended(replica?.raft.append_entries(append).await.ok()?.into())
         }
         Request::PreVote(vote) => Response::Voted(replica?.pre_vote(vote).await?),
         Request::Vote(vote) => Response::Voted(replica?.vote(vote).await?),

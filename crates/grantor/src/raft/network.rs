@@ -67,7 +67,7 @@ impl Client {
         let response = link.call(Request::Append(request));
         async move {
             let Some(Response::Appended(result)) = response.await else { return Err(no_answer()) };
-            Ok(result.map_err(Into::into))
+            Ok(result.into())
         }
     }
 

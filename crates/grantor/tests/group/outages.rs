@@ -386,3 +386,24 @@ async fn distance_and_slow_disks_add_only_a_few_round_trips_and_writes() {
         assert!(stall <= MAX_STALL + 8 * (round_trip + write), "{stall:?}");
     }
 }
+
+/// Whichever is first in turn to campaign, and however long the log is. One round trip each goes to
+/// the first pre-vote, the second, the vote, the follower's word of what it lacks, those entries and
+/// the epoch. The refill takes two more.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_lags_costs_an_election_two_round_trips() {
+    let round_trip = 40 * MS;
+    for lagging in [1, 2] {
+        let mut world = World::new().await;
+        world.longest_of(500).await;
+        world.bed.admin.conditions.send_modify(|now| now.delay = round_trip / 2);
+        sleep(10_000 * MS).await;
+        let way = [world.keys[0], world.keys[lagging]];
+        world.bed.admin.conditions.send_modify(|now| _ = now.cut.insert(way));
+        world.longest_of(1).await;
+        let _never = world.strike(world.keys[0], Fault::Paused).await;
+        let stall = world.peer.longest_of(1).await;
+        println!("follower {lagging} lags: a refill stalls {stall:?}");
+        assert!(stall <= 70 * MS + 8 * round_trip, "{stall:?}");
+    }
+}
