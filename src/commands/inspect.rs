@@ -36,6 +36,7 @@ struct Described<'a> {
     holder: &'a Name,
     share: &'a Name,
     version: Hash,
+    follows: bool,
     paths: Vec<String>,
     pooled: bool,
     leaves: u32,
@@ -119,6 +120,7 @@ impl<'a> From<&'a CapView> for Described<'a> {
             holder: &cap.holder,
             share: &cap.share,
             version: cap.terms.root,
+            follows: cap.follows,
             paths: cap.terms.scope.items().collect(),
             pooled: cap.pooled,
             leaves: cap.leaves,
@@ -141,7 +143,9 @@ pub fn brief(scope: &Scope) -> String {
 }
 
 fn state(cap: &CapView) -> String {
-    word(cap.state) + if cap.pooled { ", pooled" } else { "" }
+    word(cap.state)
+        + if cap.pooled { ", pooled" } else { "" }
+        + if cap.follows { ", follows" } else { "" }
 }
 
 /// The subtree below `caps[0]`, depth first, each with the lines that lead to it.

@@ -21,6 +21,9 @@ pub struct Grant {
     /// [default: the newest]
     #[arg(long, value_name = "N")]
     version: Option<VersionName>,
+    /// Name each new version of the share as it is published, within the same paths and count
+    #[arg(long, conflicts_with = "version")]
+    follow: bool,
     #[command(flatten)]
     wanted: Wanted,
 }
@@ -34,6 +37,9 @@ pub struct Delegate {
     /// Reserve nothing: each count is a ceiling, and reads draw on the parent's units
     #[arg(long)]
     pooled: bool,
+    /// Stay at the version that the parent names now, even if the parent follows
+    #[arg(long)]
+    pin: bool,
 }
 
 #[derive(clap::Args)]
@@ -82,6 +88,7 @@ impl Grant {
         }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share, root, issue).await,
+            None if self.follow => client.grant_following(self.share, issue).await,
             None => client.grant(self.share, issue).await,
         };
         self.wanted.conclude(issue, measure, grant, context.out).await
@@ -104,7 +111,13 @@ impl Delegate {
             let _listing = context.out.waiting("listing");
             measure = Some(contents.measure(&scope).await?);
         }
-        let delegate = async |issue| client.delegate(parent, issue, self.pooled).await;
+        let delegate = async |issue| {
+            if self.pin {
+                client.delegate_pinned(parent, issue, self.pooled).await
+            } else {
+                client.delegate(parent, issue, self.pooled).await
+            }
+        };
         self.wanted.conclude(issue, measure, delegate, context.out).await
     }
 }

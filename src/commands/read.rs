@@ -104,6 +104,7 @@ impl Cat {
 impl Get {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (asked, capability) = (self.paths.read()?, context.capability(&self.cap).await?);
+        let capability = capability.fixed().await?;
         let mut scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;

@@ -8,6 +8,7 @@ mod damage;
 mod divergence;
 mod faults;
 mod folder_in_use;
+mod following;
 mod frames;
 mod full_disk;
 mod gateway;

@@ -6,11 +6,11 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Hash, Refusal, SharePath};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cache::{Weighted, launch};
 use crate::timing::STATUS_INTERVAL;
@@ -37,7 +37,7 @@ const MIN_WEIGHT: usize = 64 << 10;
 /// # Ok(()) }
 /// ```
 #[derive(Clone)]
-pub struct BlockReader(Arc<Inner>);
+pub struct BlockReader(Arc<Inner>, Capability);
 
 /// One reader's view of a file. It follows that reader's reads to tell whether they are sequential.
 pub struct OpenFile {
@@ -50,7 +50,6 @@ pub struct OpenFile {
 }
 
 struct Inner {
-    capability: Capability,
     most_bytes: usize,
     cache: Mutex<Weighted<Key, Block>>,
     /// Open files that are reading ahead.
@@ -58,7 +57,15 @@ struct Inner {
     revoked: watch::Sender<bool>,
 }
 
-type Key = (SharePath, u64);
+type Key = (SharePath, u64, Origin);
+
+/// Tells apart the files that one path has held.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Origin {
+    Version(Option<u64>),
+    /// So a follower's new version costs nothing for a file that has not changed.
+    Content(Hash),
+}
 
 #[derive(Clone)]
 struct Block {
@@ -83,14 +90,13 @@ impl BlockReader {
     /// A cache of at most `most_bytes`, or one block if that is more. Needs a tokio runtime.
     pub fn new(capability: Capability, most_bytes: usize) -> Self {
         let inner = Arc::new(Inner {
-            capability: capability.clone(),
             most_bytes,
             cache: Mutex::new(Weighted::new(most_bytes)),
             streams: AtomicUsize::new(0),
             revoked: watch::Sender::new(false),
         });
-        tokio::spawn(watch_status(capability, Arc::downgrade(&inner)));
-        Self(inner)
+        tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
+        Self(inner, capability)
     }
 
     /// Like [`Self::new`], but fails now if the capability is revoked or another device's. Free.
@@ -102,7 +108,13 @@ impl BlockReader {
 
     /// The capability, for listings.
     pub fn capability(&self) -> &Capability {
-        &self.0.capability
+        &self.1
+    }
+
+    /// The same cache, for another handle of the same capability, such as a fixed one.
+    pub fn over(&self, capability: Capability) -> Self {
+        assert_eq!(capability.id(), self.1.id(), "a cache belongs to one capability");
+        Self(self.0.clone(), capability)
     }
 
     /// The bound on the cache.
@@ -135,21 +147,28 @@ impl BlockReader {
 
     /// Opens a file that is about to be read at `offset`. If its entry is not cached, the block
     /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
-    /// [`Capability::following`].
+    /// [`Capability::following`]. The file stays in the version that it was opened in.
     pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
         self.check()?;
+        let open = self.1.in_one_version(|fixed| async move {
+            self.over(fixed.into_owned()).open_in_version(path, offset).await
+        });
+        open.await
+    }
+
+    async fn open_in_version(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
         let entry = match self.capability().cached_kind(path).transpose()? {
             Some(Kind::File(entry)) => entry,
             Some(Kind::Folder(modified)) => {
                 return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
             }
             Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
-            None => self.block(path, offset / BLOCK_BYTES).await?.entry,
+            None => self.block(path, None, offset / BLOCK_BYTES).await?.entry,
         };
         Ok(self.file(path.clone(), entry))
     }
 
-    /// Opens a file whose `entry` came from this capability's listing. Free.
+    /// Opens a file whose `entry` came from this handle's listing, so a follower's must be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
         OpenFile { blocks: self.clone(), path, entry, horizon: entry.size, run: Mutex::default() }
@@ -157,27 +176,39 @@ impl BlockReader {
 
     /// Whether the block that holds `offset` is in the cache.
     pub fn has(&self, path: &SharePath, offset: u64) -> bool {
-        self.0.cache.lock().get(&(path.clone(), offset / BLOCK_BYTES)).is_some()
+        let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
+        self.0.cache.lock().get(&(path.clone(), offset / BLOCK_BYTES, self.origin(entry))).is_some()
+    }
+
+    fn origin(&self, entry: Option<FileEntry>) -> Origin {
+        match (self.1.version(), entry) {
+            (Some(_), Some(entry)) => Origin::Content(entry.content().1),
+            (version, _) => Origin::Version(version),
+        }
     }
 
     /// Starts the fetch, if one is needed, before it is awaited.
     fn block(
         &self,
         path: &SharePath,
+        entry: Option<FileEntry>,
         index: u64,
     ) -> impl Future<Output = Result<Block, Refusal>> + use<> {
-        let key = (path.clone(), index);
+        let key = (path.clone(), index, self.origin(entry));
         let mut cache = self.0.cache.lock();
         if let Some(block) = cache.get(&key) {
             return std::future::ready(Ok(block)).left_future();
         }
-        let fetch =
-            cache.fetching.get_or_insert_ref(&key, || launch(self.clone().fetch(key.clone())));
+        let fetch = cache
+            .fetching
+            .get_or_insert_ref(&key, || launch(self.clone().fetch(key.clone(), entry)));
         fetch.clone().right_future()
     }
 
-    async fn fetch(self, key: Key) -> Result<Block, Refusal> {
-        let (path, index) = &key;
+    async fn fetch(self, key: Key, entry: Option<FileEntry>) -> Result<Block, Refusal> {
+        let (path, index, _) = &key;
+        // The handle may have forgotten it since the file was opened.
+        entry.into_iter().for_each(|entry| self.1.remember_entry(path, entry));
         let read = self.capability().read_once(path, index * BLOCK_BYTES, BLOCK_BYTES).await;
         let fetched = read.map(|read| Block { entry: read.entry, bytes: read.bytes });
         if matches!(fetched, Err(Refusal::Revoked)) {
@@ -187,6 +218,7 @@ impl BlockReader {
         cache.fetching.pop(&key);
         self.check()?;
         if let Ok(block) = &fetched {
+            let key = (key.0, key.1, self.origin(Some(block.entry)));
             cache.keep(key, block.clone(), block.bytes.len().max(MIN_WEIGHT));
         }
         fetched
@@ -234,7 +266,7 @@ impl OpenFile {
             return Ok(Bytes::new());
         }
         let index = offset / BLOCK_BYTES;
-        let block = self.blocks.block(&self.path, index);
+        let block = self.blocks.block(&self.path, Some(self.entry), index);
         self.read_ahead(index);
         let (bytes, start) = (block.await?.bytes, index * BLOCK_BYTES);
         let range = (offset - start) as usize..(end - start).min(BLOCK_BYTES) as usize;
@@ -251,7 +283,7 @@ impl OpenFile {
         let ahead = run.earned().min(fair_share as u64 / BLOCK_BYTES);
         let until = (index + 1 + ahead).min(self.horizon.div_ceil(BLOCK_BYTES));
         for next in run.asked_until.max(index + 1)..until {
-            drop(self.blocks.block(&self.path, next));
+            drop(self.blocks.block(&self.path, Some(self.entry), next));
             run.asked_until = next + 1;
         }
     }
@@ -301,8 +333,14 @@ impl Inner {
 /// Reads from the cache reach no peer, so only the group can tell that they should stop.
 async fn watch_status(capability: Capability, inner: Weak<Inner>) {
     while inner.strong_count() > 0 {
-        sleep(STATUS_INTERVAL).await;
-        if capability.is_revoked().await {
+        let is_revoked = if let Some(follower) = capability.follower() {
+            // The group tells a follower unasked.
+            timeout(STATUS_INTERVAL, follower.versions.after(u64::MAX)).await.is_ok()
+        } else {
+            sleep(STATUS_INTERVAL).await;
+            capability.is_revoked().await
+        };
+        if is_revoked {
             inner.upgrade().iter().for_each(|inner| inner.on_revoked());
             return;
         }

@@ -1,21 +1,23 @@
 //! A handle for reading under one capability, and what its clones share.
 
-use std::path::Path;
-use std::sync::Arc;
-use std::time::SystemTime;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
+use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
 use crate::failover::{Failover, Preference};
+use crate::following::Follower;
 use crate::listing::Listings;
 use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
@@ -29,10 +31,12 @@ const MAX_PATHS: usize = 4_096;
 
 /// Reads under one capability. Cheap to clone; clones share routes and verified listings.
 ///
-/// No refusal is remembered, so a read that follows a top-up just works.
+/// No refusal is remembered, so a read that follows a top-up just works. If the capability follows
+/// its share, each call reads the newest version, unless the handle is [fixed](Self::fixed).
 #[derive(Clone)]
 pub struct Capability {
     shared: Arc<Shared>,
+    view: Arc<View>,
     pub(crate) preference: Preference,
     /// Shared by clones, except that each lane of a download has its own.
     trail: Arc<Mutex<Trail>>,
@@ -44,10 +48,19 @@ struct Shared {
     group: Group,
     pool: Arc<Pool>,
     route_cache: Arc<RouteCache>,
-    paths: Mutex<Lru<SharePath, Known>>,
-    listings: Listings,
+    cache_dir: Option<PathBuf>,
     status_cache: StatusCache,
     visits: Visits,
+    /// Set once routes show that the capability follows.
+    follower: OnceLock<Follower>,
+}
+
+/// What is remembered of one version.
+pub(crate) struct View {
+    /// Only a follower's fixed handles have it.
+    pub named: Option<Named>,
+    paths: Mutex<Lru<SharePath, Known>>,
+    listings: Listings,
 }
 
 /// What is remembered of a path.
@@ -58,6 +71,14 @@ pub(crate) struct Known {
     pub entry: Option<FileEntry>,
     /// The link that the path is, or leads through. Verified.
     pub link: Option<SharePath>,
+    /// A later version with the same bytes here, in which reads ask because no peer has the handle's.
+    pub carried_to: Option<u64>,
+}
+
+impl View {
+    fn new(id: CapId, named: Option<Named>, cache_dir: Option<&Path>) -> Arc<Self> {
+        Arc::new(Self { named, paths: Mutex::new(lru()), listings: Listings::new(id, cache_dir) })
+    }
 }
 
 impl Capability {
@@ -68,11 +89,12 @@ impl Capability {
             status_cache: StatusCache::new(id, group.clone()),
             group,
             pool,
-            paths: Mutex::new(lru()),
-            listings: Listings::new(id, cache_dir),
+            cache_dir: cache_dir.map(Path::to_owned),
+            follower: OnceLock::new(),
             visits: Visits::new(id),
         });
-        Self { shared, preference: Preference::Rank(0), trail: Arc::default(), tag: 0 }
+        let view = View::new(id, None, cache_dir);
+        Self { shared, view, preference: Preference::Rank(0), trail: Arc::default(), tag: 0 }
     }
 
     /// The capability's public id.
@@ -92,13 +114,16 @@ impl Capability {
 
     /// The version and the paths that the capability is for. Free, and cached.
     pub async fn terms(&self) -> Result<Terms, Refusal> {
-        Ok(self.route(&SharePath::root()).await?.table.terms().clone())
+        let terms = self.route(&SharePath::root()).await?.table.terms().clone();
+        Ok(Terms { root: self.fixed_now().root(&terms), ..terms })
     }
 
     /// When its version was published. Each version of a share is at least 2 s later than the one
     /// before, whatever the grantors' clocks say. Free, and cached.
     pub async fn published(&self) -> Result<SystemTime, Refusal> {
-        Ok(self.route(&SharePath::root()).await?.table.published())
+        let pinned = self.route(&SharePath::root()).await?.table.published_unix_ms();
+        let unix_ms = self.fixed_now().named().map_or(pinned, |named| named.published_unix_ms);
+        Ok(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))
     }
 
     /// The running peers that are appointed to `path`, in the order that reads try them. Free.
@@ -129,7 +154,12 @@ impl Capability {
             Some(route) => route,
             None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
         };
-        match Failover::new(self, path, self.request(operation), route, started).run(verify).await {
+        self.require_fixed()?;
+        let mut request = self.request(operation);
+        if let Operation::Read { known_entry: true, .. } = request.operation {
+            request.version = known.carried_to.or(request.version);
+        }
+        match Failover::new(self, path, request, route, started).run(verify).await {
             Err(refusal @ (Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere)) => {
                 Err(Box::pin(self.explain(refusal)).await)
             }
@@ -164,15 +194,40 @@ impl Capability {
     }
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
-        Request { cap: self.id(), operation, tag: self.tag }
+        Request { cap: self.id(), operation, version: self.version(), tag: self.tag }
+    }
+
+    /// The root that replies to this handle must match.
+    pub(crate) fn root(&self, terms: &Terms) -> Hash {
+        self.named().map_or(terms.root, |named| named.root)
+    }
+
+    pub(crate) fn named(&self) -> Option<&Named> {
+        self.view.named.as_ref()
+    }
+
+    pub(crate) fn follower(&self) -> Option<&Follower> {
+        self.shared.follower.get()
+    }
+
+    pub(crate) fn new_view(&self, named: Named) -> Arc<View> {
+        View::new(self.id(), Some(named), self.shared.cache_dir.as_deref())
+    }
+
+    pub(crate) fn viewing(&self, view: Arc<View>) -> Self {
+        Self { view, ..self.clone() }
     }
 
     pub(crate) fn known(&self, path: &SharePath) -> Known {
-        self.shared.paths.lock().get(path).cloned().unwrap_or_default()
+        self.view.paths.lock().get(path).cloned().unwrap_or_default()
     }
 
     pub(crate) fn remember_entry(&self, path: &SharePath, entry: FileEntry) {
         self.update(path, |known| known.entry = Some(entry));
+    }
+
+    pub(crate) fn remember_carried(&self, path: &SharePath, entry: FileEntry, version: u64) {
+        self.update(path, |known| (known.entry, known.carried_to) = (Some(entry), Some(version)));
     }
 
     pub(crate) fn remember_link(&self, path: &SharePath, link: &SharePath) {
@@ -201,6 +256,14 @@ impl Capability {
     ) -> Result<Arc<Route>, Refusal> {
         let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
         let table = table.map_err(|_| Refusal::NoMajority)??;
+        match (table.named(), self.follower()) {
+            (Some(named), Some(follower)) => follower.versions.learn(named),
+            (Some(named), None) => {
+                let versions = self.shared.group.follow(self.id(), named)?;
+                self.shared.follower.get_or_init(|| Follower::new(versions));
+            }
+            (None, _) => {}
+        }
         // Every read that waits comes here when its table is replaced, and a route is dear to make.
         if let Some(route) = self.known(path).route.filter(|it| Arc::ptr_eq(&it.table, &table)) {
             return Ok(route);
@@ -219,7 +282,7 @@ impl Capability {
     }
 
     pub(crate) fn listings(&self) -> &Listings {
-        &self.shared.listings
+        &self.view.listings
     }
 
     pub(crate) async fn route(&self, path: &SharePath) -> Result<Arc<Route>, Refusal> {
@@ -230,7 +293,7 @@ impl Capability {
     }
 
     fn update(&self, path: &SharePath, change: impl FnOnce(&mut Known)) {
-        let mut paths = self.shared.paths.lock();
+        let mut paths = self.view.paths.lock();
         change(paths.get_or_insert_mut_ref(path, Known::default));
         trim(&mut paths, MAX_PATHS);
     }

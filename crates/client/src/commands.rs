@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
+use countdown_model::following::NEWEST;
 use countdown_model::mirror::CopyReport;
 use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
@@ -98,6 +99,11 @@ impl Client {
         self.issuing(Command::GrantVersion { share, root, issue }).await
     }
 
+    /// Like [`Self::grant`], for capabilities that follow the share's new versions.
+    pub async fn grant_following(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
+        self.grant_version(share, NEWEST, issue).await
+    }
+
     /// Like [`Self::grant`], for appointed peers, which may also fetch the version's manifest.
     pub async fn grant_to_mirror(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
         self.issuing(Command::Grant { share, issue, for_mirror: true }).await
@@ -136,7 +142,7 @@ impl Client {
     }
 
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
-    /// its parent's count as it reads; any other takes its count at once.
+    /// its parent's count as it reads; any other takes its count at once. A follower's children follow.
     pub async fn delegate(
         &self,
         parent: CapId,
@@ -144,6 +150,16 @@ impl Client {
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
         self.issuing(Command::Delegate { parent, issue, pooled }).await
+    }
+
+    /// Like [`Self::delegate`], but the children stay at the version that the parent names now.
+    pub async fn delegate_pinned(
+        &self,
+        parent: CapId,
+        issue: Issue,
+        pooled: bool,
+    ) -> Result<Vec<CapId>, Refusal> {
+        self.issuing(Command::DelegatePinned { parent, issue, pooled }).await
     }
 
     /// Adds to a count, from the parent's.

@@ -30,6 +30,7 @@ mod described;
 mod disk_cache;
 mod download;
 mod failover;
+mod following;
 mod invitation;
 mod links;
 mod listing;

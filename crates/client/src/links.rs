@@ -11,7 +11,8 @@ const MAX_LINKS: usize = 40;
 
 impl Capability {
     /// Runs `work` on `path`, and again on what each link leads to that it is refused for with
-    /// [`Refusal::IsLink`]. A link that is not cached costs a unit.
+    /// [`Refusal::IsLink`]. A link that is not cached costs a unit. For a follower, this handle and
+    /// the one in `work` should be the same [fixed](Self::fixed) one.
     pub async fn following<T, F: Future<Output = Result<T, Refusal>>>(
         &self,
         path: &SharePath,
@@ -29,24 +30,32 @@ impl Capability {
 
     /// The file or folder that `path` leads to, and its own path.
     pub async fn resolve(&self, path: &SharePath) -> Result<(SharePath, Kind), Refusal> {
-        let stat = |path: SharePath| async move {
-            match self.stat(&path).await? {
-                Kind::Link(_) => Err(Refusal::IsLink(path)),
-                kind => Ok((path, kind)),
-            }
-        };
-        self.following(path, stat).await
+        self.in_one_version(|fixed| async move {
+            let fixed = &*fixed;
+            let stat = |path: SharePath| async move {
+                match fixed.stat(&path).await? {
+                    Kind::Link(_) => Err(Refusal::IsLink(path)),
+                    kind => Ok((path, kind)),
+                }
+            };
+            fixed.following(path, stat).await
+        })
+        .await
     }
 
     /// Like [`Self::list`], for the file or folder that `path` leads to.
     pub async fn list_through_links(&self, path: &SharePath) -> Result<Listed, Refusal> {
-        let list = |path: SharePath| async move {
-            match self.list(&path).await? {
-                Listed::Link(_) => Err(Refusal::IsLink(path)),
-                listed => Ok(listed),
-            }
-        };
-        self.following(path, list).await
+        self.in_one_version(|fixed| async move {
+            let fixed = &*fixed;
+            let list = |path: SharePath| async move {
+                match fixed.list(&path).await? {
+                    Listed::Link(_) => Err(Refusal::IsLink(path)),
+                    listed => Ok(listed),
+                }
+            };
+            fixed.following(path, list).await
+        })
+        .await
     }
 
     /// `path` with `link` replaced by its target. That there is a link was only a peer's word.

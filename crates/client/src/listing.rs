@@ -84,11 +84,14 @@ impl Capability {
     /// # Ok(()) }
     /// ```
     pub async fn list(&self, path: &SharePath) -> Result<Listed, Refusal> {
-        Ok(match self.cached_kind(path).transpose()? {
-            Some(Kind::File(entry)) => Listed::File(entry),
-            Some(Kind::Link(link)) => Listed::Link(link),
-            _ => self.list_spelled(path).await?.0,
+        self.in_one_version(|fixed| async move {
+            Ok(match fixed.cached_kind(path).transpose()? {
+                Some(Kind::File(entry)) => Listed::File(entry),
+                Some(Kind::Link(link)) => Listed::Link(link),
+                _ => fixed.list_spelled(path).await?.0,
+            })
         })
+        .await
     }
 
     pub(crate) async fn list_spelled(&self, path: &SharePath) -> Result<Spelled, Refusal> {
@@ -114,14 +117,15 @@ impl Capability {
 
     /// What [`Self::stat`] would say, if that is in memory.
     pub fn cached_kind(&self, path: &SharePath) -> Option<Result<Kind, Refusal>> {
-        let known = self.known(path);
+        let fixed = self.fixed_now();
+        let known = fixed.known(path);
         if let Some(entry) = known.entry {
             return Some(Ok(Kind::File(entry)));
         }
         if let Some(link) = known.link.filter(|link| link != path) {
             return Some(Err(Refusal::IsLink(link)));
         }
-        let mut memory = self.listings().memory.lock();
+        let mut memory = fixed.listings().memory.lock();
         if let Some((listed, _)) = memory.get(path) {
             return Some(Ok(listed.kind()));
         }
@@ -173,7 +177,7 @@ impl Capability {
         previous: Option<&Entry>,
     ) -> Result<Proven, Refusal> {
         let verify = |terms: &Terms, body: Bytes| {
-            let page = verify_page(terms.root, &terms.scope, path, cursor, &body).ok()?;
+            let page = verify_page(self.root(terms), &terms.scope, path, cursor, &body).ok()?;
             let in_order = match (&page.listing, previous) {
                 (Listing::Page { entries, .. }, Some(previous)) => {
                     entries.first().is_none_or(|first| first.name > previous.name)
@@ -185,6 +189,7 @@ impl Capability {
         let disk_cache = self.listings().disk_cache.as_ref();
         if let Some(disk_cache) = disk_cache
             && let terms = self.terms().await?
+            && self.require_fixed().is_ok()
             && let Some(body) = disk_cache.load(&terms.scope, path, cursor).await
             && let Some((page, _)) = verify(&terms, body)
         {

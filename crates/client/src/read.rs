@@ -3,7 +3,7 @@
 use std::future::{poll_fn, ready};
 
 use bytes::Bytes;
-use countdown_content::{FileEntry, Verified, verify_read};
+use countdown_content::{FileEntry, Kind, Verified, verify_read};
 use countdown_model::group::Endpoint;
 use countdown_model::read::Operation;
 use countdown_model::{Refusal, SharePath, limits};
@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::launch;
+use crate::capability::Known;
 use crate::peers::Event;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{BLOCK_BYTES, Capability};
@@ -32,12 +33,15 @@ impl Capability {
     /// ```
     pub async fn read(&self, path: &SharePath, offset: u64, length: u64) -> Result<Bytes, Refusal> {
         if length <= BLOCK_BYTES {
-            return match self.read_once(path, offset, length).await {
-                Err(Refusal::IsLink(_)) => {
-                    Ok(Box::pin(self.read_first(path, offset, length)).await?.1.bytes)
+            let read = self.in_one_version(|fixed| async move {
+                match fixed.read_once(path, offset, length).await {
+                    Err(Refusal::IsLink(_)) => {
+                        Ok(Box::pin(fixed.read_first(path, offset, length)).await?.1.bytes)
+                    }
+                    read => Ok(read?.bytes),
                 }
-                read => Ok(read?.bytes),
-            };
+            });
+            return read.await;
         }
         let pieces: Vec<Bytes> = self.stream(path.clone(), offset, length).try_collect().await?;
         Ok(pieces.concat().into())
@@ -54,7 +58,11 @@ impl Capability {
         let capability = self.clone();
         // The first reply proves the file's size, so that no unit is spent past its end.
         let pieces = async move {
-            let (path, first) = capability.read_first(&path, offset, length).await?;
+            let path = &path;
+            let first = capability.in_one_version(|fixed| async move {
+                Ok((fixed.read_first(path, offset, length).await?, fixed.into_owned()))
+            });
+            let ((path, first), capability) = first.await?;
             let end = offset.saturating_add(length).min(first.entry.size);
             let starts = (offset.saturating_add(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize);
             let rest = stream::iter(starts).map(move |start| {
@@ -74,7 +82,8 @@ impl Capability {
     }
 
     /// Sends exactly one request to exactly this peer, whatever its health and the capability's
-    /// state or scope, and verifies the reply. For tools that test peers.
+    /// state or scope, and verifies the reply. For tools that test peers. A follower's handle must be
+    /// [fixed](Self::fixed).
     pub async fn read_from(
         &self,
         peer: &Endpoint,
@@ -125,14 +134,48 @@ impl Capability {
         length: u64,
     ) -> Result<Verified, Refusal> {
         let length = length.min(limits::OPERATION_BYTES.into()) as u32;
-        let known = self.known(path);
+        if self.named().is_some() {
+            return Box::pin(self.read_or_carry_over(path, offset, length)).await;
+        }
+        self.read_as_known(path, self.known(path), offset, length).await
+    }
+
+    /// For a follower, whose version may go while the file stays the same.
+    async fn read_or_carry_over(
+        &self,
+        path: &SharePath,
+        offset: u64,
+        length: u32,
+    ) -> Result<Verified, Refusal> {
+        let started = Instant::now();
+        loop {
+            let known = self.known(path);
+            let asked = known.carried_to.or(self.version());
+            let read = self.read_as_known(path, known, offset, length).await;
+            let (Err(refusal), Some(asked)) = (&read, asked) else { return read };
+            let Some(Ok(Kind::File(entry))) = self.cached_kind(path) else { return read };
+            let later = self.carry_over(path, entry, asked, refusal.clone(), started).await?;
+            self.remember_carried(path, entry, later);
+            if started.elapsed() > PROGRESS_LIMIT / 2 {
+                return read;
+            }
+        }
+    }
+
+    async fn read_as_known(
+        &self,
+        path: &SharePath,
+        known: Known,
+        offset: u64,
+        length: u32,
+    ) -> Result<Verified, Refusal> {
         if let Some(link) = known.link {
             return Err(Refusal::IsLink(link));
         }
         let entry = known.entry;
         let verified = self
             .fetch(path, known, operation(path, offset, length, entry), |terms, body| {
-                verify_read(terms.root, path, offset, length, entry.as_ref(), body).ok()
+                verify_read(self.root(terms), path, offset, length, entry.as_ref(), body).ok()
             })
             .await?;
         if entry.is_none() {

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
 
+use countdown_model::following::Named;
 use countdown_model::query::{Answer, Mirror, Query, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::{Backoff, CapId, DeviceId, Refusal, SharePath};
@@ -146,7 +146,7 @@ impl RouteCache {
             if let Ok(new) = &table {
                 let old = slot.table.replace(new.clone());
                 old.iter().for_each(|old| old.replaced.store(true, Ordering::Relaxed));
-                if old.is_none_or(|old| old.routes != new.routes) {
+                if old.is_none_or(|old| old.routes.mirrors != new.routes.mirrors) {
                     slot.backoff.reset();
                 }
             }
@@ -161,8 +161,13 @@ impl Table {
         &self.routes.terms
     }
 
-    pub fn published(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.routes.published_unix_ms)
+    pub fn published_unix_ms(&self) -> u64 {
+        self.routes.published_unix_ms
+    }
+
+    /// What a follower named when the group answered.
+    pub fn named(&self) -> Option<Named> {
+        self.routes.named
     }
 
     pub fn is_replaced(&self) -> bool {

@@ -76,6 +76,10 @@ impl Capability {
     /// Each path of `scope` must exist, and each sequence must match something. The folders
     /// above them are not listed, and no link is followed.
     pub async fn walk(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
+        self.in_one_version(|fixed| async move { fixed.walk_version(scope).await }).await
+    }
+
+    async fn walk_version(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
         let scope = scope.cloned().unwrap_or_else(Scope::everything);
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();

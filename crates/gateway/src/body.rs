@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -23,7 +24,7 @@ pub struct Pieces {
     file: OpenFile,
     queue: VecDeque<Piece>,
     delay_start: bool,
-    _permit: OwnedSemaphorePermit,
+    _permit: Arc<OwnedSemaphorePermit>,
 }
 
 /// One stretch of a body.
@@ -33,7 +34,7 @@ pub enum Piece {
 }
 
 impl Pieces {
-    pub fn new(file: OpenFile, pieces: Vec<Piece>, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(file: OpenFile, pieces: Vec<Piece>, permit: Arc<OwnedSemaphorePermit>) -> Self {
         Self { file, queue: pieces.into(), delay_start: false, _permit: permit }
     }
 

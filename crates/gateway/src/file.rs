@@ -1,55 +1,108 @@
 //! GET and HEAD of a path, with ranges and preconditions.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use countdown_client::{BlockReader, FileEntry, Kind};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Hash, Refusal, SharePath};
 use headers::{ETag, HeaderMapExt, IfRange, LastModified};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{Piece, Pieces};
 use crate::frames::Frame;
+use crate::opened::Found;
 use crate::range::Wanted;
 use crate::{Shared, body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
-/// Sends the file or folder that `path` leads to.
+/// One request for a path.
+struct Asked<'a> {
+    path: &'a SharePath,
+    /// The only content that will do.
+    hash: Option<Hash>,
+    request: &'a Parts,
+    wanted: Option<Wanted>,
+    is_frame: bool,
+}
+
+/// Sends the file or folder that `path` leads to, all from one version.
 pub async fn reply(
-    Shared { blocks, probes, .. }: &Shared,
+    shared: &Shared,
     path: SharePath,
+    hash: Option<Hash>,
     request: &Parts,
     permit: OwnedSemaphorePermit,
 ) -> Result<Response, Refusal> {
-    let headers = &request.headers;
-    let range = headers.get(header::RANGE).filter(|_| request.method == Method::GET);
+    let range = request.headers.get(header::RANGE).filter(|_| request.method == Method::GET);
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
-    let frame = Frame::asked_for(&path, headers);
-    let (is_frame, first_byte) = (frame.is_some(), first_byte(request, wanted.as_ref()));
+    let is_frame = Frame::asked_for(&path, &request.headers).is_some();
+    let (asked, permit) =
+        (&Asked { path: &path, hash, request, wanted, is_frame }, &Arc::new(permit));
+    if let Some(found) = hash.and_then(|hash| shared.opened.get(&path, hash)) {
+        shared.blocks.check()?;
+        return send(found, asked, permit).await;
+    }
+    let reply = shared.blocks.capability().in_one_version(|fixed| async move {
+        find_and_send(shared, shared.blocks.over(fixed.into_owned()), asked, permit).await
+    });
+    match reply.await {
+        Err(refusal) if is_frame && frames::may_pass(&refusal) => {
+            Ok(body::broken(path, refusal).into_response())
+        }
+        reply => reply,
+    }
+}
+
+async fn find_and_send(
+    Shared { probes, opened, .. }: &Shared,
+    blocks: BlockReader,
+    asked @ Asked { request, .. }: &Asked<'_>,
+    permit: &Arc<OwnedSemaphorePermit>,
+) -> Result<Response, Refusal> {
+    let (reader, first_byte) = (&blocks, first_byte(request, asked.wanted.as_ref()));
     let find = |path: SharePath| async move {
-        let kind = if is_frame {
-            probes.look_up(blocks, &path).await?
+        let kind = if asked.is_frame {
+            probes.look_up(reader, &path).await?
         } else {
-            look_up(blocks, &path, first_byte).await?
+            look_up(reader, &path, first_byte).await?
         };
         if let Kind::Link(_) = kind { Err(Refusal::IsLink(path)) } else { Ok((path, kind)) }
     };
-    let asked_for = path;
-    let (path, kind) = match blocks.capability().following(&asked_for, find).await {
-        Err(refusal) if is_frame && frames::may_pass(&refusal) => {
-            return Ok(body::broken(asked_for, refusal).into_response());
-        }
-        found => found?,
-    };
-    let frame = frame.map(|_| Frame { previous: path.frame_after(-1) });
+    let found = blocks.capability().following(asked.path, find).await;
+    let hash = found.as_ref().ok().and_then(|(_, kind)| Some(kind.file()?.hash));
+    if asked.hash.is_some_and(|wanted| Some(wanted) != hash)
+        && matches!(found, Ok(_) | Err(Refusal::NoSuchPath(_)))
+    {
+        return Err(Refusal::Replaced(asked.path.clone()));
+    }
+    let (path, kind) = found?;
     let Kind::File(entry) = kind else {
-        return Ok(precondition::untagged(headers, listing::folder(blocks, &path, request).await?));
+        let folder = listing::folder(&blocks, &path, request).await?;
+        return Ok(precondition::untagged(&request.headers, folder));
     };
+    let follows = blocks.capability().version().is_some();
+    let found = Found { blocks, path, entry };
+    opened.keep(asked.path, &found);
+    // ffmpeg sends no validator when it seeks, but it keeps to where it was sent.
+    if follows && asked.hash.is_none() && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
+        let here = request.uri.path().trim_start_matches('/');
+        return Ok(Redirect::permanent(&format!("/{here}?hash={}", entry.hash)).into_response());
+    }
+    send(found, asked, permit).await
+}
 
+async fn send(
+    Found { blocks, path, entry }: Found,
+    Asked { path: asked_for, request, wanted, is_frame, .. }: &Asked<'_>,
+    permit: &Arc<OwnedSemaphorePermit>,
+) -> Result<Response, Refusal> {
+    let headers = &request.headers;
+    let frame = is_frame.then(|| Frame { previous: path.frame_after(-1) });
     let tag = format!("\"{}\"", entry.hash);
     let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
     let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
@@ -57,13 +110,13 @@ pub async fn reply(
         return Ok((status, common).into_response());
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
-    let wanted = wanted.filter(|_| entry.size > 0 && range_applies(headers, &etag));
+    let wanted = wanted.as_ref().filter(|_| entry.size > 0 && range_applies(headers, &etag));
     let ranges = wanted.map(|wanted| wanted.within(entry.size));
-    let Some((fields, pieces)) = lay_out(&asked_for, entry, ranges.as_deref()) else {
+    let Some((fields, pieces)) = lay_out(asked_for, entry, ranges.as_deref()) else {
         return Ok((common, unsatisfiable(entry)).into_response());
     };
 
-    let mut pieces = Pieces::new(blocks.file(path, entry), pieces, permit);
+    let mut pieces = Pieces::new(blocks.file(path, entry), pieces, permit.clone());
     match frame {
         _ if request.method == Method::HEAD => {}
         None => pieces.prime().await?,

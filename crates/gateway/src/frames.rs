@@ -65,11 +65,14 @@ pub fn may_pass(refusal: &Refusal) -> bool {
     matches!(refusal.outcome(), Outcome::Exhausted | Outcome::Unavailable)
 }
 
+pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
+}
+
 impl Frame {
     /// `None` for any other request.
     pub fn asked_for(path: &SharePath, headers: &HeaderMap) -> Option<Self> {
-        headers.get(header::USER_AGENT).filter(|agent| agent.as_bytes().starts_with(b"Lavf"))?;
-        let (stem, extension) = path.name().rsplit_once('.')?;
+        let (stem, extension) = path.name().rsplit_once('.').filter(|_| is_ffmpeg(headers))?;
         STILLS.iter().find(|still| still.eq_ignore_ascii_case(extension))?;
         stem.find(|c: char| c.is_ascii_digit())?;
         Some(Self { previous: path.frame_after(-1) })

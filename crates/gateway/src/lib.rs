@@ -17,6 +17,7 @@ mod file;
 mod frames;
 mod guard;
 mod listing;
+mod opened;
 mod precondition;
 mod range;
 mod refusal;
@@ -36,6 +37,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::frames::Probes;
+use crate::opened::Opened;
 
 /// Each holds a block in memory.
 const MAX_RESPONSES: usize = 1_024;
@@ -55,6 +57,7 @@ struct Shared {
     secret: String,
     responses: Arc<Semaphore>,
     probes: Probes,
+    opened: Opened,
 }
 
 impl Gateway {
@@ -76,7 +79,8 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        let shared = Arc::new(Shared { blocks, secret, responses, probes: Probes::default() });
+        let (probes, opened) = (Probes::default(), Opened::new());
+        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened });
         Ok(Self { listener, base_url, shared })
     }
 
@@ -112,11 +116,14 @@ async fn answer(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
     })?;
     let untagged = |reply| precondition::untagged(&request.headers, reply);
     match request.uri.query().unwrap_or("") {
-        "" => file::reply(shared, path, request, permit).await,
+        "" => file::reply(shared, path, None, request, permit).await,
+        query if let Some(hash) = query.strip_prefix("hash=") => {
+            file::reply(shared, path, Some(hash.parse()?), request, permit).await
+        }
         "stat" => listing::stat(&shared.blocks, &path).await.map(untagged),
         "list" => listing::list(&shared.blocks, &path).await.map(untagged),
         other => Err(Refusal::BadInput(format!(
-            "`?{}` is not `?stat` or `?list`; write a `?` in a name as %3F",
+            "`?{}` is not `?stat`, `?list` or `?hash=HASH`; write a `?` in a name as %3F",
             escape(other)
         ))),
     }

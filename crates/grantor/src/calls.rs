@@ -126,8 +126,8 @@ impl Replica {
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
             && let Ok(Answer::Routes(routes)) = ask().await
-            // To name no peer is as good as to refuse.
-            && !(routes.mirrors.is_empty() && self.in_majority())
+            // To name no peer is as good as to refuse, and a follower must start at the newest version.
+            && !((routes.mirrors.is_empty() || routes.named.is_some()) && self.in_majority())
         {
             return Ok(Answer::Routes(routes));
         }

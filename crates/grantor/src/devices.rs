@@ -1,6 +1,6 @@
 //! One device's connection.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_model::group::{Call, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::refill::Batch;
-use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId, limits};
+use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
@@ -64,6 +64,7 @@ pub async fn serve(
                 watches_leader: false,
                 runs: VecDeque::new(),
                 is_seated: false,
+                follows: BTreeSet::new(),
                 calls: FuturesUnordered::new(),
                 queued: None,
                 waiting: VecDeque::new(),
@@ -126,6 +127,8 @@ struct Session<'a> {
     runs: VecDeque<RunId>,
     /// One of them was sent to a merger, so the connection is in use although it only pings.
     is_seated: bool,
+    /// The capabilities whose new versions it is sent, which is a use too.
+    follows: BTreeSet<CapId>,
     /// Unanswered calls, each with its id and size.
     calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
     /// A batch that waits its turn in the office, and those behind it.
@@ -213,7 +216,7 @@ impl<'a> Session<'a> {
         let replica = self.replica;
         match decode_frame(&frame) {
             Ok(ToGrantor::Ping) => {
-                self.is_seated.then(|| self.slot.on_work());
+                (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
                 let (in_majority, is_leader) = (replica.in_majority(), replica.is_leader());
                 self.send(writer, &FromGrantor::Pong { in_majority, is_leader })?;
             }
@@ -221,6 +224,20 @@ impl<'a> Session<'a> {
                 if !std::mem::replace(&mut self.watches_leader, true) {
                     self.rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
                 }
+            }
+            Ok(ToGrantor::Follow(cap)) => {
+                if self.follows.insert(cap) && self.follows.len() > limits::FOLLOWED {
+                    return Ok(Err(Refusal::over_limit("capabilities followed", limits::FOLLOWED)));
+                }
+                let admitted = replica.admit(self.device, Required::Known);
+                if let Err(refusal) = replica.while_in_majority(admitted).await {
+                    return Ok(Err(refusal));
+                }
+                replica.followers.add(self.device, cap, &self.outbox);
+            }
+            Ok(ToGrantor::Unfollow(cap)) => {
+                self.follows.remove(&cap);
+                replica.followers.remove(cap, &self.outbox);
             }
             Ok(ToGrantor::Detach) => {
                 // The peer reports every line again where it has gone.
@@ -252,6 +269,10 @@ impl<'a> Session<'a> {
     fn send(&mut self, writer: &mut FrameWriter, message: &FromGrantor) -> io::Result<()> {
         self.is_seated |= matches!(message, FromGrantor::Seat(_));
         match message {
+            FromGrantor::Named { .. } => {
+                self.slot.on_work();
+                self.hold.release();
+            }
             FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
                 // Units that come in mid-gap can be served, and reported, by the next batch.
                 self.hold.before_notice(notice, notice.pace.gap() / 2, writer);
@@ -329,6 +350,7 @@ impl<'a> Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
+        self.follows.iter().for_each(|cap| self.replica.followers.remove(*cap, &self.outbox));
         self.detach();
     }
 }

@@ -29,6 +29,7 @@ mod digest;
 mod discard;
 mod election;
 mod entry;
+mod followers;
 mod format2;
 mod founding;
 mod hold;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
+use crate::followers::Followers;
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -33,6 +34,7 @@ pub struct Replica {
     pub core: Arc<Core>,
     pub members: Arc<Members>,
     pub queries: Queries,
+    pub followers: Followers,
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
@@ -99,6 +101,7 @@ impl Replica {
             core,
             members,
             queries: Queries::default(),
+            followers: Followers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
             leader: watch::Sender::new(None),

@@ -3,6 +3,7 @@
 use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
+use countdown_model::following::NEWEST;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -20,8 +21,9 @@ pub struct Cap {
     pub parent: Option<Slot>,
     pub holder: DeviceRef,
     pub share: ShareId,
+    /// [`NEWEST`] if it follows.
     pub root: Hash,
-    /// The date of that version. Only a capability with no parent has it.
+    /// The date of that version, or 0 if it takes its version from its parent.
     pub published_unix_ms: u64,
     pub scope: ScopeRef,
     pub for_mirror: bool,
@@ -58,16 +60,27 @@ pub struct Derived {
     pub for_mirror: imbl::OrdSet<(DeviceRef, ShareId, Slot)>,
     /// How many of each share's are [`Cap::in_force`]. Never 0.
     pub in_force: imbl::OrdMap<ShareId, u64>,
-    /// How many live records with no parent name each version, by whether they are for copying. Never 0.
+    /// How many live records name each version by themselves, by whether they are for copying. Never 0.
     live_grants: imbl::OrdMap<(ShareId, Hash, bool), u64>,
 }
 
+impl Cap {
+    pub fn follows(&self) -> bool {
+        self.root == NEWEST
+    }
+
+    /// False for a grant, and for a child that was pinned under a follower.
+    pub fn inherits_version(&self) -> bool {
+        self.parent.is_some() && self.published_unix_ms == 0
+    }
+}
+
 impl Derived {
-    /// `cap` has become live, or has ceased to be. Children name their parent's version.
+    /// `cap` has become live, or has ceased to be.
     fn note_life(&mut self, cap: &Cap, is_live: bool) {
         let key = (cap.share, cap.root, cap.for_mirror);
         match self.live_grants.get(&key) {
-            _ if cap.parent.is_some() => {}
+            _ if cap.inherits_version() => {}
             _ if is_live => *self.live_grants.entry(key).or_default() += 1,
             Some(2..) => self.live_grants[&key] -= 1,
             _ => drop(self.live_grants.remove(&key)),
@@ -103,7 +116,7 @@ impl Caps {
         derived
     }
 
-    /// How many live capabilities with no parent name this version.
+    /// How many live capabilities name this version, and do not take it from a parent.
     pub fn live_grants(&self, share: ShareId, root: Hash) -> u64 {
         let grants = self.derived.live_grants.range((share, root, false)..=(share, root, true));
         grants.map(|(_, count)| count).sum()

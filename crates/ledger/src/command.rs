@@ -123,7 +123,10 @@ impl Ledger {
             Command::Prune { share, keep } => self.prune(call, share, *keep),
             Command::Unshare { share, revoke } => self.unshare(call, share, *revoke),
             Command::Delegate { parent, issue, pooled } => {
-                self.delegate(call, *parent, issue, *pooled)
+                self.delegate(call, *parent, issue, *pooled, false)
+            }
+            Command::DelegatePinned { parent, issue, pooled } => {
+                self.delegate(call, *parent, issue, *pooled, true)
             }
             Command::TopUp { cap, reads } => self.top_up(call, *cap, *reads),
             Command::Renew { cap } => self.renew(call, *cap),

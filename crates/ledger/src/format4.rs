@@ -25,6 +25,7 @@ pub struct Added {
     pub issuers: Issuers,
     pub fates: Fates,
     pub pruning: crate::pruning::Pruning,
+    pub following: crate::following::Following,
 }
 
 impl Ledger {

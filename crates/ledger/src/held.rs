@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::command::{Done, Issue, Version};
+use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{Page, UnheldShare, VersionView};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
@@ -100,6 +101,9 @@ impl Ledger {
         root: Hash,
         issue: &Issue,
     ) -> Result<Done, Refusal> {
+        if root == NEWEST {
+            return self.grant_following(call, name, issue);
+        }
         let share = self.owned_share(call.by, name, "grant it")?;
         let edition = self.held_editions(share).into_values().rfind(|it| it.version.root == root);
         let edition = edition.ok_or_else(|| {
@@ -115,7 +119,9 @@ impl Ledger {
         edition: Edition,
         scope: &Scope,
     ) -> Result<(), Refusal> {
-        if self.is_held(share, edition.version.root, scope) {
+        let follows = edition.version.root == NEWEST;
+        let root = if follows { self.shares[share].newest.root } else { edition.version.root };
+        if self.is_held(share, root, scope) {
             return Ok(());
         }
         let (name, number) = (&self.shares[share].name, edition.number);

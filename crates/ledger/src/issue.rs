@@ -74,6 +74,7 @@ impl Ledger {
         parent: CapId,
         issue: &Issue,
         pooled: bool,
+        pin: bool,
     ) -> Result<Done, Refusal> {
         let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
         let holders = self.holders(call.by, self.caps[slot].share, issue)?;
@@ -98,10 +99,12 @@ impl Ledger {
             self.require_free(slot, issue.reads.saturating_mul(holders.len() as u64))?;
         }
         self.require_leaves(slot, WINDOW * holders.len() as u64, 0)?;
+        let pinned = self.named(slot).filter(|_| pin);
         let model = Cap {
             parent: Some(slot),
             share: parent.share,
-            root: parent.root,
+            root: pinned.map_or(parent.root, |version| version.root),
+            published_unix_ms: pinned.map_or(0, |version| version.published_unix_ms),
             scope: issue
                 .scope
                 .as_ref()

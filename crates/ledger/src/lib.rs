@@ -20,6 +20,7 @@ mod credit;
 mod devices;
 mod fair;
 mod fates;
+mod following;
 mod format4;
 mod held;
 mod ids;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use countdown_model::command::{Done, Receipt};
+use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{AuditAction, KeptVersion, VersionView};
 use countdown_model::{Hash, Name, Refusal, ShareId};
@@ -108,8 +109,10 @@ impl Ledger {
             return Ok(Vec::new());
         }
         // A root can come twice.
-        let granted = self.caps.granted_roots(share, after).take(2 * PAGE_ROWS);
+        let granted = self.caps.granted_roots(share, after).take(2 * PAGE_ROWS + 1);
         let mut kept: BTreeMap<_, _> = granted.map(|(root, _)| (root, None)).collect();
+        kept.remove(&NEWEST);
+        let followers = self.caps.live_grants(share, NEWEST);
         let mut editions = self.held_editions(share);
         editions.extend(self.recent_editions(share).map(|it| (it.number, it)));
         for Edition { number, version, .. } in editions.into_values() {
@@ -119,7 +122,8 @@ impl Ledger {
         let row = |(&root, &view)| KeptVersion {
             root,
             view,
-            grants: self.caps.live_grants(share, root),
+            grants: self.caps.live_grants(share, root)
+                + if root == self.shares[share].newest.root { followers } else { 0 },
             mirrors: self.mirrors_holding(share, root),
         };
         Ok(rest.take(PAGE_ROWS).map(row).collect())

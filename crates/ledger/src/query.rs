@@ -98,6 +98,7 @@ impl Ledger {
                 let key = |at| (at as u64, self.devices[removed[at]].key);
                 Answer::Keys(page((from(cursor) as usize..removed.len()).map(key)))
             }
+            Query::NamedRoots(asked) => Answer::Roots(self.named_roots(by, asked)?),
             Query::Audit { cap, device, cursor } => {
                 Answer::Audit(self.audit_page(by, *cap, device.as_ref(), *cursor))
             }
@@ -191,7 +192,11 @@ impl Ledger {
             state,
             holder: self.devices[cap.holder].name.clone(),
             share: self.shares[cap.share].name.clone(),
-            terms: self.terms(slot),
+            terms: Terms {
+                root: self.named(slot).map_or(cap.root, |it| it.root),
+                ..self.terms(slot)
+            },
+            follows: cap.follows(),
             pooled: cap.pooled,
             leaves: cap.leaves,
             units: cap.units(),

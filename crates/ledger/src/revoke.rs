@@ -121,6 +121,7 @@ impl Ledger {
         for &slot in &revoked {
             // Credit of no units is not outstanding, so no search for busy leaves has found it.
             self.return_credit(slot, call.effects);
+            self.freeze(slot);
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());
@@ -191,6 +192,7 @@ impl Ledger {
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.added.issuers.forget(slot);
+            self.added.following.forget(slot);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);
         }

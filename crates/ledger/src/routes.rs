@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use countdown_model::following::Named;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Routes};
@@ -32,6 +33,7 @@ pub struct RouteTable {
     cap: CapId,
     terms: Terms,
     published_unix_ms: u64,
+    named: Option<Named>,
     share: Share,
     devices: Paged<Device>,
 }
@@ -147,9 +149,17 @@ impl Ledger {
         }
         let terms = self.terms(slot);
         let share = self.shares[terms.share].clone();
-        let grant = self.caps.lineage(slot).last().unwrap_or(slot);
-        let published_unix_ms = self.caps[grant].published_unix_ms;
-        Ok(RouteTable { cap, terms, published_unix_ms, share, devices: self.devices.records() })
+        let dated = self.caps.lineage(slot).find(|it| !self.caps[*it].inherits_version());
+        let published_unix_ms = self.caps[dated.unwrap_or(slot)].published_unix_ms;
+        let named = self.named(slot);
+        Ok(RouteTable {
+            cap,
+            terms,
+            published_unix_ms,
+            named,
+            share,
+            devices: self.devices.records(),
+        })
     }
 }
 
@@ -167,7 +177,7 @@ impl RouteTable {
 
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath) -> Routes {
-        let Self { cap, terms, published_unix_ms, share, devices } = self;
+        let Self { cap, terms, published_unix_ms, named, share, devices } = self;
         let spread = u64::from_be_bytes(cap.0);
         let (top, searching, narrowing) =
             (SharePath::root(), Comparisons::default(), Comparisons::default());
@@ -206,7 +216,13 @@ impl RouteTable {
                 mirrors.push(mirror);
             }
         }
-        Routes { terms, published_unix_ms, mirrors, complete: complete && !searching.is_spent() }
+        Routes {
+            terms,
+            published_unix_ms,
+            named,
+            mirrors,
+            complete: complete && !searching.is_spent(),
+        }
     }
 }
 

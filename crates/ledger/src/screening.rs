@@ -3,6 +3,7 @@
 
 use countdown_model::Refusal;
 use countdown_model::command::Command;
+use countdown_model::following::NEWEST;
 use countdown_model::limits::COMMAND_BYTES;
 
 use crate::lookalikes::ORDERS;
@@ -27,6 +28,9 @@ impl Ledger {
         match (&request.command, self.standing(request.by)) {
             (Command::Invite { name, .. }, Standing::Admin) => {
                 self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
+            }
+            (Command::Publish { version, .. }, _) if version.root == NEWEST => {
+                Err(Refusal::BadInput("no version can have that root".into()))
             }
             (Command::Publish { share, .. }, _) => {
                 self.shares.lookalikes.require_distinct(share, "share", &ORDERS)

@@ -147,6 +147,7 @@ impl Ledger {
         self.added.unconfirmed.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
         self.resume_if_ended(call, share);
+        self.move_followers(share);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
         Ok(Done::Published(share))
     }

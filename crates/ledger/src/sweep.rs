@@ -105,6 +105,8 @@ impl Ledger {
             renews,
             owed: None,
         };
+        // It is marked only after the fence has come down.
+        renews.into_iter().for_each(|slot| self.freeze(slot));
         self.count_slice(&mut sweep);
         // So that the row of a single capability's revocation is written with its receipt.
         if sweep.counted {
@@ -132,7 +134,10 @@ impl Ledger {
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
-            Grant { issue, .. } | Delegate { issue, .. }
+            Grant { issue, .. }
+            | Delegate { issue, .. }
+            | Command::GrantVersion { issue, .. }
+            | Command::DelegatePinned { issue, .. }
                 if issue.to.len() > self.holders_in_slice() =>
             {
                 self.added.bulk_issues.of(by).count()
@@ -147,7 +152,12 @@ impl Ledger {
     pub(crate) fn may_lift(&self, id: RequestId, command: &Command, refusal: &Refusal) -> bool {
         use Command::{Delegate, Grant, GrantVersion, Renew, RenewAlone, TopUp};
         let lacks = match command {
-            Grant { .. } | GrantVersion { .. } | Delegate { .. } | TopUp { .. } | Renew { .. } => {
+            Grant { .. }
+            | GrantVersion { .. }
+            | Delegate { .. }
+            | Command::DelegatePinned { .. }
+            | TopUp { .. }
+            | Renew { .. } => {
                 matches!(refusal, Refusal::Denied(_) | Refusal::TooFewLeft { .. })
             }
             RenewAlone { .. } => true,

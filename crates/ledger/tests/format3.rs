@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "668b0f5da5bff10a2eb00e1ce1eb571a90bb8fb0f64123a093c768318d190252",
+        "fa268daba26dcc806a05b1d94238d1f998ffe096bbc664bc54828b12bb0ac0f6",
         "the state or a replayed rule has changed. While format 4 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -39,7 +39,8 @@ pub enum Command {
     /// a mirror may grant itself one leaf `for_mirror`, within its appointment. Any other grant is
     /// refused unless peers hold all its paths in that version.
     Grant { share: Name, issue: Issue, for_mirror: bool },
-    /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says.
+    /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says, and those of a
+    /// follower follow.
     Delegate { parent: CapId, issue: Issue, pooled: bool },
     /// `Ok`.
     TopUp { cap: CapId, reads: u64 },
@@ -65,7 +66,7 @@ pub enum Command {
     /// `Ok`. Gives a mirror a new target, which it completes only by hashing its whole copy. For the
     /// share's owners, administrators and the mirror itself.
     VerifyCopy { share: Name, peer: Name },
-    /// `Issued`. Like `Grant`, for the version `root`.
+    /// `Issued`. Like `Grant`, for the version `root`. With [`crate::following::NEWEST`] they follow.
     GrantVersion { share: Name, root: Hash, issue: Issue },
     /// `Ok`. Keeps only the newest `keep` versions and those that a live capability names, and has
     /// the mirrors delete the rest. For the share's owners.
@@ -76,6 +77,8 @@ pub enum Command {
     /// `Ok`. Gives each mirror a new target, which it completes only by looking at every file's size
     /// and times. For the share's owners.
     CheckCopies { share: Name },
+    /// `Issued`. Like `Delegate`, but the children stay at the version that the parent names now.
+    DelegatePinned { parent: CapId, issue: Issue, pooled: bool },
 }
 
 /// One version of a share.

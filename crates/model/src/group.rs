@@ -6,10 +6,11 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Done, RequestId};
+use crate::following::Named;
 use crate::merge::Seat;
 use crate::query::{Answer, Query};
 use crate::refill::{Batch, Notice};
-use crate::{DeviceId, GroupId, Position, Refusal, RunId, escape};
+use crate::{CapId, DeviceId, GroupId, Position, Refusal, RunId, escape};
 
 /// A device and where it listens. Typed `KEY@HOST:PORT`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +52,10 @@ pub enum ToGrantor {
     WatchLeader,
     /// The runs of this connection have moved to another grantor, and want no more notices here.
     Detach,
+    /// Asks for [`FromGrantor::Named`], soon and at each change. For the holder of a follower.
+    Follow(CapId),
+    /// Ends that.
+    Unfollow(CapId),
 }
 
 /// A request that gets one reply.
@@ -90,6 +95,8 @@ pub enum FromGrantor {
     Merge { run: RunId },
     /// The leader asks this run to send its batches through a merger.
     Seat(Seat),
+    /// What a follower names as of `position`, or `None` once it is revoked.
+    Named { cap: CapId, named: Option<Named>, position: Position, is_leader: bool },
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -53,6 +53,12 @@ pub const OPEN_COPIES: usize = 64;
 /// Most replaced versions that a mirror still copies when it has fallen behind.
 pub const MISSED_VERSIONS: usize = 16;
 
+/// Most versions back from the newest in which a capability that follows may still read.
+pub const FOLLOWED_VERSIONS: usize = 1_024;
+
+/// Most capabilities that one connection to a grantor follows.
+pub const FOLLOWED: usize = 1_024;
+
 /// Most unused invitations in a group.
 pub const OPEN_INVITATIONS: usize = 100_000;
 

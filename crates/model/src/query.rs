@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Holding, Receipt, Version};
+use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
 use crate::refill::Terms;
@@ -60,6 +61,9 @@ pub enum Query {
     /// `Audit`: only what concerns the caller unless it is an administrator. Oldest first, except
     /// that a record with `revoked_with` follows its capability's issue.
     Audit { cap: Option<CapId>, device: Option<Name>, cursor: u64 },
+    /// `Roots`: for each follower and number, that version's root if the follower has named it. For
+    /// the peers of its share, and up to a page.
+    NamedRoots(Vec<(CapId, u64)>),
 }
 
 /// The reply to a [`Query`].
@@ -83,6 +87,7 @@ pub enum Answer {
     Devices(Page<DeviceView>),
     Audit(Page<AuditRecord>),
     Keys(Page<DeviceId>),
+    Roots(Vec<Option<Hash>>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -101,7 +106,9 @@ pub struct CapView {
     pub state: CapState,
     pub holder: Name,
     pub share: Name,
+    /// With the root that it names now.
     pub terms: Terms,
+    pub follows: bool,
     pub pooled: bool,
     /// The limit on leaves.
     pub leaves: u32,
@@ -155,6 +162,8 @@ pub struct Routes {
     pub terms: Terms,
     /// When the version was published. Each version of a share is later than the one before.
     pub published_unix_ms: u64,
+    /// If the capability follows: the version that it names now, in place of that root and date.
+    pub named: Option<Named>,
     /// Running peers appointed to something in scope at, above or below the path asked about.
     pub mirrors: Vec<Mirror>,
     /// False if there were too many to name those below the path. Ask again about a deeper path.
@@ -214,7 +223,7 @@ pub struct KeptVersion {
     pub root: Hash,
     /// `None` if only a capability remembers it.
     pub view: Option<VersionView>,
-    /// The live capabilities without a parent that name it, mirrors' own included.
+    /// The live capabilities that name it and do not take it from a parent, mirrors' own included.
     pub grants: u64,
     /// The mirrors that hold their paths of it.
     pub mirrors: u64,

@@ -23,6 +23,9 @@ pub enum ToPeer {
     Nudge,
     /// Another peer takes its [seat](crate::merge::Seat) here. Only as a connection's first frame.
     Merge { run: RunId },
+    /// Like `Request`, for a capability that [follows](crate::following), in the share's version
+    /// of this number. Refused as replaced unless the capability has named that.
+    RequestIn { id: u64, cap: CapId, operation: Operation, version: u64 },
 }
 
 /// What one unit pays for.

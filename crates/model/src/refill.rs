@@ -207,6 +207,7 @@ impl LineTotals {
 pub struct Terms {
     pub holder: DeviceId,
     pub share: ShareId,
+    /// [`crate::following::NEWEST`] if it follows.
     pub root: Hash,
     pub scope: Scope,
     /// Issued to an appointed mirror, which may also copy the version's manifest. Not inherited.

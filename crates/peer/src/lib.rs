@@ -1,6 +1,7 @@
 //! The serving peer. It answers holders' reads from a content source, and spends a unit on each.
 
 mod disk;
+mod followers;
 mod lock;
 mod removals;
 mod session;
@@ -20,6 +21,7 @@ use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
 use countdown_model::{Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Group, Listener};
+use followers::Followers;
 pub use lock::MachineLock;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
@@ -76,6 +78,7 @@ struct Shared {
     source: Arc<dyn Source>,
     nudge: Notify,
     removals: Removals,
+    followers: Followers,
     served: AtomicU64,
     bytes_sent: AtomicU64,
     refused: AtomicU64,
@@ -115,6 +118,7 @@ impl Peer {
             source,
             nudge: Notify::new(),
             removals: Removals::default(),
+            followers: Followers::new(),
             served: 0.into(),
             bytes_sent: 0.into(),
             refused: 0.into(),
@@ -126,6 +130,8 @@ impl Peer {
             .spawn_on(async move { pumped.budget.pump(link, &pumped.removals).await }, &refills);
         let (told, asked) = (shared.clone(), group.clone());
         serving.spawn(async move { told.removals.follow(&asked).await });
+        let asking = shared.clone();
+        serving.spawn(async move { asking.followers.ask(&asking.group).await });
         serving.spawn(accept(listener, shared.clone()));
         Ok(Self { address, run, group, shared, serving, _refilling: refilling })
     }

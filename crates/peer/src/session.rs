@@ -12,12 +12,14 @@ use std::time::Duration;
 use countdown_budget::{Leaf, Taken, Unit};
 use countdown_content::{Unserved, Wait};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_model::{Refusal, limits};
+use countdown_model::refill::Terms;
+use countdown_model::{Hash, Refusal, SharePath, limits};
 use countdown_wire::{Connection, decode};
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::followers::Key;
 use crate::shared_budget::{Mail, Waiter};
 use crate::{Shared, disk};
 
@@ -55,6 +57,8 @@ pub struct Session {
 struct Request {
     id: u64,
     operation: Operation,
+    /// The version that a follower asks for.
+    version: Option<Key>,
 }
 
 impl Request {
@@ -144,8 +148,13 @@ impl Session {
         shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
                 let in_flight = waiting.len() + ready.len() + *loading;
+                let version = match message {
+                    ToPeer::RequestIn { cap, version, .. } => Some((cap, version)),
+                    _ => None,
+                };
                 match message {
-                    ToPeer::Request { id, cap, operation } => {
+                    ToPeer::Request { id, cap, operation }
+                    | ToPeer::RequestIn { id, cap, operation, .. } => {
                         let slot = waiting.vacant_key();
                         let waiter = || Waiter { slot, mailbox: mailbox.clone() };
                         let taken = match within_limits(&operation, in_flight) {
@@ -153,8 +162,10 @@ impl Session {
                             Err(refusal) => Some(Err(refusal)),
                         };
                         match taken {
-                            Some(taken) => ready.push_back((Request { id, operation }, taken)),
-                            None => drop(waiting.insert(Some(Request { id, operation }))),
+                            Some(taken) => {
+                                ready.push_back((Request { id, operation, version }, taken))
+                            }
+                            None => drop(waiting.insert(Some(Request { id, operation, version }))),
                         }
                     }
                     ToPeer::Cancel { id } => {
@@ -206,8 +217,16 @@ impl Session {
             Ok(unit) => unit,
             Err(refusal) => return self.refuse(id, refusal),
         };
-        let source = &self.shared.source;
-        let body = |out: &mut _| source.answer(unit.terms(), &request.operation, Wait::No, out);
+        let mut followed = None;
+        if let Some(version) = request.version {
+            let Some(root) = self.shared.followers.known_root(version) else {
+                self.load(request, unit, Unserved::WouldBlock);
+                return Ok(());
+            };
+            followed = Some(in_version(&unit, root));
+        }
+        let (source, terms) = (&self.shared.source, followed.as_ref().unwrap_or(unit.terms()));
+        let body = |out: &mut _| source.answer(terms, &request.operation, Wait::No, out);
         match self.connection.writer.push_with(&FromPeer::Served { id }, body) {
             Ok(Err(first @ (Unserved::WouldBlock | Unserved::Loading))) => {
                 self.load(request, unit, first);
@@ -233,14 +252,14 @@ impl Session {
         queued?.or_else(|refusal| self.refuse(id, refusal))
     }
 
-    /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
-    fn load(&mut self, Request { id, operation }: Request, unit: Unit, first: Unserved) {
+    /// Waits for the disk, or for the grantors' word on a version, in a task of its own, so that cached
+    /// reads do not queue behind it.
+    fn load(&mut self, request: Request, unit: Unit, first: Unserved) {
         self.loading += 1;
         self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
-            let body = disk::answer(shared.source.clone(), unit.terms(), operation, first).await;
-            let body = body.map_err(refusal_of);
+            let (id, body) = (request.id, load(&shared, request, &unit, first).await);
             let undelivered = mailbox.send(Mail::Loaded { id, unit, body }).err();
             if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
                 shared.budget.with(|budget, now| budget.put_back(now, unit));
@@ -292,6 +311,38 @@ impl Drop for Session {
         self.unspent.extend(self.ready.drain(..).filter_map(|(_, taken)| taken.ok()));
         self.settle();
     }
+}
+
+async fn load(
+    shared: &Shared,
+    Request { operation, version, .. }: Request,
+    unit: &Unit,
+    mut first: Unserved,
+) -> Result<Vec<u8>, Refusal> {
+    let mut followed = None;
+    if let Some(version) = version {
+        let mut root = shared.followers.known_root(version);
+        if root.is_none() {
+            root = shared.followers.root(version, unit.terms().share).await?;
+            // Nothing has been tried yet, and the bytes may be in the page cache.
+            first = Unserved::Loading;
+        }
+        followed = Some(in_version(unit, root.ok_or_else(|| replaced(&operation))?));
+    }
+    let terms = followed.as_ref().unwrap_or(unit.terms());
+    disk::answer(shared.source.clone(), terms, operation, first).await.map_err(refusal_of)
+}
+
+/// A follower's terms for one version. Only the root differs, so no version widens the scope.
+fn in_version(unit: &Unit, root: Hash) -> Terms {
+    Terms { root, ..unit.terms().clone() }
+}
+
+fn replaced(operation: &Operation) -> Refusal {
+    Refusal::Replaced(match operation {
+        Operation::Read { path, .. } | Operation::List { path, .. } => path.clone(),
+        Operation::Manifest { .. } => SharePath::root(),
+    })
 }
 
 fn within_limits(operation: &Operation, in_flight: usize) -> Result<(), Refusal> {

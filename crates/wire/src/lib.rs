@@ -17,7 +17,7 @@ mod tls;
 pub use async_trait::async_trait;
 pub use cipher::Cipher;
 pub use frame::{Connection, FrameReader, FrameWriter, decode};
-pub use group::{Group, GroupStore, RefillEvent, RefillLink};
+pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription};
 pub use home::Home;
 pub use identity::Identity;
 pub use liveness::{GIVE_UP, Liveness, Step};

@@ -105,11 +105,13 @@ impl Capability {
         scope: Option<&Scope>,
         progress: impl FnMut(&Progress),
     ) -> Result<Progress, Refusal> {
-        let inventory = self.walk(scope).await?;
-        self.download_inventory(destination, inventory, Existing::Refuse, progress).await
+        let fixed = self.fixed().await?;
+        let inventory = fixed.walk(scope).await?;
+        fixed.download_inventory(destination, inventory, Existing::Refuse, progress).await
     }
 
     /// Like [`Self::download`], for files whose entries came from [`Self::walk`] or a manifest.
+    /// A follower must use one [fixed](Self::fixed) handle for both.
     pub async fn download_inventory(
         &self,
         destination: &Path,

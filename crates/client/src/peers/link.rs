@@ -53,6 +53,8 @@ pub enum Phase {
 pub struct Request {
     pub cap: CapId,
     pub operation: Operation,
+    /// The number of a follower's version.
+    pub version: Option<u64>,
     pub tag: u64,
 }
 
@@ -278,8 +280,11 @@ impl Link {
             let Some(pending) = state.pending.get_mut(&id) else { continue };
             (pending.sent, pending.since) = (true, now);
             state.on_wire += 1;
-            let Request { cap, operation, .. } = pending.request.clone();
-            send(&ToPeer::Request { id, cap, operation });
+            let Request { cap, operation, version, .. } = pending.request.clone();
+            send(&match version {
+                None => ToPeer::Request { id, cap, operation },
+                Some(version) => ToPeer::RequestIn { id, cap, operation, version },
+            });
         }
         if state.unsent.is_empty() {
             state.releases.drain(..).for_each(|cap| send(&ToPeer::Release { cap }));

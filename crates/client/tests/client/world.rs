@@ -189,6 +189,7 @@ impl World {
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
+                named: None,
                 terms,
                 published_unix_ms: 0,
                 mirrors,
@@ -200,6 +201,7 @@ impl World {
         }
         state.status_queries += 1;
         Answer::Capability(Box::new(CapView {
+            follows: false,
             id: CAP,
             parent: None,
             state: if state.revoked { CapState::Revoked } else { CapState::Live },

@@ -173,7 +173,8 @@ impl Allocator {
     fn make_room_for(&mut self, command: &Command) {
         let caps = &self.ledger.caps;
         let (count, units) = match command {
-            Command::Delegate { parent, issue, pooled: false } => {
+            Command::Delegate { parent, issue, pooled: false }
+            | Command::DelegatePinned { parent, issue, pooled: false } => {
                 (caps.slot(*parent).ok(), issue.reads.saturating_mul(issue.to.len() as u64))
             }
             Command::TopUp { cap, reads } => {

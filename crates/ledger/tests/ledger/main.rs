@@ -7,6 +7,7 @@ mod capabilities;
 mod copies;
 mod devices;
 mod floods;
+mod following;
 mod histories;
 mod late_claims;
 mod liars;

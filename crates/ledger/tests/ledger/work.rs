@@ -165,3 +165,14 @@ fn a_grant_to_many_holders_makes_few_records_in_each_entry() {
     assert!(seen.windows(2).all(|pair| pair[1] - pair[0] <= 16));
     assert_eq!(live(&world) - seen[0], 1_000);
 }
+
+#[test]
+fn publishing_to_followers_and_revoking_them() {
+    is_bounded(|big| {
+        let issue = issue(&vec!["cy"; big.leaves.len()], 1_000);
+        big.world.issued("owner", crate::following::follow(issue));
+        big.run("owner", crate::copies::publish(2));
+        big.run("owner", Command::Prune { share: name("reel"), keep: 1 });
+        big.run("owner", Command::RevokeHolder { holder: name("cy") });
+    });
+}

@@ -29,9 +29,15 @@ const IDLE_HEARTBEATS: u32 = 3;
 
 /// What the handles ask of the driver.
 pub enum Work {
-    Call { call: Call, asked: Instant, reply: Replier },
+    Call {
+        call: Call,
+        asked: Instant,
+        reply: Replier,
+    },
     Refill(Batch),
     Subscribe(mpsc::UnboundedSender<RefillEvent>),
+    /// A change in what is followed. It is dropped if there is no connection, as the next gets all.
+    Tell(ToGrantor),
 }
 
 pub struct Driver {
@@ -113,6 +119,9 @@ impl Driver {
         match work {
             Work::Call { call, asked, reply } => self.calls.add(call, asked, reply),
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
+            Work::Tell(message) => {
+                self.grantors.open(self.current).into_iter().for_each(|open| open.send(&message));
+            }
             Work::Refill(batch) => {
                 self.refilling = true;
                 let Some(open) = self.grantors.open(self.current) else { return };
@@ -212,7 +221,14 @@ impl Driver {
         }
         let Some(health) = grantor.open.as_mut().map(|open| &mut open.health) else { return };
         match message {
-            FromGrantor::Pong { in_majority, .. } => {
+            FromGrantor::Named { cap, named, position, is_leader } => {
+                health.is_leader = is_leader;
+                // Kept first, so that no later process in this home starts at an earlier version.
+                self.saw(position, true, now);
+                self.shared.followed.on_named(cap, named);
+            }
+            FromGrantor::Pong { in_majority, is_leader } => {
+                health.is_leader = is_leader;
                 health.on_pong(now, in_majority);
                 if is_current && self.unanswered.is_some() {
                     self.detour.suspect(now, &self.progress.waits);
@@ -305,7 +321,7 @@ impl Driver {
                 open.health.stalled_at = Some(now);
             }
         }
-        let best = self.grantors.best(self.current);
+        let best = self.grantors.best(self.current, self.spares_leader());
         if best != self.current {
             tracing::debug!(from = ?self.current, to = ?best, "moving to another grantor");
             if let Some(left) = self.grantors.open(self.current).filter(|_| self.refilling) {
@@ -319,26 +335,36 @@ impl Driver {
             self.progress.on_idle();
         }
         if start_over && best.is_some() {
+            if let Some(open) = self.grantors.open(best) {
+                self.shared.followed.requests().iter().for_each(|request| open.send(request));
+            }
             self.calls.resend_all(now);
             self.report_again();
         }
+    }
+
+    /// A link that follows versions gets a message for each, so it keeps away from the leader.
+    fn spares_leader(&self) -> bool {
+        self.subscriber.is_none() && !self.shared.followed.is_empty()
     }
 
     fn want(&mut self, now: Instant) -> Want {
         if self.subscriber.as_ref().is_some_and(|run| !run.is_closed()) {
             return Want::All;
         }
-        let has_work = !self.calls.is_empty();
+        let (has_work, follows) = (!self.calls.is_empty(), self.spares_leader());
+        let may_hang_up = self.shared.store.is_none() && !follows;
         let is_idle = !has_work && now >= self.last_work + IDLE_HEARTBEATS * HEARTBEAT;
         let rank = if has_work { Rank::Device } else { Rank::Spare };
         match self.grantors.open(self.current).map(|open| &open.health) {
-            _ if is_idle && self.shared.store.is_none() => Want::Only(None),
-            None if !has_work && self.shared.store.is_none() => Want::Only(None),
+            _ if is_idle && may_hang_up => Want::Only(None),
+            None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(rank),
             Some(health) if health.liveness.is_silent() && has_work => Want::Search(rank),
             Some(health) if !health.in_majority || self.progress.is_stalled() => {
                 Want::Search(Rank::Spare)
             }
+            Some(health) if follows && !health.spares_the_leader() => Want::Search(Rank::Spare),
             Some(_) => Want::Only(self.current),
         }
     }

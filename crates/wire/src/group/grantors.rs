@@ -100,8 +100,11 @@ impl Grantors {
     }
 
     /// The best open connection. `current` wins a tie.
-    pub fn best(&self, current: Option<DeviceId>) -> Option<DeviceId> {
-        let merit = |open: &&Open| (open.health.merit(), Some(open.connection.remote) == current);
+    pub fn best(&self, current: Option<DeviceId>, spare_leader: bool) -> Option<DeviceId> {
+        let merit = |open: &&Open| {
+            let spares = spare_leader && open.health.spares_the_leader();
+            (spares, open.health.merit(), Some(open.connection.remote) == current)
+        };
         self.connections().max_by_key(merit).map(|open| open.connection.remote)
     }
 

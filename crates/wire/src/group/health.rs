@@ -19,6 +19,8 @@ pub struct Health {
     /// Whom it takes for the leader.
     pub leader: Option<Leader>,
     pub in_majority: bool,
+    /// It last said that it leads.
+    pub is_leader: bool,
     /// When work was last overdue there.
     pub stalled_at: Option<Instant>,
 }
@@ -41,6 +43,7 @@ impl Health {
             liveness: Liveness::new(now, RoundTrip::new(round_trip, MIN_SILENCE), HEARTBEAT),
             leader: None,
             in_majority: true,
+            is_leader: false,
             stalled_at: None,
         }
     }
@@ -48,6 +51,14 @@ impl Health {
     pub fn on_pong(&mut self, now: Instant, in_majority: bool) {
         self.liveness.end_ping(now);
         self.in_majority = in_majority;
+    }
+
+    /// Whether it can tell of new versions at no cost to the leader, whose packets are scarce.
+    pub fn spares_the_leader(&self) -> bool {
+        !self.is_leader
+            && self.in_majority
+            && self.stalled_at.is_none()
+            && !self.liveness.is_silent()
     }
 
     /// The best connection has the greatest merit. A newer term exposes a leader that was replaced,

@@ -8,6 +8,7 @@ mod calls;
 mod detour;
 mod dial;
 mod driver;
+mod following;
 mod grantors;
 mod health;
 mod merger;
@@ -27,6 +28,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Connection, Network};
 use driver::{Driver, Work};
+use following::Followed;
+pub use following::Subscription;
 use merger::Merger;
 
 /// Well below the number of results that the ledger remembers for each issuer.
@@ -81,6 +84,7 @@ struct Shared {
     path: Mutex<Option<Duration>>,
     /// This device's work for the present leader, if it was appointed.
     merger: Mutex<Option<Merger>>,
+    followed: Followed,
 }
 
 impl Group {
@@ -175,8 +179,9 @@ impl Group {
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
     ) -> Self {
-        let (roster, (cut_off, path, merger)) = (roster.into(), Default::default());
-        let shared = Shared { network, roster, seen_at_start, store, cut_off, path, merger };
+        let (roster, (cut_off, path, merger, followed)) = (roster.into(), Default::default());
+        let shared =
+            Shared { network, roster, seen_at_start, store, cut_off, path, merger, followed };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }

@@ -1,0 +1,174 @@
+//! Handles that move from version to version, and those that are fixed to one.
+//!
+//! Every request and every cache belongs to one version. A follower's moving handle has none, and
+//! gives each call to a fixed one. A pinned capability's handle is fixed from the start.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use countdown_content::{FileEntry, Kind};
+use countdown_model::following::Named;
+use countdown_model::{Refusal, SharePath};
+use countdown_wire::Subscription;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Capability;
+use crate::capability::View;
+use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
+
+/// What the handles of a capability that follows have in common.
+pub(crate) struct Follower {
+    pub versions: Subscription,
+    /// That of the newest version which was used.
+    view: Mutex<Option<Arc<View>>>,
+}
+
+impl Follower {
+    pub fn new(versions: Subscription) -> Self {
+        Self { versions, view: Mutex::default() }
+    }
+}
+
+impl Capability {
+    /// Whether the capability follows its share's new versions. Free, and cached.
+    pub async fn follows(&self) -> Result<bool, Refusal> {
+        self.route(&SharePath::root()).await?;
+        Ok(self.follower().is_some())
+    }
+
+    /// A handle that stays in the version which the capability names now. Take one for whatever must
+    /// not mix versions. It is never older than an earlier one. A fixed handle gives itself. Free.
+    pub async fn fixed(&self) -> Result<Self, Refusal> {
+        if self.follower().is_none() {
+            self.follows().await?;
+        }
+        Ok(self.fixed_now().into_owned())
+    }
+
+    /// Waits until the capability names a later version than this handle's, and gives a handle that
+    /// is fixed to the newest. For a pinned capability that is never. Free, and cancel-safe.
+    ///
+    /// ```no_run
+    /// # async fn example(cap: countdown_client::Capability) -> Result<(), countdown_model::Refusal> {
+    /// let mut version = cap.fixed().await?;
+    /// loop {
+    ///     println!("{:?}", version.read(&"status.txt".parse()?, 0, 4096).await?);
+    ///     version = version.newer().await?;
+    /// }
+    /// # }
+    /// ```
+    pub async fn newer(&self) -> Result<Self, Refusal> {
+        let (Some(number), Some(follower)) = (self.fixed().await?.version(), self.follower())
+        else {
+            return std::future::pending().await;
+        };
+        follower.versions.after(number).await?;
+        Ok(self.newest(follower))
+    }
+
+    /// The number of the share's version that a follower's handle is fixed to.
+    pub fn version(&self) -> Option<u64> {
+        self.named().map(|named| named.number)
+    }
+
+    /// A fixed handle's version with none of what is remembered of it, to keep for long.
+    pub fn with_empty_caches(&self) -> Self {
+        self.named().map_or_else(|| self.clone(), |named| self.viewing(self.new_view(*named)))
+    }
+
+    /// Runs `work` on a fixed handle, and again on a newer one if no peer has the first any more.
+    pub async fn in_one_version<'a, T, F: Future<Output = Result<T, Refusal>>>(
+        &'a self,
+        work: impl Fn(Cow<'a, Self>) -> F,
+    ) -> Result<T, Refusal> {
+        if !self.is_moving() {
+            match work(Cow::Borrowed(self)).await {
+                // Its first routes have only now shown that it follows.
+                Err(_) if self.is_moving() => {}
+                result => return result,
+            }
+        }
+        let in_newest = async {
+            let (mut fixed, deadline) = (self.fixed_now(), Instant::now() + PROGRESS_LIMIT / 2);
+            loop {
+                match work(fixed.clone()).await {
+                    Err(refusal) if Instant::now() < deadline => {
+                        fixed = Cow::Owned(fixed.successor(&refusal).await.ok_or(refusal)?);
+                    }
+                    result => return result,
+                }
+            }
+        };
+        Box::pin(in_newest).await
+    }
+
+    /// Like [`Self::fixed`], by what is known so far.
+    pub(crate) fn fixed_now(&self) -> Cow<'_, Self> {
+        match self.follower().filter(|_| self.named().is_none()) {
+            Some(follower) => Cow::Owned(self.newest(follower)),
+            None => Cow::Borrowed(self),
+        }
+    }
+
+    /// Fails on a follower's moving handle, which has no root to verify against.
+    pub(crate) fn require_fixed(&self) -> Result<(), Refusal> {
+        if !self.is_moving() {
+            return Ok(());
+        }
+        Err(Refusal::BadInput("the capability follows its share; use `Capability::fixed`".into()))
+    }
+
+    /// A later version than `asked` in which `path` has the same bytes, for a read that was refused.
+    /// So a file that stays open outlives the pruning of its version.
+    pub(crate) async fn carry_over(
+        &self,
+        path: &SharePath,
+        entry: FileEntry,
+        asked: u64,
+        refusal: Refusal,
+        started: Instant,
+    ) -> Result<u64, Refusal> {
+        let Some(newer) = self.after(asked, &refusal).await else { return Err(refusal) };
+        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
+        match (timeout_at(deadline, newer.stat(path)).await, newer.version()) {
+            (Ok(Ok(Kind::File(file))), Some(number)) if file.content() == entry.content() => {
+                Ok(number)
+            }
+            (Ok(Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_))), _)
+                if refusal == Refusal::NotHere =>
+            {
+                Err(Refusal::Replaced(path.clone()))
+            }
+            (Ok(Err(other @ (Refusal::Revoked | Refusal::Exhausted))), _) => Err(other),
+            _ => Err(refusal),
+        }
+    }
+
+    async fn successor(&self, refusal: &Refusal) -> Option<Self> {
+        self.after(self.version()?, refusal).await
+    }
+
+    /// The newest version, if it is later than `number` and may not meet the same refusal.
+    async fn after(&self, number: u64, refusal: &Refusal) -> Option<Self> {
+        let follower = self.follower()?;
+        if matches!(refusal, Refusal::Replaced(_)) {
+            // The peer has seen the next version before this device.
+            timeout(SECOND_OPINION, follower.versions.after(number)).await.ok();
+        }
+        let may_pass =
+            refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer);
+        (may_pass && follower.versions.newest().number > number).then(|| self.newest(follower))
+    }
+
+    fn is_moving(&self) -> bool {
+        self.follower().is_some() && self.named().is_none()
+    }
+
+    fn newest(&self, follower: &Follower) -> Self {
+        let mut view = follower.view.lock();
+        let newest: Named = follower.versions.newest();
+        view.take_if(|view| view.named != Some(newest));
+        self.viewing(view.get_or_insert_with(|| self.new_view(newest)).clone())
+    }
+}

@@ -1,0 +1,150 @@
+//! Which versions a follower names. See [`countdown_model::following`].
+//!
+//! Publishing touches no capability. It adds a version to its share's list, with its place in the
+//! audit trail. A follower's issue and revocation have places there too, and it names what lies between.
+
+use countdown_model::command::{Done, Issue, Version};
+use countdown_model::following::{NEWEST, Named};
+use countdown_model::limits::{FOLLOWED_VERSIONS, PAGE_ROWS};
+use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, ShareId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+use crate::held::Edition;
+use crate::table::Slot;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Following {
+    /// The latest versions of each share that has followers, oldest first and with no gap.
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    histories: imbl::OrdMap<ShareId, imbl::Vector<Publication>>,
+    /// The last version of each follower that is marked revoked, or is being renewed.
+    #[serde(deserialize_with = "crate::snapshot::map")]
+    frozen: imbl::OrdMap<Slot, Named>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Publication {
+    /// Its audit row, or 0 if it came before every follower.
+    row: u64,
+    version: Named,
+}
+
+impl Following {
+    /// The record in `slot` has been collected.
+    pub fn forget(&mut self, slot: Slot) {
+        self.frozen.remove(&slot);
+    }
+}
+
+impl Ledger {
+    /// The number of the share's newest version.
+    pub fn newest_number(&self, share: ShareId) -> u64 {
+        self.newest_edition(share).number
+    }
+
+    /// What a live follower that `by` holds names now.
+    pub fn followed(&self, by: DeviceId, cap: CapId) -> Result<Named, Refusal> {
+        let by = self.member(by)?;
+        let slot = self.live(cap, |slot| self.caps[slot].holder == by)?;
+        self.named(slot).ok_or_else(|| Refusal::BadInput("the capability is pinned".into()))
+    }
+
+    pub(crate) fn grant_following(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        issue: &Issue,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
+        self.require_confirmed(share)?;
+        let newest = self.newest_edition(share);
+        let edition = Edition { version: Version { root: NEWEST, ..newest.version }, ..newest };
+        let done = self.grant_version(call, name, edition, issue, false)?;
+        let first = Publication { row: 0, version: self.newest_named(share) };
+        self.added.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
+        Ok(done)
+    }
+
+    /// For a share that has just been published, before that gets its audit row.
+    pub(crate) fn move_followers(&mut self, share: ShareId) {
+        let newest = Publication { row: self.audit.next_row(), version: self.newest_named(share) };
+        let histories = &mut self.added.following.histories;
+        if self.caps.live_grants(share, NEWEST) == 0 {
+            histories.remove(&share);
+        }
+        let Some(history) = histories.get_mut(&share) else { return };
+        if history.last().is_none_or(|last| last.version.number != newest.version.number) {
+            history.push_back(newest);
+        }
+        // What lies behind a fence is frozen only as it is marked, and needs its version until then.
+        let fenced = self.caps.fences.iter().map(|fence| fence.before_row).min();
+        while history.len() > FOLLOWED_VERSIONS && fenced.is_none_or(|row| history[1].row < row) {
+            history.pop_front();
+        }
+    }
+
+    /// From now on `slot` names no later version.
+    pub(crate) fn freeze(&mut self, slot: Slot) {
+        if let Some(last) = self.named(slot) {
+            self.added.following.frozen.insert(slot, last);
+        }
+    }
+
+    /// The latest version that `slot` names. `None` if it is pinned.
+    pub(crate) fn named(&self, slot: Slot) -> Option<Named> {
+        let cap = Some(&self.caps[slot]).filter(|cap| cap.follows())?;
+        let Following { histories, frozen } = &self.added.following;
+        if let Some(last) = frozen.get(&slot) {
+            return Some(*last);
+        }
+        let fences = self.caps.fences.iter().filter(|fence| fence.covers(&self.caps, slot));
+        let end = fences.map(|fence| fence.before_row).min().unwrap_or(u64::MAX);
+        histories.get(&cap.share)?.iter().rfind(|it| it.row < end).map(|it| it.version)
+    }
+
+    /// The root of each version, if its capability has named it and `peer` serves the share.
+    pub(crate) fn named_roots(
+        &self,
+        peer: DeviceRef,
+        asked: &[(CapId, u64)],
+    ) -> Result<Vec<Option<Hash>>, Refusal> {
+        if asked.len() > PAGE_ROWS {
+            return Err(Refusal::over_limit("capabilities in one question", PAGE_ROWS));
+        }
+        let root = |&(cap, number)| {
+            let slot = self.caps.slot(cap).ok()?;
+            self.shares.appointment(self.caps[slot].share, peer)?;
+            self.named_root(slot, number)
+        };
+        Ok(asked.iter().map(root).collect())
+    }
+
+    fn named_root(&self, slot: Slot, number: u64) -> Option<Hash> {
+        let last = self.named(slot).filter(|last| number <= last.number)?;
+        if number == last.number {
+            return Some(last.root);
+        }
+        let history = self.added.following.histories.get(&last.share)?;
+        let at = usize::try_from(number.checked_sub(history.front()?.version.number)?).ok()?;
+        let replaced_at = history.get(at + 1)?.row;
+        (replaced_at > self.caps[slot].audit_row).then(|| history[at].version.root)
+    }
+
+    /// Whether every follower names a version, and only a revoked one is frozen.
+    pub(crate) fn followers_are_sound(&self) -> bool {
+        let frozen = &self.added.following.frozen;
+        let names_one = |(slot, cap): (Slot, &crate::caps::Cap)| {
+            self.named(slot).is_some() && (!cap.is_revoked() || frozen.contains_key(&slot))
+        };
+        self.caps.records().filter(|(_, cap)| cap.follows()).all(names_one)
+            && frozen.keys().all(|it| self.caps.get(*it).is_some() && self.caps.is_revoked(*it))
+    }
+
+    fn newest_named(&self, share: ShareId) -> Named {
+        let Edition { number, version, published_unix_ms } = self.newest_edition(share);
+        Named { share, number, root: version.root, published_unix_ms }
+    }
+}
