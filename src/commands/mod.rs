@@ -5,6 +5,7 @@ mod backup;
 mod demo;
 mod devices;
 mod gateway;
+mod get;
 mod grantor;
 mod inspect;
 mod issue;
@@ -82,7 +83,7 @@ pub enum Command {
     /// Write a file to stdout (a unit a MiB)
     Cat(read::Cat),
     /// Download files, resuming an earlier attempt
-    Get(read::Get),
+    Get(get::Get),
     /// Serve a capability over HTTP on loopback, for any tool
     Gateway(gateway::Gateway),
     /// Show a capability as a read-only folder, for any tool

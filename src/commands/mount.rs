@@ -8,7 +8,7 @@ use std::process::Stdio;
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
 use countdown_model::Refusal;
-use countdown_mount::{MountPoint, Readers, Refused};
+use countdown_mount::{Dates, MountPoint, Readers, Refused};
 use rustix::fs::Mode;
 use serde_json::json;
 
@@ -35,6 +35,9 @@ pub struct Mount {
     /// Memory for verified blocks
     #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
     cache_mib: u32,
+    /// Date each file when this mount gets it, as `make` and `cp -u` need, and not as its owner does
+    #[arg(long)]
+    arrival_dates: bool,
     /// This is the process that stays behind
     #[arg(long, hide = true)]
     detached: bool,
@@ -75,6 +78,8 @@ impl Mount {
         let mount = countdown_mount::Mount::new(blocks, &point, readers).with_context(|| {
             format!("cannot mount on `{}` (it takes /dev/fuse and fuse3)", shown(&self.dir))
         })?;
+        let mount =
+            mount.with_dates(if self.arrival_dates { Dates::Arrival } else { Dates::Owner });
         if self.detached {
             log_to(&context.home.path().join(LOG_FILE))?;
         }
@@ -98,6 +103,7 @@ impl Mount {
         command.args(context.out.json.then_some("--json"));
         command.args(["mount", "--detached", &format!("--cache-mib={}", self.cache_mib)]);
         command.args(self.allow_other.then_some("--allow-other"));
+        command.args(self.arrival_dates.then_some("--arrival-dates"));
         command.args(["--", &self.cap]).arg(std::path::absolute(&self.dir)?);
         let mut child = command.stdout(Stdio::piped()).spawn()?;
 

@@ -1,19 +1,16 @@
-//! `ls`, `cat` and `get`: the commands that spend units.
+//! `ls` and `cat`.
 
 use std::collections::HashSet;
 use std::io::{self, IsTerminal, Write};
-use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
-use countdown_client::{Described, Entry, Existing, Kind, Listed, Progress};
+use countdown_client::{Described, Entry, Kind, Listed};
 use countdown_model::{SharePath, escape};
 use futures::TryStreamExt;
 use indicatif::HumanBytes;
 use tokio::task::block_in_place;
 
-use super::scope::Contents;
 use crate::context::Context;
-use crate::input::Paths;
 use crate::output::{counted, table};
 use crate::sequences::{Row, fold};
 
@@ -51,31 +48,19 @@ pub struct Cat {
     length: Option<u64>,
 }
 
-#[derive(clap::Args)]
-pub struct Get {
-    /// The capability
-    cap: String,
-    /// The folder to write to. Files keep their paths in the share
-    dest: PathBuf,
-    #[command(flatten)]
-    paths: Paths,
-    /// Replace whatever in DEST differs from the share, rather than refuse
-    #[arg(long)]
-    replace: bool,
-    /// Print files, bytes and reads, and download nothing. Listing still costs a unit a page
-    #[arg(long)]
-    dry_run: bool,
-}
-
 impl Ls {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (capability, path) =
             (context.capability(&self.cap).await?, self.path.unwrap_or_default());
         let entries = match capability.list_through_links(&path).await? {
             Listed::Folder { entries, .. } => entries,
-            other => {
-                [Entry { name: path.name().into(), spelling: None, kind: other.kind() }].into()
-            }
+            other => [Entry {
+                name: path.name().into(),
+                spelling: None,
+                kind: other.kind(),
+                digest: None,
+            }]
+            .into(),
         };
         let lines = if self.long {
             table(&[], entries.iter().map(long_row))
@@ -98,35 +83,6 @@ impl Cat {
             block_in_place(|| stdout.write_all(&piece)).context("cannot write to stdout")?;
         }
         Ok(())
-    }
-}
-
-impl Get {
-    pub async fn run(self, context: &Context) -> Result<()> {
-        let (asked, capability) = (self.paths.read()?, context.capability(&self.cap).await?);
-        let capability = capability.fixed().await?;
-        let mut scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
-        // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
-        let held = capability.terms().await?.scope;
-        scope.take_if(|scope| *scope == held);
-        let listing = context.out.waiting("listing");
-        let inventory = capability.walk(scope.as_ref()).await?;
-        drop(listing);
-        if self.dry_run {
-            return super::issue::print_plan(inventory.measure(), inventory.reads(), context.out);
-        }
-
-        let bar = context.out.progress("downloading");
-        let report = move |so_far: &Progress| {
-            bar.set_length(so_far.bytes);
-            bar.set_position(so_far.bytes_done);
-        };
-        let existing = if self.replace { Existing::Replace } else { Existing::Refuse };
-        let stop = crate::daemon::stop_signal()?;
-        let done = capability.download_until(&self.dest, inventory, existing, report, stop).await?;
-        let (files, bytes) = (counted(done.files, "file"), HumanBytes(done.bytes));
-        let text = format!("{files}, {bytes}; fetched {}", HumanBytes(done.bytes_fetched));
-        context.out.result(&done, text)
     }
 }
 

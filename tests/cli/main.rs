@@ -14,6 +14,7 @@ mod full_disk;
 mod gateway;
 mod guides;
 mod hosts;
+mod living;
 mod mirror_upkeep;
 mod mirrors;
 mod mount;

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::common::{Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, write};
+use crate::true_copies::shell;
 
 /// `agent-1`'s mount on `mnt`, in the foreground so that it ends with its test.
 struct Mount<'a> {
@@ -126,28 +127,86 @@ fn inodes_outlast_a_version_and_dates_outlast_a_mount() {
     assert_eq!(stamp(old), before);
 }
 
-#[test]
-fn tools_that_go_by_dates_copy_every_changed_file_even_one_that_was_changed_back() {
-    let cluster = Cluster::new();
-    let rule = "made/%: mnt/%\n\tcp -f $< $@\n";
+/// Twenty files of one size, which the owner dated `year`, and a rule to copy each.
+fn publish_take(cluster: &Cluster, take: &str, year: u32) {
     let names: Vec<String> = (0..20).map(|number| format!("f{number}")).collect();
     let all = String::from_iter(names.iter().map(|name| format!(" made/{name}")));
-    write(cluster.path("Makefile"), format!("all:{all}\n{rule}"));
-    fs::create_dir(cluster.path("made")).unwrap();
-    for version in ["first", "second", "first"] {
-        for name in &names {
-            write(cluster.path("reel").join(name), noise(&format!("{version} {name}"), 10));
-        }
-        cluster.share(&[]);
+    write(cluster.path("Makefile"), format!("all:{all}\nmade/%: mnt/%\n\tcp -f $< $@\n"));
+    for name in &names {
+        write(cluster.path("reel").join(name), noise(&format!("{take} {name}"), 10));
+    }
+    shell(
+        cluster,
+        &format!("mkdir -p made; touch -d {year}-01-01 reel/*; rm -rf {year}; cp -r reel {year}"),
+    );
+    cluster.share(&[]);
+}
+
+#[test]
+fn tools_that_keep_dates_copy_every_changed_file_even_one_that_was_changed_back() {
+    let cluster = Cluster::new();
+    for (take, year) in [("first", 2001), ("second", 2002), ("first", 2003)] {
+        publish_take(&cluster, take, year);
         let _mount = Mount::start(&cluster, 100);
-        // The times are the files' own, which may lie within one second.
-        let tools = "cp -afu mnt/. copied && rsync -rt -@-1 mnt/ synced && make && chmod -R u+w copied synced";
-        let ran = Ran::of(cluster.command("sh").args(["-c", tools]), "");
-        assert_eq!(ran.code, 0, "{}", ran.stderr);
-        for copy in ["copied", "synced", "made"] {
+        shell(
+            &cluster,
+            "cp -afu mnt/. copied && rsync -rt mnt/ synced && chmod -R u+w copied synced",
+        );
+        for copy in ["copied", "synced"] {
             assert_same_folders(&cluster.path("reel"), &cluster.path(copy));
         }
     }
+}
+
+/// The owner's times are all older than the copies, and the last even goes back.
+const TAKES: [(&str, u32); 3] = [("first", 2001), ("second", 2002), ("first", 2001)];
+
+fn assert_newer_files_are_copied(cluster: &Cluster, year: u32) {
+    shell(cluster, "cp -rfu mnt/. copied && make && chmod -R u+w copied");
+    for copy in ["copied", "made"] {
+        assert_same_folders(&cluster.path(year.to_string()), &cluster.path(copy));
+    }
+    shell(cluster, "make --question");
+}
+
+#[test]
+fn with_arrival_dates_make_misses_no_change_though_it_ran_after_that_was_published() {
+    let cluster = Cluster::with(1, 1);
+    let caps = TAKES.map(|(take, year)| {
+        publish_take(&cluster, take, year);
+        cluster.admin().ok("mirror add reel --to peer-1");
+        (cluster.grant(100), year)
+    });
+    for (cap, year) in caps {
+        let _mount =
+            cluster.agent(1).start(&format!("mount {cap} mnt --foreground --arrival-dates"));
+        assert_newer_files_are_copied(&cluster, year);
+    }
+}
+
+#[test]
+fn with_arrival_dates_make_misses_no_change_in_a_mount_that_follows() {
+    let cluster = Cluster::new();
+    cluster.share(&[("unchanged/f", 1)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 1000 --follow");
+    let _background = Unmounts(&cluster, "mnt");
+    cluster.agent(1).ok(&format!("mount {cap} mnt --arrival-dates"));
+    // The kernel keeps an open file's inode.
+    let _open = File::open(cluster.path("mnt/unchanged/f")).unwrap();
+    let date = |path| cluster.path(path).metadata().and_then(|it| it.modified()).ok();
+    let unchanged = date("mnt/unchanged/f");
+    for (take, year) in TAKES {
+        publish_take(&cluster, take, year);
+        let has_arrived = |name: &String| {
+            fs::read(cluster.path("mnt").join(name)).ok()
+                == Some(noise(&format!("{take} {name}"), 10))
+        };
+        let names: Vec<_> = (0..20).map(|number| format!("f{number}")).collect();
+        eventually("the take is there", || names.iter().all(has_arrived).then_some(()));
+        shell(&cluster, "cp -r reel/unchanged made");
+        assert_newer_files_are_copied(&cluster, year);
+    }
+    assert_eq!(date("mnt/unchanged/f"), unchanged);
 }
 
 #[test]

@@ -34,12 +34,18 @@ pub fn shell(cluster: &Cluster, script: &str) -> String {
 /// Bytes, links, hard links, times to the nanosecond, the executable bit and disk use.
 #[track_caller]
 pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
-    let differences = format!("rsync -nirlHtEc --modify-window=-1 --delete reel/ {copy}/");
-    assert_eq!(shell(cluster, &differences), "");
+    assert_eq!(differences(cluster, copy), Ok(String::new()));
     let disk = |folder| -> u64 {
         shell(cluster, &format!("du -sk {folder}")).split('\t').next().unwrap().parse().unwrap()
     };
     assert!(disk(copy) <= disk("reel"), "{} KiB, not {}", disk(copy), disk("reel"));
+}
+
+/// What rsync would change in `copy`, or why it failed.
+pub fn differences(cluster: &Cluster, copy: &str) -> Result<String, String> {
+    let arguments = ["-nirlHtEc", "--modify-window=-1", "--delete", "reel/", &format!("{copy}/")];
+    let ran = Ran::of(cluster.command("rsync").args(arguments), "");
+    if ran.code == 0 { Ok(String::from_utf8(ran.stdout).unwrap()) } else { Err(ran.stderr) }
 }
 
 pub fn share_show(cluster: &Cluster) {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
+use crate::listing::EarlierListings;
 use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
 
 /// What the handles of a capability that follows have in common.
@@ -22,11 +23,12 @@ pub(crate) struct Follower {
     pub versions: Subscription,
     /// That of the newest version which was used.
     view: Mutex<Option<Arc<View>>>,
+    pub listings: EarlierListings,
 }
 
 impl Follower {
     pub fn new(versions: Subscription) -> Self {
-        Self { versions, view: Mutex::default() }
+        Self { versions, view: Mutex::default(), listings: EarlierListings::default() }
     }
 }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use countdown_content::{Entry, FileEntry, Kind, Link, Listing, Modified, Proven, verify_page};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -30,6 +31,8 @@ pub enum Listed {
         /// The units that the listing costs when it is not cached.
         pages: u64,
         modified: Option<Modified>,
+        /// See [`Entry::digest`].
+        digest: Option<Hash>,
     },
 }
 
@@ -43,6 +46,9 @@ pub(crate) struct Listings {
     seen_live_at: Mutex<Option<Instant>>,
 }
 
+/// The latest listing of each folder, in whichever of a follower's versions that was.
+pub(crate) struct EarlierListings(Mutex<Weighted<SharePath, Listed>>);
+
 impl Listed {
     /// What the path is, without its entries.
     pub fn kind(&self) -> Kind {
@@ -55,9 +61,22 @@ impl Listed {
 
     /// The entry called `name`, if this is a folder that has one.
     pub fn find(&self, name: &str) -> Option<Kind> {
-        let Self::Folder { entries, .. } = self else { return None };
-        let index = entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok()?;
-        Some(entries[index].kind.clone())
+        self.entry(name).map(|entry| entry.kind.clone())
+    }
+
+    fn entry(&self, name: &str) -> Option<&Entry> {
+        if let Self::Folder { entries, .. } = self { find(entries, name) } else { None }
+    }
+}
+
+/// The entry called `name` among sorted `entries`.
+pub(crate) fn find<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
+    entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
+}
+
+impl Default for EarlierListings {
+    fn default() -> Self {
+        Self(Mutex::new(Weighted::new(MAX_ENTRIES)))
     }
 }
 
@@ -140,7 +159,7 @@ impl Capability {
         let (mut all, mut pages, mut cursor) = (Vec::<Entry>::new(), 0, 0);
         loop {
             pages += 1;
-            let Proven { listing, spelled } = self.page(path, cursor, all.last()).await?;
+            let Proven { listing, spelled, digest } = self.page(path, cursor, all.last()).await?;
             let listed = match listing {
                 Listing::File(entry) => Listed::File(entry),
                 Listing::Link(link) => Listed::Link(link),
@@ -150,7 +169,7 @@ impl Capability {
                         cursor = next;
                         continue;
                     }
-                    Listed::Folder { entries: all.into(), pages, modified }
+                    Listed::Folder { entries: all.into(), pages, modified, digest }
                 }
             };
             return Ok((listed, spelled.into()));
@@ -158,15 +177,41 @@ impl Capability {
     }
 
     async fn list_and_keep(self, path: SharePath) -> Result<Spelled, Refusal> {
-        let listed = self.list_pages(&path).await;
+        let listed = match self.inherit(&path).await {
+            Some(listed) => Ok(listed),
+            None => self.list_pages(&path).await,
+        };
         let mut memory = self.listings().memory.lock();
         memory.fetching.pop(&path);
         if let Ok(listed) = &listed {
             let rows =
                 if let Listed::Folder { entries, .. } = &listed.0 { entries.len() } else { 0 };
+            if let Some(follower) = self.follower() {
+                follower.listings.0.lock().keep(path.clone(), listed.0.clone(), 1 + rows);
+            }
             memory.keep(path, listed.clone(), 1 + rows);
         }
         listed
+    }
+
+    /// An earlier version's listing of `path`, if the folder above shows that it still holds. That
+    /// one is listed for the purpose only if it has been before, and costs no more than this one.
+    fn inherit<'a>(&'a self, path: &'a SharePath) -> BoxFuture<'a, Option<Spelled>> {
+        Box::pin(async move {
+            let (earlier, parent) = (&self.follower()?.listings.0, path.parent()?);
+            let listed = earlier.lock().get(path)?;
+            let Listed::Folder { digest, pages, .. } = listed else { return None };
+            let is_cheap =
+                |above| matches!(above, Listed::Folder { pages: its, .. } if its <= pages);
+            let is_listed = self.listings().memory.lock().get(&parent).is_some();
+            if !is_listed && !earlier.lock().get(&parent).is_some_and(is_cheap) {
+                return None;
+            }
+            let (above, spelled) = self.list_spelled(&parent).await.ok()?;
+            let entry =
+                above.entry(path.name()).filter(|it| it.digest.as_deref() == digest.as_ref())?;
+            Some((listed, spelled.iter().cloned().chain([entry.spelled().into()]).collect()))
+        })
     }
 
     /// The page at `cursor`, whose names must all come after `previous`.

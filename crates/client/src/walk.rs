@@ -9,7 +9,7 @@ use futures::stream::FuturesOrdered;
 
 use crate::{Capability, Listed};
 
-const LISTINGS_AT_ONCE: usize = 8;
+pub(crate) const LISTINGS_AT_ONCE: usize = 8;
 
 /// Files, folders and links of one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -98,7 +98,7 @@ impl Capability {
             inventory.note_spellings(&path, &spelled)?;
             check_frames(&sequences, &path, &listed)?;
             let (entries, pages) = match listed {
-                Listed::Folder { entries, pages, modified } => {
+                Listed::Folder { entries, pages, modified, .. } => {
                     inventory.dates.extend(modified.map(|modified| (path.clone(), modified)));
                     (entries, pages)
                 }
@@ -114,7 +114,7 @@ impl Capability {
                 }
             };
             inventory.listing_reads += pages;
-            for Entry { name, spelling, kind } in entries.iter() {
+            for Entry { name, spelling, kind, .. } in entries.iter() {
                 let child = path.join(name)?;
                 if !scope.covers(&child) {
                     continue;

@@ -14,6 +14,8 @@ pub struct Entry {
     /// The name at its owner's, if that is in another Unicode form.
     pub spelling: Option<Box<str>>,
     pub kind: Kind,
+    /// A folder's hash. It stays the same from version to version until something below it changes.
+    pub digest: Option<Box<Hash>>,
 }
 
 /// What a name stands for.

@@ -112,7 +112,7 @@ pub(crate) fn check(
     path_proof::check(root, path, &target, &mut body, |name| spelled.push(name.into()))?;
     body.finish()?;
     spelled.reverse();
-    Ok(Proven { listing, spelled })
+    Ok(Proven { listing, spelled, digest: target.digest() })
 }
 
 struct Page<'a> {

@@ -64,7 +64,12 @@ impl Row {
 
     pub fn entry(&self) -> Entry {
         let (name, spelling) = (self.name.to_string(), self.spelling().map(Box::from));
-        Entry { name, spelling, kind: self.target.kind() }
+        Entry {
+            name,
+            spelling,
+            kind: self.target.kind(),
+            digest: self.target.digest().map(Box::new),
+        }
     }
 
     pub fn leaf(&self, salt: &Salt) -> Value {
@@ -102,6 +107,10 @@ impl Target {
             Self::Folder(folder) => Kind::Folder(folder.modified()),
             Self::Link(link) => Kind::Link(link.clone()),
         }
+    }
+
+    pub fn digest(&self) -> Option<Hash> {
+        if let Self::Folder(folder) = self { Some(Hash(folder.value())) } else { None }
     }
 
     pub fn is_folder(&self) -> bool {

@@ -27,6 +27,8 @@ pub struct Proven {
     pub listing: Listing,
     /// Each name of the path that was listed, as its owner spells it.
     pub spelled: Vec<Box<str>>,
+    /// See [`Entry::digest`].
+    pub digest: Option<Hash>,
 }
 
 /// What a path holds, or one page of that.

@@ -96,7 +96,7 @@ mod tests {
         let name = "x:\"><b>\x1b\n";
         let page = page(
             &name.parse().unwrap(),
-            &[Entry { name: name.into(), spelling: None, kind: Kind::Folder(None) }],
+            &[Entry { name: name.into(), spelling: None, kind: Kind::Folder(None), digest: None }],
         );
         assert!(page.contains(r#""x%3A%22%3E%3Cb%3E%1B%0A/">x:&quot;&gt;&lt;b&gt;\u{1b}\n/</a>"#));
         assert!(!page.contains("<b>") && !page.contains('\x1b'));

@@ -1,33 +1,21 @@
 //! The kernel's calls.
 
-use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use countdown_client::{BlockReader, Kind, Listed, OpenFile};
-use countdown_model::{Refusal, SharePath};
 use fuser::{
-    Errno, FileAttr, FileHandle, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty,
-    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyXattr, Request,
+    Errno, FileHandle, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
+    OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
+    ReplyOpen, ReplyStatfs, ReplyXattr, Request,
 };
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::inodes::Inodes;
-use crate::names::Names;
-use crate::probes::{Frame, Probes};
-use crate::process::Process;
-use crate::reader::Reader;
-use crate::refusals::{self, Refusals};
-use crate::sequences::Sequences;
+use crate::refusals;
+use crate::state::{Added, Row, State};
 
-/// How long the kernel may keep names and attributes. A version never changes.
-const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Reads that the kernel may have waiting here on behalf of read-ahead.
 const MAX_BACKGROUND_READS: u16 = 64;
 /// The client ends every call that makes no progress. This is for a mount whose own process is
@@ -36,41 +24,11 @@ const KERNEL_TIMEOUT: Duration = Duration::from_secs(600);
 /// The block size and the longest name that `statfs` reports.
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES: u32 = 255;
-/// `.` and `..` come before a folder's entries.
-const DOTS: [&str; 2] = [".", ".."];
 
 /// Answers on the calling thread when it can, and never blocks it.
 pub struct Filesystem {
     state: Arc<State>,
     runtime: Handle,
-}
-
-/// What all calls share.
-pub struct State {
-    pub blocks: BlockReader,
-    pub inodes: Mutex<Inodes>,
-    names: Names,
-    probes: Mutex<Probes>,
-    sequences: Mutex<Sequences>,
-    readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
-    next_handle: AtomicU64,
-    refusals: Refusals,
-}
-
-/// One entry of a folder, on its way to the kernel.
-struct Row<'a> {
-    name: &'a str,
-    attributes: FileAttr,
-    /// Where the listing goes on after this entry.
-    next: u64,
-}
-
-/// What became of a [`Row`].
-enum Added {
-    No,
-    Name,
-    /// With its attributes, so that the kernel now refers to the inode.
-    Inode,
 }
 
 impl Filesystem {
@@ -111,7 +69,7 @@ impl fuser::Filesystem for Filesystem {
         let thread = request.pid();
         self.answer(|state| async move {
             match state.look_up(parent, &name, thread).await {
-                Ok(attributes) => reply.entry(&CACHE_TTL, &attributes, Generation(0)),
+                Ok((attributes, ttl)) => reply.entry(&ttl, &attributes, Generation(0)),
                 Err(errno) => reply.error(errno),
             }
         });
@@ -127,22 +85,23 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.state.node(inode) {
-            Ok((_, kind)) => {
-                let attributes = self.state.inodes.lock().attributes(inode, &kind);
-                reply.attr(&CACHE_TTL, &attributes);
+        self.answer(|state| async move {
+            match state.attributes(inode).await {
+                Ok((attributes, ttl)) => reply.attr(&ttl, &attributes),
+                Err(errno) => reply.error(errno),
             }
-            Err(errno) => reply.error(errno),
-        }
+        });
     }
 
     /// The kernel follows it, by looking up its target in this same view.
-    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
-        match self.state.node(inode) {
-            Ok((_, Kind::Link(link))) => reply.data(link.target().as_bytes()),
-            Ok(_) => reply.error(Errno::EINVAL),
-            Err(errno) => reply.error(errno),
-        }
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        let thread = request.pid();
+        self.answer(|state| async move {
+            match state.link(inode, thread).await {
+                Ok(link) => reply.data(link.target().as_bytes()),
+                Err(errno) => reply.error(errno),
+            }
+        });
     }
 
     fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -160,10 +119,13 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-        match self.state.open(inode, request.pid()) {
-            Ok(handle) => reply.opened(handle, flags),
-            Err(errno) => reply.error(errno),
-        }
+        let thread = request.pid();
+        self.answer(|state| async move {
+            match state.open(inode, thread).await {
+                Ok(handle) => reply.opened(handle, flags),
+                Err(errno) => reply.error(errno),
+            }
+        });
     }
 
     fn read(
@@ -208,27 +170,39 @@ impl fuser::Filesystem for Filesystem {
     }
 
     /// Lists nothing yet: programs also open a folder only to open a path below it.
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        match self.state.check() {
-            Ok(()) => reply.opened(FileHandle(0), FopenFlags::empty()),
+    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        match self.state.open_folder(request.pid()) {
+            Ok(handle) => reply.opened(handle, FopenFlags::empty()),
             Err(errno) => reply.error(errno),
         }
+    }
+
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.state.listings.lock().remove(&handle);
+        reply.ok();
     }
 
     fn readdir(
         &self,
         _: &Request,
         at: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         from: u64,
         mut reply: ReplyDirectory,
     ) {
         self.answer(|state| async move {
-            let add = |Row { name, attributes, next }: Row| {
+            let add = |Row { name, attributes, next, .. }: Row| {
                 let full = reply.add(attributes.ino, next, attributes.kind, name);
                 if full { Added::No } else { Added::Name }
             };
-            match state.list(at, from, add).await {
+            match state.list(at, handle, from, add).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }
@@ -239,121 +213,19 @@ impl fuser::Filesystem for Filesystem {
         &self,
         _: &Request,
         at: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         from: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
         self.answer(|state| async move {
-            let add = |Row { name, attributes, next }: Row| {
-                let full = reply.add(next, name, &CACHE_TTL, &attributes, Generation(0));
+            let add = |Row { name, attributes, ttl, next }: Row| {
+                let full = reply.add(next, name, &ttl, &attributes, Generation(0));
                 if full { Added::No } else { Added::Inode }
             };
-            match state.list(at, from, add).await {
+            match state.list(at, handle, from, add).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }
         });
-    }
-}
-
-impl State {
-    pub fn new(blocks: BlockReader) -> Self {
-        Self {
-            names: Names::new(blocks.clone()),
-            probes: Mutex::new(Probes::new()),
-            sequences: Mutex::new(Sequences::new(blocks.most_bytes())),
-            blocks,
-            inodes: Mutex::new(Inodes::new()),
-            readers: Mutex::default(),
-            next_handle: AtomicU64::default(),
-            refusals: Refusals::default(),
-        }
-    }
-
-    async fn look_up(&self, parent: INodeNo, name: &str, thread: u32) -> Result<FileAttr, Errno> {
-        let (folder, _) = self.node(parent)?;
-        // Parsing finds either Unicode spelling.
-        let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
-        let known = self.inodes.lock().kind_of(&path);
-        let kind = match known {
-            Some(kind) => Ok(kind),
-            None => self.names.look_up(&path).await,
-        };
-        if let Some(frame) = Frame::of(&path) {
-            let process = Process::of(thread);
-            self.probes.lock().on_look_up(process, frame, kind.as_ref().err());
-        }
-        let kind = kind.map_err(|refusal| self.refuse(refusal))?;
-        let mut inodes = self.inodes.lock();
-        let attributes = inodes.attributes(inodes.number(&path, &kind), &kind);
-        inodes.refer(attributes.ino, path, kind);
-        Ok(attributes)
-    }
-
-    fn open(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
-        let (path, Kind::File(entry)) = self.node(inode)? else { return Err(Errno::EISDIR) };
-        // Marked first, so that a revocation either purges the file or refuses this call.
-        self.inodes.lock().mark_opened(inode);
-        self.check()?;
-        if let Some(frame) = Frame::of(&path) {
-            let process = Process::of(thread);
-            self.probes.lock().on_open(process, frame).map_err(|refusal| self.refuse(refusal))?;
-        }
-        self.names.note_opened(&path);
-        let handle = FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed));
-        self.readers.lock().insert(handle, Arc::new(Reader::new(self.blocks.file(path, entry))));
-        Ok(handle)
-    }
-
-    fn read_on_from(&self, file: &OpenFile) {
-        let prefetches = self.sequences.lock().on_read_whole(file.path(), file.entry().size);
-        for prefetch in prefetches {
-            tokio::spawn(prefetch.fetch(self.blocks.clone()));
-        }
-    }
-
-    /// Offers `add` the folder's rows, starting at position `from`, until it takes no more.
-    async fn list(
-        &self,
-        inode: INodeNo,
-        from: u64,
-        mut add: impl FnMut(Row) -> Added,
-    ) -> Result<(), Errno> {
-        self.check()?;
-        let (folder, _) = self.node(inode)?;
-        let listed = self.blocks.capability().list(&folder).await.map_err(|r| self.refuse(r))?;
-        let Listed::Folder { entries, .. } = listed else { return Err(Errno::ENOTDIR) };
-        let mut inodes = self.inodes.lock();
-        for position in from as usize..DOTS.len() + entries.len() {
-            let entry = position.checked_sub(DOTS.len()).map(|index| &entries[index]);
-            let (name, path, kind) = match entry {
-                Some(entry) => {
-                    let path = folder.join(&entry.name).map_err(|refusal| self.refuse(refusal))?;
-                    (entry.spelled(), path, entry.kind.clone())
-                }
-                None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder(None)),
-                None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder(None)),
-            };
-            let attributes = inodes.attributes(inodes.number(&path, &kind), &kind);
-            match add(Row { name, attributes, next: position as u64 + 1 }) {
-                Added::No => break,
-                Added::Inode if entry.is_some() => inodes.refer(attributes.ino, path, kind),
-                Added::Inode | Added::Name => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn node(&self, inode: INodeNo) -> Result<(SharePath, Kind), Errno> {
-        self.inodes.lock().get(inode).ok_or(Errno::ESTALE)
-    }
-
-    fn check(&self) -> Result<(), Errno> {
-        self.blocks.check().map_err(|refusal| self.refuse(refusal))
-    }
-
-    fn refuse(&self, refusal: Refusal) -> Errno {
-        self.blocks.learn(&refusal);
-        self.refusals.report(refusal)
     }
 }

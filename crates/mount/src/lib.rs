@@ -14,6 +14,7 @@
 
 mod filesystem;
 mod inodes;
+mod kernel;
 mod names;
 mod point;
 mod probes;
@@ -21,21 +22,25 @@ mod process;
 mod reader;
 mod refusals;
 mod sequences;
+mod state;
+mod views;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use countdown_client::{BlockReader, Kind, Modified};
-use countdown_model::{Refusal, SharePath};
-use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
+use countdown_client::{BlockReader, Kind};
+use countdown_model::SharePath;
+use fuser::{Config, INodeNo, MountOption, Session, SessionACL};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::filesystem::{Filesystem, State};
+use crate::filesystem::Filesystem;
 use crate::point::Unmounter;
 pub use crate::point::{MountPoint, unmount};
 pub use crate::refusals::Refused;
+use crate::state::State;
+use crate::views::View;
 
 /// These only copy cached blocks to the kernel. Whatever has to wait goes to the tokio runtime.
 const THREADS: usize = 4;
@@ -47,6 +52,18 @@ pub struct Mount {
     session: Session<Filesystem>,
     state: Arc<State>,
     unmounter: Unmounter,
+    dates: Dates,
+}
+
+/// Which modification times a mount shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dates {
+    /// Those at the owner's, which make a true copy.
+    #[default]
+    Owner,
+    /// When this mount got the file. So it is newer than all that was made from its earlier bytes,
+    /// even if that was after the owner changed it. `make` and `cp -u` rely on that.
+    Arrival,
 }
 
 /// Who may read a mount, and so spend its capability.
@@ -73,46 +90,41 @@ impl Mount {
         let unmounter = Unmounter::spawn(point)?;
         let state = Arc::new(State::new(blocks));
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
-        Ok(Self { session, state, unmounter })
+        Ok(Self { session, state, unmounter, dates: Dates::default() })
+    }
+
+    /// Chooses the times that it shows.
+    pub fn with_dates(self, dates: Dates) -> Self {
+        Self { dates, ..self }
     }
 
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut session, state, unmounter } = self;
-        // For a version that keeps no times. Its own date makes a changed file look newer to `cp -u`.
-        let date = state.blocks.capability().published().await.map_err(io::Error::other)?;
-        state.inodes.lock().date = date;
-        // A read of a folder is refused with its time, and costs nothing.
+        let Self { mut session, state, unmounter, dates } = self;
+        let version = state.blocks.capability().fixed().await.map_err(io::Error::other)?;
+        let date = match dates {
+            // For a version that keeps no times.
+            Dates::Owner => version.published().await.map_err(io::Error::other)?,
+            Dates::Arrival => SystemTime::now(),
+        };
+        let view = View::new(state.blocks.over(version), date, dates);
         let top = SharePath::root();
-        let read = timeout(TOP_TIME_WAIT, state.blocks.capability().read(&top, 0, 0)).await;
-        if let Ok(Err(Refusal::IsFolder(_, modified))) = read {
-            state.inodes.lock().refer(INodeNo::ROOT, top, Kind::Folder(modified.map(Modified)));
-        }
+        let kind = timeout(TOP_TIME_WAIT, view.names.look_up(&top, false)).await;
+        let kind = kind.ok().and_then(Result::ok).unwrap_or(Kind::Folder(None));
+        state.inodes.lock().refer(INodeNo::ROOT, top, kind, view.stamp);
+        state.views.show(view);
         let mut detacher = session.unmount_callable();
-        let purging = tokio::spawn(purge_when_revoked(state, session.notifier()));
+        let tasks = [
+            tokio::spawn(kernel::follow(state.clone(), session.notifier())),
+            tokio::spawn(kernel::purge_when_revoked(state, session.notifier())),
+        ];
         let ended = tokio::select! {
             biased;
             () = stop => spawn_blocking(move || detacher.unmount()).await,
             ended = spawn_blocking(move || session.run()) => ended,
         };
-        purging.abort();
+        tasks.iter().for_each(|task| task.abort());
         ended??;
         unmounter.cancel()
     }
-}
-
-/// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
-async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
-    state.blocks.revoked().await;
-    // The kernel waits for reads in flight, so no page that they fill is left behind.
-    let purge = move || {
-        let opened = state.inodes.lock().opened();
-        for inode in opened {
-            if let Err(error) = kernel.inval_inode(inode, 0, 0) {
-                tracing::error!("a file's cached pages could not be dropped: {error}");
-            }
-        }
-        tracing::warn!("the capability was revoked; its cached bytes are dropped");
-    };
-    spawn_blocking(purge).await.ok();
 }

@@ -16,7 +16,7 @@ const UNOPENED_BEFORE_LISTING: usize = 2;
 /// Past this many folders the counts start again, which only delays a listing.
 const MAX_FOLDERS: usize = 4_096;
 
-/// Looks up names under one capability.
+/// Looks up names in one version.
 pub struct Names {
     blocks: BlockReader,
     /// For each folder, its files that were looked up at a cost and not opened since.
@@ -30,9 +30,14 @@ impl Names {
 
     /// What is at `path`. Names that are known already are never refused, since programs take a
     /// failed `stat` for a missing frame. Opening them is.
-    pub async fn look_up(&self, path: &SharePath) -> Result<Kind, Refusal> {
-        if let Some(kind) = self.blocks.capability().cached_kind(path) {
-            return kind;
+    ///
+    /// A file that `was_known` in an earlier version may well be cached, so its block is wasted
+    /// even if it is opened.
+    pub async fn look_up(&self, path: &SharePath, was_known: bool) -> Result<Kind, Refusal> {
+        match self.blocks.capability().cached_kind(path) {
+            Some(Ok(Kind::Folder(None))) if path.is_root() => return self.top().await,
+            Some(kind) => return kind,
+            None => {}
         }
         self.blocks.check()?;
         let folder = path.parent().unwrap_or_default();
@@ -42,7 +47,7 @@ impl Names {
         }
         match self.blocks.open(path).await {
             Ok(file) => {
-                self.note_unopened(folder, path);
+                self.note_unopened(folder.clone(), if was_known { &folder } else { path });
                 Ok(Kind::File(file.entry()))
             }
             Err(Refusal::IsFolder(_, modified)) => Ok(Kind::Folder(modified.map(Modified))),
@@ -59,6 +64,14 @@ impl Names {
     pub fn note_opened(&self, path: &SharePath) {
         if let Some(unopened) = self.unopened.lock().get_mut(&path.parent().unwrap_or_default()) {
             unopened.retain(|other| other != path);
+        }
+    }
+
+    /// A read of a folder is refused with its time, and costs nothing.
+    async fn top(&self) -> Result<Kind, Refusal> {
+        match self.blocks.capability().read(&SharePath::root(), 0, 0).await {
+            Err(Refusal::IsFolder(_, modified)) => Ok(Kind::Folder(modified.map(Modified))),
+            read => read.map(|_| Kind::Folder(None)),
         }
     }
 

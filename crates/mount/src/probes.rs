@@ -69,6 +69,14 @@ impl Probes {
         }
     }
 
+    /// Notes an answered look-up that only a new version made necessary. It is no step of measuring.
+    pub fn on_repeat(&mut self, process: Process, Frame { path, sequence }: Frame) {
+        let key = (process, sequence);
+        if matches!(self.0.get(&key), Some(Seen::Misled { frame, .. }) if frame == path) {
+            self.0.pop(&key);
+        }
+    }
+
     /// Fails if the process comes back to this frame from measuring, with a wrong result.
     pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
         let key = (process, frame.sequence.clone());

@@ -1,7 +1,7 @@
 //! The folder that a download writes to. Every path below it is walked one name at a time from an
 //! open folder, following no link, so that nothing can redirect a write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use countdown_content::FileEntry;
 use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
+use parking_lot::Mutex;
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with,
     statat, unlinkat,
@@ -20,7 +21,9 @@ use rustix::io::Errno;
 
 use super::attributes::{has_attributes, set_attributes};
 use super::{Existing, disk_refusal};
+use crate::Inventory;
 
+pub(super) const WORKING_PREFIX: &str = ".countdown-";
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 #[derive(Clone)]
@@ -28,6 +31,10 @@ pub(super) struct Destination {
     top: Arc<OwnedFd>,
     shown: Arc<PathBuf>,
     version: Hash,
+    /// Whether a file's partial copy outlasts that version.
+    follows: bool,
+    /// The files that are known to have their final names, if somebody wants to know.
+    done: Option<Arc<Mutex<HashSet<SharePath>>>>,
     /// The last name of each path that is not spelled in the canonical form.
     pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
     pub existing: Existing,
@@ -63,7 +70,45 @@ impl Destination {
             .and_then(|()| Ok(openat(CWD, &folder, FOLDER, Mode::empty())?))
             .map_err(|error| disk_refusal(&folder, &error))?;
         let (top, shown, spellings) = (Arc::new(top), Arc::new(folder), Arc::default());
-        Ok(Self { top, shown, version, spellings, existing, max_cached })
+        Ok(Self {
+            top,
+            shown,
+            version,
+            follows: false,
+            done: None,
+            spellings,
+            existing,
+            max_cached,
+        })
+    }
+
+    /// Takes the spellings of what is about to be downloaded, by a capability that `follows` or not.
+    pub fn adapt_to(&mut self, inventory: &Inventory, follows: bool) {
+        self.spellings = Arc::new(inventory.spellings.clone());
+        self.follows =
+            follows && !inventory.paths().any(|it| it.name().starts_with(WORKING_PREFIX));
+    }
+
+    /// From now on, notes each file that is found or given its name.
+    pub fn note_done(&mut self) -> Arc<Mutex<HashSet<SharePath>>> {
+        self.done.insert(Arc::default()).clone()
+    }
+
+    fn on_done(&self, path: &SharePath) {
+        self.done.iter().for_each(|done| _ = done.lock().insert(path.clone()));
+    }
+
+    /// Opens the folder `path`, if there is one.
+    pub fn existing_folder(&self, path: &SharePath) -> io::Result<Option<OwnedFd>> {
+        let mut folder = openat(&self.top, ".", FOLDER, Mode::empty())?;
+        for (above, name) in path.lineage().skip(1).zip(path.parts()) {
+            let name = self.spellings.get(above).map_or(name, |spelling| spelling);
+            folder = match openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty()) {
+                Err(Errno::NOENT | Errno::LOOP | Errno::NOTDIR) => return Ok(None),
+                opened => opened?,
+            };
+        }
+        Ok(Some(folder))
     }
 
     /// The name that `path` has on disk.
@@ -144,7 +189,10 @@ impl Destination {
         if other != before && kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
             let found = open_in(folder, self.spelled(path), OFlags::RDONLY);
             match found.and_then(|file| self.keep(&file, entry)) {
-                Ok(true) => return Ok(Found::Identical),
+                Ok(true) => {
+                    self.on_done(path);
+                    return Ok(Found::Identical);
+                }
                 Err(error) if self.existing == Existing::Refuse || !durable::is_lost(&error) => {
                     return Err(self.refusal(path, error));
                 }
@@ -188,8 +236,13 @@ impl Destination {
     /// The start of the names under which `path` is assembled. It depends on the version's root
     /// hash, so no file of that version can have such a name.
     pub fn working_name(&self, path: &SharePath) -> String {
-        let digest = blake3::keyed_hash(&self.version.0, path.as_str().as_bytes());
-        format!(".countdown-{}", &digest.to_hex()[..32])
+        working_name(self.version, path)
+    }
+
+    /// Like [`Self::working_name`], for the bytes of `entry`. A follower's depends on those and not
+    /// on the version, so that it resumes in the next. That is for a version with no such names.
+    pub fn partial_name(&self, path: &SharePath, entry: FileEntry) -> String {
+        working_name(if self.follows { entry.hash } else { self.version }, path)
     }
 
     /// Gives the file `from` in `folder` its final name. False if it is not needed, because a
@@ -204,10 +257,8 @@ impl Destination {
         let to = self.spelled(path);
         let renamed = match self.existing {
             Existing::Replace => {
-                return self
-                    .replace(folder, from, to)
-                    .map(|()| true)
-                    .map_err(|it| self.refusal(path, it));
+                self.replace(folder, from, to).map_err(|it| self.refusal(path, it))?;
+                Ok(())
             }
             Existing::Refuse => {
                 match renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
@@ -221,7 +272,10 @@ impl Destination {
             }
         };
         match renamed {
-            Ok(()) => Ok(true),
+            Ok(()) => {
+                self.on_done(path);
+                Ok(true)
+            }
             Err(Errno::EXIST) => match self.examine(folder, path, entry, Found::Nothing)? {
                 Found::Identical => Ok(false),
                 _ => Err(taken(path)),
@@ -233,6 +287,11 @@ impl Destination {
     pub fn refusal(&self, path: &SharePath, error: io::Error) -> Refusal {
         disk_refusal(&self.shown.join(path.as_str()), &error)
     }
+}
+
+fn working_name(key: Hash, path: &SharePath) -> String {
+    let digest = blake3::keyed_hash(&key.0, path.as_str().as_bytes());
+    format!("{WORKING_PREFIX}{}", &digest.to_hex()[..32])
 }
 
 /// Opens `name` in `folder`, unless it is a link.

@@ -2,9 +2,11 @@
 
 mod attributes;
 mod destination;
+mod kept;
 mod lanes;
 mod names;
 mod partial;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -25,6 +27,7 @@ use tokio::time::sleep;
 
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
 use self::destination::{Destination, Found, LastFolder};
+pub use self::kept::{Extras, KeptCopy, Updated};
 use self::lanes::Lanes;
 use self::names::HardLinks;
 use self::partial::{Opened, Partial};
@@ -161,14 +164,14 @@ impl Capability {
     async fn download_to(
         &self,
         mut destination: Destination,
-        mut inventory: Inventory,
+        inventory: Inventory,
         mut report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
         let mut stop = pin!(stop);
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
-        destination.spellings = Arc::new(std::mem::take(&mut inventory.spellings));
+        destination.adapt_to(&inventory, self.version().is_some());
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
         let hard_links = HardLinks::of(&inventory);
         let mut progress = Progress { files, bytes, ..Progress::default() };

@@ -80,7 +80,8 @@ impl Partial {
         last: &mut LastFolder,
     ) -> Result<Opened, Refusal> {
         let (path, entry) = (wanted.path.clone(), wanted.entry);
-        let (folder, stem) = (destination.folder_of(&path, last)?, destination.working_name(&path));
+        let (folder, stem) =
+            (destination.folder_of(&path, last)?, destination.partial_name(&path, entry));
         let failed = |error| destination.refusal(&path, error);
         let create = |kind| {
             open_in(&folder, &format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
