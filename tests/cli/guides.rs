@@ -80,20 +80,29 @@ fn a_render_job_gets_its_shots() {
 
 #[test]
 fn a_show_goes_through_a_week_of_versions() {
-    let cluster = Cluster::with(1, 1);
+    let cluster = Cluster::with(1, 2);
     for name in ["1001", "1002", "1003", "1004"].map(|frame| format!("sh010/plate.{frame}.exr")) {
         write(cluster.path("show").join(name), "first take\n");
     }
     write(cluster.path("show/sh010/cache/sim"), "not for sharing");
 
     let guide = include_str!("../../docs/guides/week-of-versions.md");
-    let printed = follow(&cluster, guide, &["admin", "admin", "admin", "agent-1", "admin"]);
+    let (owner, vendor, comp) = ("admin", "agent-1", "agent-2");
+    let _background = Unmounts(&cluster, "live");
+    let printed =
+        follow(&cluster, guide, &[owner, comp, owner, owner, comp, owner, vendor, owner, comp]);
     let mut rest = printed.as_str();
-    for fact in ["version 3,", "to 2 versions", "2 files", "first take", "third take", "unshared"] {
+    // Whatever rsync prints comes between the mount's third take and the pruning.
+    let monday_to_wednesday = ["first take", "version 3,", "version 3:", "third take\npruned"];
+    let later =
+        ["to 2 versions", "2 files", "first take", "third take", "unshared", "ended with 4"];
+    for fact in monday_to_wednesday.into_iter().chain(later) {
         rest = rest.split_once(fact).unwrap_or_else(|| panic!("{fact}: {printed}")).1;
     }
     fs::remove_dir_all(cluster.path("show/sh010/cache")).unwrap();
-    assert_same_folders(&cluster.path("show/sh010"), &cluster.path("plates/sh010"));
+    for copy in ["plates/sh010", "copy/sh010"] {
+        assert_same_folders(&cluster.path("show/sh010"), &cluster.path(copy));
+    }
     assert!(!cluster.path("homes/peer-1/mirrors/show").exists());
 }
 
@@ -111,7 +120,8 @@ fn follow(cluster: &Cluster, guide: &str, devices: &[&str]) -> String {
     for (block, device) in blocks.iter().zip(devices) {
         script += &format!("export COUNTDOWN_HOME=homes/{device}\n{block}");
     }
-    let ran = Ran::of(cluster.command("bash").args(["-c", &script, BINARY]), "");
+    // A guide may wait in a loop.
+    let ran = Ran::of(cluster.command("timeout").args(["300", "bash", "-c", &script, BINARY]), "");
     assert_eq!(ran.code, 0, "{}", ran.stderr);
     String::from_utf8(ran.stdout).unwrap()
 }
