@@ -265,16 +265,7 @@ impl Caps {
 
     /// Takes the credit out of the window. The caller must know that no run can spend any more of it.
     pub fn end_credit(&mut self, leaf: Slot, maybe_spent: bool) -> Settlement {
-        let settlement = self.reduce_credit(leaf, WINDOW, maybe_spent);
-        self[leaf].counts.credit = None;
-        settlement
-    }
-
-    /// The same for some `units` of it.
-    pub fn reduce_credit(&mut self, leaf: Slot, units: u64, maybe_spent: bool) -> Settlement {
-        let Some(credit) = &mut self[leaf].counts.credit else { return Settlement::default() };
-        let units = units.min(credit.units);
-        credit.units -= units;
+        let units = self[leaf].counts.credit.take().map_or(0, |credit| credit.units);
         let (forfeited, returned) = if maybe_spent { (units, 0) } else { (0, units) };
         self.release(leaf, Settlement { served: 0, returned, forfeited })
     }

@@ -2,8 +2,7 @@
 //!
 //! A leader advances a leaf's credit only to runs that are enrolled with it for some of the leaf's
 //! paths, and logs that afterwards. So credit of an earlier epoch may be on any such run. It stays in
-//! its window until each of them has shown its advances to a later leader, or is proven dead. No
-//! run has more than [`MAX_UNLOGGED`] of it, so the last one holds up no more than that.
+//! its window until each of them has shown its advances to a later leader, or is proven dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,13 +11,8 @@ use countdown_model::{Scope, ShareId, SharePath};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::caps::Cap;
 use crate::steps::Effects;
 use crate::table::Slot;
-
-/// The most units of one leaf that a leader has advanced to one run and not yet committed. Replicas
-/// rely on it, so it is part of the format.
-pub const MAX_UNLOGGED: u64 = 24;
 
 /// Runs or leaves, by their share and epoch.
 pub type Index = imbl::OrdSet<(ShareId, Epoch, Slot)>;
@@ -164,28 +158,6 @@ impl Ledger {
         let share = self.caps[leaf].share;
         let enrolled = self.credits.enrolled.range((share, epoch, 0)..=(share, epoch, last));
         enrolled.rev().map(|(.., run)| *run).filter(move |run| self.may_have_credit(*run, leaf))
-    }
-
-    /// How much of an earlier leader's credit no run can claim, although one has yet to.
-    pub(crate) fn unclaimable_credit(&self, leaf: Slot) -> u64 {
-        let Some(credit) = self.caps.get(leaf).and_then(Cap::credit) else { return 0 };
-        // A leader of format 3 left no keys, and kept to no such limit.
-        let is_bounded = credit.epoch < self.epoch()
-            && credit.units > MAX_UNLOGGED
-            && self.seal_keys(credit.epoch).next().is_some()
-            && self.claimants(leaf, credit.epoch, Slot::MAX).nth(1).is_none();
-        if is_bounded { credit.units - MAX_UNLOGGED } else { 0 }
-    }
-
-    /// Takes that out of the window.
-    pub(crate) fn trim_credit(&mut self, leaf: Slot, effects: &mut Effects) {
-        let units = self.unclaimable_credit(leaf);
-        let Some(credit) = (units > 0).then(|| self.caps[leaf].credit()).flatten() else { return };
-        let maybe_spent = self.added.claims.lost.contains(&leaf)
-            || self.credits.lost.contains(&(self.caps[leaf].share, credit.epoch));
-        let settlement = self.caps.reduce_credit(leaf, units, maybe_spent);
-        self.on_released(leaf, settlement);
-        effects.freed.push(leaf);
     }
 
     /// Whether the run may have advances of an earlier leader that the ledger does not know.

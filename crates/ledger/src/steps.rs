@@ -93,10 +93,6 @@ pub enum Step {
     Slice,
     /// The keys that this epoch's advances may have until they are logged.
     SealKeys(Box<[SealKey; 2]>),
-    /// Frees what the last run that owes claims cannot have of an earlier leader's credit.
-    TrimCredit {
-        leaf: Slot,
-    },
 }
 
 /// What steps have done that the leader must follow up.
@@ -195,7 +191,6 @@ impl Ledger {
             Step::Unenrol { run } if self.runs.get(run).is_some() && !self.owes_claims(run) => {
                 self.unenrol(run, false, effects);
             }
-            Step::TrimCredit { leaf } => self.trim_credit(leaf, effects),
             Step::Slice => self.do_slice(effects),
             Step::SealKeys(ref keys) => self.set_seal_keys(**keys),
             Step::Batch { .. } | Step::Enrol { .. } | Step::Unenrol { .. } => {}

@@ -175,9 +175,6 @@ impl Allocator {
             }
             return self.effects.freed.push(leaf);
         }
-        if want > before.granted && self.ledger.unclaimable_credit(leaf) > 0 {
-            self.log(&Step::TrimCredit { leaf });
-        }
         if self.parking.count() > 0 {
             demand.leftover = self.wake(leaf);
             before = self.ledger.line_totals(line, reported);

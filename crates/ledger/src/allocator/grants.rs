@@ -28,8 +28,8 @@ impl Allocator {
     ) -> Allocation {
         let Demand { line, reported, .. } = demand;
         let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
-        let advanceable = permit.as_ref().map(|it| (it.committed_credit(), it.room()));
-        let ask = Ask { advanceable, ..self.ask(&demand) };
+        let ask =
+            Ask { advanceable: permit.as_ref().map(Permit::committed_credit), ..self.ask(&demand) };
         let allowance = policy::allow(ask);
 
         // What waits for its own commit leaves the credit alone if it can.

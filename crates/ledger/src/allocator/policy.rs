@@ -38,8 +38,8 @@ pub struct Ask {
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
     pub leftover: bool,
-    /// If the line's run may have advances: the leaf's committed credit, and the most for this run.
-    pub advanceable: Option<(u64, u64)>,
+    /// The leaf's committed credit, if it has credit and the line's run may have advances.
+    pub advanceable: Option<u64>,
 }
 
 /// The answer to an [`Ask`].
@@ -76,9 +76,8 @@ pub fn allow(ask: Ask) -> Allowance {
     let spare = ask.want.saturating_sub(needed).min(by_window).min(by_count).min(by_share);
 
     // Spare units that wait for the log would hold up every advance to the line behind them.
-    let advanceable = ask.advanceable.map(|(credit, most)| {
-        credit.saturating_sub(CREDIT_FOR_NEEDS).min(most).saturating_sub(needed)
-    });
+    let advanceable =
+        ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
     let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(max_held(0)) } else { 0 };

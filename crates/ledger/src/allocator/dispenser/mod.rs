@@ -1,8 +1,7 @@
 //! The only code that hands out units before they are logged. Promises 2 and 3 rest on it.
 //!
 //! An advance must come from credit that is committed, and go to a run whose committed enrolment
-//! covers the leaf. Then the credit covers it in whatever part of the leader's log survives. A run
-//! has at most [`MAX_UNLOGGED`] units of a leaf from entries that have not committed.
+//! covers the leaf. Then the credit covers it in whatever part of the leader's log survives.
 //!
 //! A [`Permit`] shows that for one report. Only [`Allocator::grant`] turns one into [`Advances`],
 //! as it logs the same units, and nothing else can be sealed.
@@ -17,7 +16,6 @@ use countdown_model::{CapId, RunId, ShareId};
 use foldhash::fast::FixedState;
 
 use super::Allocator;
-use crate::credit::MAX_UNLOGGED;
 use crate::lines::LineKey;
 use crate::steps::Step;
 use crate::table::{Found, Slot};
@@ -37,8 +35,6 @@ pub struct Dispenser {
 struct Leaf {
     /// The entries that add to its credit, with their units. Older ones have committed.
     top_ups: Vec<(u64, u64)>,
-    /// The entries that log advances, with their runs and units. The same goes for these.
-    advanced: Vec<(u64, Slot, u64)>,
     idle: bool,
 }
 
@@ -73,8 +69,6 @@ pub struct Permit<'a> {
     cap: CapId,
     line: LineKey,
     committed_credit: u64,
-    /// What the run may still be advanced before more has committed.
-    room: u64,
 }
 
 /// The part of a grant that was advanced.
@@ -89,10 +83,6 @@ pub struct Advanced {
 impl Permit<'_> {
     pub fn committed_credit(&self) -> u64 {
         self.committed_credit
-    }
-
-    pub fn room(&self) -> u64 {
-        self.room
     }
 }
 
@@ -185,10 +175,10 @@ impl Allocator {
         // The oldest units are the first to leave the credit.
         leaf.top_ups.retain(|(entry, _)| entry > committed);
         let pending = leaf.top_ups.iter().map(|(_, units)| units).sum();
-        leaf.advanced.retain(|(entry, ..)| entry > committed);
-        let unlogged: u64 = leaf.advanced.iter().filter(|it| it.1 == run).map(|it| it.2).sum();
-        let (committed_credit, room) = (credit.saturating_sub(pending), MAX_UNLOGGED - unlogged);
-        (true, Some(Permit { advances, cap, line, committed_credit, room }))
+        (
+            true,
+            Some(Permit { advances, cap, line, committed_credit: credit.saturating_sub(pending) }),
+        )
     }
 
     /// Logs a grant. With a `permit`, the units that come from the credit are also advanced.
@@ -199,11 +189,11 @@ impl Allocator {
         permit: Option<Permit>,
     ) -> Advanced {
         let mut advanced = Advanced::default();
-        if let Some(Permit { advances, cap, line: permitted, committed_credit, room }) = permit {
+        if let Some(Permit { advances, cap, line: permitted, committed_credit }) = permit {
             assert_eq!(line, permitted, "a permit is for one line");
             let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
-            let before = self.ledger.line_totals(line, reported);
-            let units = credit.min(from_credit.into()).min(room);
+            let (before, units) =
+                (self.ledger.line_totals(line, reported), credit.min(from_credit.into()));
             let part = |from: u64, to: u64| {
                 let before = LineTotals { granted: before.granted + from, ..before };
                 LineAdvance { cap, line: line.id, before, units: (to - from) as u8 }
@@ -217,9 +207,6 @@ impl Allocator {
                 advances.deferred.entry(entry).or_default().push(part(advanced.at_once, units));
                 advanced.deferred = Some(entry);
             }
-            let units = if advanced.deferred.is_some() { units } else { advanced.at_once };
-            let unlogged = &mut self.dispenser.leaves.entry(line.leaf).or_default().advanced;
-            unlogged.extend((units > 0).then_some((self.outbox.serial(), line.run, units)));
         }
         self.log(&Step::Grant { line, reported, from_credit, from_count });
         advanced
