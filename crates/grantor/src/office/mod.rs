@@ -171,6 +171,8 @@ impl Office {
             assert_eq!(steps.epoch, term.allocator.epoch(), "a later epoch ends a term");
             term.position = position;
             term.pace.on_commit(Instant::now());
+            term.pace.lines_wait = term.allocator.parked() > 0;
+            term.allocator.set_sync_time(term.pace.sync_time());
             term.allocator.on_commit(&mut term.out);
             while let Some(command) = term.commands.pop_front_if(|it| it.serial <= steps.serial) {
                 term.command_bytes -= command.bytes;
@@ -259,7 +261,7 @@ impl Office {
     /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
     pub async fn next_entry(&self, costs: Costs) -> Option<Steps> {
         if let Holder::This(term) = &mut *self.holder.lock() {
-            term.pace.costs = costs;
+            term.pace.set_costs(costs);
         }
         loop {
             let now = Instant::now();

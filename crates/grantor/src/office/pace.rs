@@ -14,6 +14,8 @@ use countdown_model::RoundTrip;
 use tokio::time::Instant;
 
 const SLOTS: usize = 16;
+/// The least that a commit is expected to take before one has been timed.
+const GUESS: Duration = Duration::from_millis(1);
 /// Entries that follow each other more closely than this save little and cost much, so only a
 /// commit of less than four times as long has them.
 const CLOSE: Duration = Duration::from_micros(500);
@@ -23,6 +25,8 @@ const CROWDED: Duration = Duration::from_millis(1);
 const SPARE_SLOTS: usize = 2;
 /// The disk rests for one part in this many of a sync, if a report can arrive in that time.
 const REST: u32 = 8;
+/// While lines wait for units to come back, it rests for up to one part in this many.
+const REST_WHILE_LINES_WAIT: u32 = 4;
 /// Even on one machine, a report takes this long to follow a commit.
 const MIN_TURNAROUND: Duration = Duration::from_millis(2);
 
@@ -49,7 +53,9 @@ pub struct Pace {
     last_sent: Option<Instant>,
     commit: RoundTrip,
     committed_at: Option<Instant>,
-    pub costs: Costs,
+    costs: Costs,
+    /// Some line waits for units to come back.
+    pub lines_wait: bool,
 }
 
 impl Pace {
@@ -65,6 +71,14 @@ impl Pace {
         }
     }
 
+    /// They are also the first guess at a commit's time, since a new leader has a backlog to pace.
+    pub fn set_costs(&mut self, costs: Costs) {
+        self.costs = costs;
+        if self.last_sent.is_none() {
+            self.commit = RoundTrip::new(GUESS.max(costs.sync + costs.round_trip), GUESS);
+        }
+    }
+
     pub fn on_send(&mut self, now: Instant) {
         self.in_flight.push_back(now);
         self.last_sent = Some(now);
@@ -75,10 +89,16 @@ impl Pace {
         self.in_flight.pop_front().into_iter().for_each(|sent| self.commit.sample(now - sent));
     }
 
-    /// When a slow disk has rested. If only this replica's is slow, commits are not.
+    /// What a sync costs a commit. If only this replica's disk is slow, commits are not.
+    pub fn sync_time(&self) -> Duration {
+        self.costs.sync.min(self.commit.smoothed())
+    }
+
+    /// When a slow disk has rested.
     fn rested_at(&self) -> Option<Instant> {
-        let rest = self.costs.sync.min(self.commit.smoothed()) / REST;
-        (rest >= self.costs.round_trip.max(MIN_TURNAROUND)).then_some(self.committed_at? + rest)
+        let (sync, turnaround) = (self.sync_time(), self.costs.round_trip.max(MIN_TURNAROUND));
+        let longest = sync / if self.lines_wait { REST_WHILE_LINES_WAIT } else { REST };
+        (longest >= turnaround).then_some(self.committed_at? + turnaround.max(sync / REST))
     }
 
     fn gap(&self) -> Duration {
@@ -89,9 +109,15 @@ impl Pace {
 
 impl Default for Pace {
     fn default() -> Self {
-        let guess = Duration::from_millis(1);
-        let (in_flight, last_sent, committed_at, costs) = Default::default();
-        Self { in_flight, last_sent, commit: RoundTrip::new(guess, guess), committed_at, costs }
+        let (in_flight, last_sent, committed_at, costs, lines_wait) = Default::default();
+        Self {
+            in_flight,
+            last_sent,
+            commit: RoundTrip::new(GUESS, GUESS),
+            committed_at,
+            costs,
+            lines_wait,
+        }
     }
 }
 
@@ -118,6 +144,21 @@ mod tests {
         assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
         assert_eq!(pace.next_at(now, Waiting::Refills, true), Some(now + CROWDED));
         assert_eq!(pace.next_at(now, Waiting::Command, true), Some(now));
+    }
+
+    #[test]
+    fn a_disk_of_10_ms_rests_only_while_lines_wait() {
+        let ms = Duration::from_millis;
+        let costs = Costs { sync: ms(10), round_trip: ms(1) };
+        let (mut pace, mut now) = (Pace { costs, ..Pace::default() }, Instant::now());
+        for _ in 0..50 {
+            pace.on_send(now);
+            now += ms(11);
+            pace.on_commit(now);
+        }
+        assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
+        pace.lines_wait = true;
+        assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now + MIN_TURNAROUND));
     }
 
     #[test]

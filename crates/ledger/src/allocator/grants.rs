@@ -116,6 +116,7 @@ impl Allocator {
             contended: self.is_contended(leaf),
             leftover: demand.leftover,
             advanceable: None,
+            kept_for_log: self.kept_for_log,
         };
         for units in caps.drawn_on(leaf).map(|count| caps[count].units()) {
             let (free, outstanding) = (units.free + credit, units.outstanding - credit);

@@ -15,6 +15,7 @@ mod sharing;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
@@ -40,6 +41,7 @@ pub struct Allocator {
     /// The entry that holds the latest slice of a large command, until that commits.
     slice_in: Option<u64>,
     sharing: Sharing,
+    kept_for_log: u64,
 }
 
 /// Shows all but the ledger.
@@ -60,6 +62,7 @@ impl Allocator {
             effects: Effects::default(),
             slice_in: None,
             sharing: Sharing::new(&ledger),
+            kept_for_log: 0,
             ledger,
         };
         allocator.log_slice(&mut Vec::new());
@@ -68,6 +71,11 @@ impl Allocator {
 
     pub fn epoch(&self) -> Epoch {
         self.ledger.epoch()
+    }
+
+    /// The slower the disks are, the less of a window becomes credit.
+    pub fn set_sync_time(&mut self, sync: Duration) {
+        self.kept_for_log = policy::kept_for_log(sync);
     }
 
     /// Applies a command. Returns its result, and the serial of the entry that must commit before

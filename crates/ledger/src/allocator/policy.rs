@@ -2,6 +2,8 @@
 //!
 //! Only the leader runs this, and the log holds its answers, so it can change with any release.
 
+use std::time::Duration;
+
 use countdown_model::limits::WINDOW;
 
 /// The end of the window that only waiting reads may use.
@@ -14,6 +16,9 @@ const CREDIT_FOR_NEEDS: u64 = 24;
 /// The end of the window that credit never takes. If the leader falls and a peer stays silent, the
 /// leaf carries on with these.
 const BEYOND_CREDIT: u64 = 8;
+/// A fast reader that refills through the log needs this many units for each second of a sync: 800
+/// reads a second, for two syncs, and half as much again to work off an election.
+const LOGGED_UNITS_A_SECOND: f64 = 2_400.0;
 /// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
 const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
 
@@ -40,6 +45,8 @@ pub struct Ask {
     pub leftover: bool,
     /// The leaf's committed credit, if it has credit and the line's run may have advances.
     pub advanceable: Option<u64>,
+    /// What credit must leave of the window because the disks are slow. See [`kept_for_log`].
+    pub kept_for_log: u64,
 }
 
 /// The answer to an [`Ask`].
@@ -54,6 +61,12 @@ pub struct Allowance {
 /// what it could have had is left.
 fn max_held(others: u64) -> u64 {
     ((WINDOW - others) * 3 / 4).max((WINDOW - others).min(1))
+}
+
+/// The units that a leaf needs to carry on through the log, should a peer fall with the leader and
+/// hold up its credit. It binds from syncs of 7 ms. See `journal/a-leader-and-a-peer.md`.
+pub fn kept_for_log(sync: Duration) -> u64 {
+    ((sync.as_secs_f64() * LOGGED_UNITS_A_SECOND) as u64).min(WINDOW - CREDIT_FOR_NEEDS)
 }
 
 /// How much of a `need` the window allows.
@@ -80,6 +93,7 @@ pub fn allow(ask: Ask) -> Allowance {
         ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
-    let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(max_held(0)) } else { 0 };
+    let most = max_held(0).min(WINDOW - ask.kept_for_log);
+    let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(most) } else { 0 };
     Allowance { units, credit }
 }

@@ -405,3 +405,18 @@ fn a_line_that_waits_for_old_credit_is_woken_by_the_last_claim() {
     world.apply("p1", &empty);
     assert_eq!(world.pushes(), [("p2", 40, Open)]);
 }
+
+#[test]
+fn slow_disks_leave_a_leaf_more_of_its_window_when_a_peer_falls_with_the_leader() {
+    for (sync_ms, held_up) in [(0, 48), (6, 48), (10, 40), (20, 24), (500, 24)] {
+        let mut world = World::new();
+        world.leader.set_sync_time(std::time::Duration::from_millis(sync_ms));
+        let cap = world.grant("ann", 1_000);
+        let [_silent, mut heard] = ["p0", "p1"].map(|peer| world.warm_up(peer, cap));
+        world.elect();
+        world.claim(&mut heard, cap);
+        assert_eq!(world.units(cap)[1], held_up);
+        world.refill_near(&mut heard, cap, 64);
+        assert_eq!(heard.unspent(cap), (64 - held_up) * 3 / 4);
+    }
+}
