@@ -110,7 +110,7 @@ impl Replica {
         loop {
             let (position, result) = self.ask_leader(execute).await;
             // The device's next request here must see this one.
-            let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+            self.apply_up_to(position).await;
             if result != Err(unfinished()) {
                 return result;
             }

@@ -134,6 +134,12 @@ impl Detector {
         self.has_beacon_within(now, MAJORITY_MEMORY)
     }
 
+    /// The leader, unless it has been silent for long enough to campaign.
+    pub fn heard_leader(&self, now: Instant) -> Option<DeviceId> {
+        let is_heard = self.has_beacon_within(now, self.gaps.silent_after());
+        self.leader().filter(|_| is_heard && !self.leader_is_gone)
+    }
+
     pub fn leader(&self) -> Option<DeviceId> {
         self.latest.map(|latest| latest.from)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_model::group::{Call, FromGrantor, Leader, Reply, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
@@ -176,7 +176,7 @@ impl<'a> Session<'a> {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
-                    RareEvent::NewLeader => self.send(writer, &leader(replica))?,
+                    RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
                     RareEvent::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
                             return Err(io::ErrorKind::TimedOut.into());
@@ -217,8 +217,9 @@ impl<'a> Session<'a> {
         match decode_frame(&frame) {
             Ok(ToGrantor::Ping) => {
                 (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
-                let (in_majority, is_leader) = (replica.in_majority(), replica.is_leader());
-                self.send(writer, &FromGrantor::Pong { in_majority, is_leader })?;
+                let (in_majority, in_step) = (replica.in_majority(), replica.is_in_step());
+                let leader = *replica.leader.borrow();
+                self.send(writer, &FromGrantor::Pong { in_majority, in_step, leader })?;
             }
             Ok(ToGrantor::WatchLeader) => {
                 if !std::mem::replace(&mut self.watches_leader, true) {
@@ -356,14 +357,8 @@ impl Drop for Session<'_> {
 }
 
 fn welcome(replica: &Replica) -> FromGrantor {
-    let state = replica.core.state.read();
-    FromGrantor::Welcome { roster: state.head.roster(), position: state.position() }
-}
-
-fn leader(replica: &Replica) -> FromGrantor {
-    FromGrantor::Leader(
-        replica.leader.borrow().map(|it| Leader { device: it.device, term: it.term }),
-    )
+    let (leader, state) = (*replica.leader.borrow(), replica.core.state.read());
+    FromGrantor::Welcome { roster: state.head.roster(), position: state.position(), leader }
 }
 
 /// Gives `event` at once, and again whenever the watched value changes.

@@ -86,7 +86,7 @@ impl Replica {
     }
 
     fn tell(&self, keys: &[Key]) {
-        let (mut wakeups, is_leader) = (Wakeups::default(), self.is_leader());
+        let (mut wakeups, leader) = (Wakeups::default(), *self.leader.borrow());
         let mut all = self.followers.all.lock();
         let state = self.core.state.read();
         for key @ (_, cap) in keys {
@@ -99,9 +99,7 @@ impl Replica {
                 _ => continue,
             };
             let (cap, position) = (*cap, state.position());
-            follower
-                .outbox
-                .push(FromGrantor::Named { cap, named, position, is_leader }, &mut wakeups);
+            follower.outbox.push(FromGrantor::Named { cap, named, position, leader }, &mut wakeups);
             follower.told = named.map(|named| (named.share, named.number));
             if named.is_none() {
                 all.remove(key);

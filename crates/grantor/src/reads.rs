@@ -1,7 +1,8 @@
 //! Linearizable reads: all queries that wait share one ReadIndex round. No lease is trusted.
 
-use countdown_model::{DeviceId, Position};
+use countdown_model::{DeviceId, MIN_SILENCE, Position};
 use openraft::{LinearizerOption, ReadPolicy};
+use tokio::time::Instant;
 
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
@@ -18,7 +19,28 @@ impl Replica {
         let mut answered = self.rounds.answered.subscribe();
         let answer = answered.wait_for(|(last, _)| *last >= request).await.map(|answer| answer.1);
         let position = answer.expect("the replica holds the sender");
+        self.apply_up_to(position).await;
+    }
+
+    /// Waits until this replica has applied `position`, which the leader has committed.
+    pub async fn apply_up_to(&self, position: Position) {
+        if self.behind_since().is_none() {
+            *self.rounds.awaited.lock() = Some((position, Instant::now()));
+        }
         let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+    }
+
+    /// Whether it is a follower whose calls wait for nothing but the leader.
+    pub fn is_in_step(&self) -> bool {
+        let leader = self.detector.lock().heard_leader(Instant::now());
+        let leader = leader.filter(|leader| *leader != self.members.me());
+        leader.and_then(|it| self.members.link(it, Channel::Control)?.round_trip()).is_some()
+            && self.behind_since().is_none_or(|since| since.elapsed() < MIN_SILENCE)
+    }
+
+    fn behind_since(&self) -> Option<Instant> {
+        let (position, since) = (*self.rounds.awaited.lock())?;
+        (*self.core.position.borrow() < position).then_some(since)
     }
 
     pub async fn run_read_rounds(&self) {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use countdown_model::group::{ReplicaStatus, Role};
+use countdown_model::group::{Leader, ReplicaStatus, Role};
 use countdown_model::{DeviceId, Position};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
@@ -50,19 +50,14 @@ pub struct Replica {
     vouched: AtomicBool,
 }
 
-/// The leader that this replica last accepted. It may have died since.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Leader {
-    pub device: DeviceId,
-    pub term: u64,
-}
-
 /// Numbers the requests to catch up. A round answers those that were made before it began.
 #[derive(Default)]
 pub struct ReadRounds {
     pub asked: watch::Sender<u64>,
     /// The last request answered, and the position that it must wait for.
     pub answered: watch::Sender<(u64, Position)>,
+    /// The oldest position that a call still waits for this replica to apply, and since when.
+    pub awaited: Mutex<Option<(Position, Instant)>>,
 }
 
 impl Replica {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use countdown_model::group::Leader;
 use openraft::async_runtime::WatchReceiver;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -12,7 +13,7 @@ use tokio::time::sleep;
 use crate::config::GrantorConfig;
 use crate::node::Threads;
 use crate::raft;
-use crate::replica::{Leader, Replica};
+use crate::replica::Replica;
 
 const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
 

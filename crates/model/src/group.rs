@@ -77,7 +77,7 @@ pub enum Call {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromGrantor {
     /// The answer to [`Hello::Device`]. Sent again when the members change.
-    Welcome { roster: Roster, position: Position },
+    Welcome { roster: Roster, position: Position, leader: Option<Leader> },
     /// The grantor is about to close this connection. In place of a welcome, or later.
     Closing(Refusal),
     /// [`Refusal::NoMajority`] means that the call may or may not have taken effect.
@@ -85,7 +85,9 @@ pub enum FromGrantor {
     /// From the entry committed at `position`.
     Notice { position: Position, notice: Notice },
     /// `in_majority` is false if this grantor has not heard from a working majority lately.
-    Pong { in_majority: bool, is_leader: bool },
+    /// `in_step` means that it follows a leader which it hears and reaches, and is not behind it.
+    /// A call would then be no quicker anywhere else.
+    Pong { in_majority: bool, in_step: bool, leader: Option<Leader> },
     /// Whom this grantor takes for the leader. Only after [`ToGrantor::WatchLeader`].
     Leader(Option<Leader>),
     /// The grantor is full, and closes this connection as its most idle. The device should not soon
@@ -96,7 +98,7 @@ pub enum FromGrantor {
     /// The leader asks this run to send its batches through a merger.
     Seat(Seat),
     /// What a follower names as of `position`, or `None` once it is revoked.
-    Named { cap: CapId, named: Option<Named>, position: Position, is_leader: bool },
+    Named { cap: CapId, named: Option<Named>, position: Position, leader: Option<Leader> },
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use countdown_host::files;
 use countdown_model::group::Roster;
-use countdown_model::{GroupId, Position, Refusal};
+use countdown_model::{DeviceId, GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ const FORMAT: u32 = 1;
 const KEY_FILE: &str = "device.key";
 const ROSTER_FILE: &str = "group.json";
 const SEEN_FILE: &str = "seen.json";
+const LEADER_FILE: &str = "leader.json";
 
 /// A device's key, its group, and the folders of its roles.
 #[derive(Clone, Debug)]
@@ -40,6 +41,11 @@ struct Key {
 struct Seen {
     group: GroupId,
     position: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Led {
+    leader: DeviceId,
 }
 
 impl Home {
@@ -110,7 +116,10 @@ impl Home {
         // Written without fsync, so a crash may leave it empty. That only weakens a second defence.
         let seen = self.load::<Seen>(SEEN_FILE).ok().flatten().filter(|s| s.group == roster.group);
         let seen = seen.map_or(0, |seen| seen.position);
-        Ok(Group::remembering(self.with_hints(network), roster, seen, Box::new(self.clone())))
+        let leader = self.load::<Led>(LEADER_FILE).ok().flatten().map(|it| it.leader);
+        let group =
+            Group::remembering(self.with_hints(network), roster, seen, Box::new(self.clone()));
+        Ok(group.led_by(leader))
     }
 
     /// Reads the versioned JSON object in the file `name`, if there is one.
@@ -135,6 +144,15 @@ impl Home {
     pub fn save<T: Serialize>(&self, name: &str, contents: &T) -> io::Result<()> {
         files::replace(&self.0.join(name), &encode(contents)?)
     }
+
+    /// Stores a short record without fsync. It is one write of a fixed length, so that processes
+    /// that share a home never mix theirs.
+    fn jot<T: Serialize>(&self, name: &str, contents: &T) -> io::Result<()> {
+        let mut record = encode(contents)?;
+        record.resize(128, b' ');
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).open(self.0.join(name))?.write_all_at(&record, 0)
+    }
 }
 
 impl GroupStore for Home {
@@ -147,11 +165,11 @@ impl GroupStore for Home {
     }
 
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()> {
-        // One write of a fixed length, so that processes that share a home never mix theirs.
-        let mut record = encode(&Seen { group, position })?;
-        record.resize(128, b' ');
-        let mut options = OpenOptions::new();
-        options.write(true).create(true).open(self.0.join(SEEN_FILE))?.write_all_at(&record, 0)
+        self.jot(SEEN_FILE, &Seen { group, position })
+    }
+
+    fn keep_leader(&self, leader: DeviceId) -> io::Result<()> {
+        self.jot(LEADER_FILE, &Led { leader })
     }
 }
 

@@ -13,7 +13,7 @@ pub const GIVE_UP: Duration = Duration::from_secs(3);
 pub struct Liveness {
     pub round_trip: RoundTrip,
     /// The time between pings when nothing is owed.
-    heartbeat: Duration,
+    pub heartbeat: Duration,
     /// When the remote last sent any bytes.
     heard: Instant,
     pinged: Instant,

@@ -55,12 +55,14 @@ pub enum Rank {
 
 impl Rank {
     /// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after
-    /// a second. Grantors try again this soon, on a further socket. So do peers, which are many.
+    /// a second. Grantors try again this soon, on a further socket. So do peers, which are many,
+    /// and a device's first dial.
     pub fn connect_again_after(self) -> Option<Duration> {
         match self {
             Self::Grantor => Some(Duration::from_millis(40)),
             Self::Peer => Some(Duration::from_millis(160)),
-            Self::Device | Self::Spare => None,
+            Self::Device => Some(Duration::from_millis(500)),
+            Self::Spare => None,
         }
     }
 }

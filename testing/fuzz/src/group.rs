@@ -113,7 +113,7 @@ fn hear(mut input: &[u8], cap: CapId) -> bool {
 pub fn from_grantor_seeds() -> Vec<Vec<u8>> {
     let seed = |frames: Vec<(u8, ToGrantor)>| {
         let (mut group, roster) = (Group::new(), Roster { group: GROUP, members: Vec::new() });
-        let mut replies = vec![FromGrantor::Welcome { roster, position: 0 }];
+        let mut replies = vec![FromGrantor::Welcome { roster, position: 0, leader: None }];
         replies.extend(frames.into_iter().flat_map(|(by, frame)| group.handle(by, frame)));
         let (run, merger) = (WORLD.run, Endpoint { device: key(PEER), address: "peer:1".into() });
         replies.extend([

@@ -155,7 +155,10 @@ impl World {
 
     async fn run_grantor(self, mut connection: Connection) -> io::Result<()> {
         connection.reader.message::<Hello>().await?;
-        connection.writer.send(&FromGrantor::Welcome { roster: roster(), position: 1 }).await?;
+        connection
+            .writer
+            .send(&FromGrantor::Welcome { roster: roster(), position: 1, leader: None })
+            .await?;
         loop {
             let reply = match connection.reader.message().await? {
                 _ if self.state().grantors_down => return Ok(()),
@@ -168,7 +171,7 @@ impl World {
                     let result = Ok(Reply::Answer(self.answer(query)));
                     FromGrantor::Reply { id, position: 1, result }
                 }
-                _ => FromGrantor::Pong { in_majority: true, is_leader: true },
+                _ => FromGrantor::Pong { in_majority: true, in_step: false, leader: None },
             };
             connection.writer.send(&reply).await?;
         }

@@ -10,6 +10,7 @@ mod members;
 mod mergers;
 mod outages;
 mod paused;
+mod quiet;
 mod recovery;
 mod replaced;
 mod serving;

@@ -42,6 +42,15 @@ impl Calls {
         self.open.is_empty()
     }
 
+    pub fn has_command(&self) -> bool {
+        self.open.values().any(|open| !matches!(open.call, Call::Query(_) | Call::Status))
+    }
+
+    /// How many there have been.
+    pub fn made(&self) -> u64 {
+        self.next_id
+    }
+
     pub fn add(&mut self, call: Call, asked: Instant, reply: Replier) {
         let limit = match call {
             Call::AddGrantor(_) | Call::RemoveGrantor(_) => MEMBERSHIP_LIMIT,

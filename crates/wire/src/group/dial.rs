@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::group::{
-    Call, Endpoint, FromGrantor, Hello, ReplicaStatus, Reply, Roster, ToGrantor,
+    Call, Endpoint, FromGrantor, Hello, Leader, ReplicaStatus, Reply, Roster, ToGrantor,
 };
 use countdown_model::{GroupId, Position, Refusal};
 use tokio::time::{Instant, timeout};
@@ -18,6 +18,7 @@ pub struct Welcomed {
     pub connection: Connection,
     pub roster: Roster,
     pub position: Position,
+    pub leader: Option<Leader>,
     pub round_trip: Duration,
 }
 
@@ -43,8 +44,8 @@ pub async fn dial(
                      rolled back; bring its newest disks back, or use `countdown grantor restore`"
                 )))
             }
-            FromGrantor::Welcome { roster, position } => {
-                Ok(Welcomed { connection, roster, position, round_trip: asked.elapsed() })
+            FromGrantor::Welcome { roster, position, leader } => {
+                Ok(Welcomed { connection, roster, position, leader, round_trip: asked.elapsed() })
             }
             FromGrantor::Closing(refusal) => Err(refusal),
             _ => return Err(io::ErrorKind::InvalidData.into()),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use countdown_model::group::{Call, FromGrantor, Roster, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Leader, Roster, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, Outcome, Position, Refusal};
 use futures::FutureExt;
@@ -18,14 +18,14 @@ use super::calls::{Calls, Replier};
 use super::detour::Detour;
 use super::dial::{self, Welcomed};
 use super::grantors::{Event, Grantors, Want};
-use super::health::{HEARTBEAT, Health, Progress};
+use super::health::{Health, Progress};
 use super::merger::Merger;
 use super::{RefillEvent, Shared};
 use crate::Rank;
 
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
-/// A link that has nowhere to keep a roster hangs up after this many heartbeats without work.
-const IDLE_HEARTBEATS: u32 = 3;
+/// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
+const IDLE: Duration = Duration::from_secs(15);
 
 /// What the handles ask of the driver.
 pub enum Work {
@@ -67,11 +67,13 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(shared: Arc<Shared>) -> Self {
+        let mut grantors = Grantors::default();
+        grantors.leader = shared.leader.lock().map(|device| Leader { device, term: 0 });
         Self {
             roster_at: shared.seen_at_start,
             seen: shared.seen_at_start,
             shared,
-            grantors: Grantors::default(),
+            grantors,
             current: None,
             progress: Progress::new(),
             turned_away: None,
@@ -111,9 +113,13 @@ impl Driver {
     }
 
     fn on_work(&mut self, work: Work) {
-        self.last_work = Instant::now();
+        let now = Instant::now();
         // An idle peer answers each move with an empty batch.
         if !matches!(&work, Work::Refill(batch) if batch.reports.is_empty()) {
+            // Nor do its questions keep it busy beyond their answers.
+            if !(self.refilling && matches!(work, Work::Call { .. })) {
+                self.last_work = now;
+            }
             self.grantors.on_work();
         }
         match work {
@@ -126,7 +132,7 @@ impl Driver {
                 self.refilling = true;
                 let Some(open) = self.grantors.open(self.current) else { return };
                 self.unanswered = Some(batch.sequence);
-                self.progress.on_request(self.last_work);
+                self.progress.on_request(now);
                 if !self.detour.send(&batch) {
                     open.send(&ToGrantor::Refill(batch));
                 }
@@ -177,30 +183,32 @@ impl Driver {
     }
 
     fn on_event(&mut self, at: usize, event: Event, now: Instant) {
-        let (refusal, no_room) = match event {
-            Event::Dialed(Ok(Ok(Welcomed { connection, roster, position, round_trip }))) => {
-                let health = Health::new(connection.remote, now, round_trip);
+        let (refusal, error) = match event {
+            Event::Dialed(Ok(Ok(welcomed))) => {
+                let Welcomed { connection, roster, position, leader, round_trip } = welcomed;
+                let health = Health::new(connection.remote, now, round_trip, leader);
                 self.current.take_if(|current| *current == connection.remote);
                 self.grantors.on_welcome(at, connection, health);
+                self.on_leader(at, leader);
                 self.turned_away = None;
                 return self.learn(roster, position);
             }
             Event::Dialed(Ok(Err(refusal))) | Event::Message(FromGrantor::Closing(refusal)) => {
-                (Some(refusal), false)
+                (Some(refusal), None)
             }
             Event::Message(FromGrantor::Evicted) => {
                 self.grantors.all[at].evicted = self.calls.is_empty().then_some(now);
-                (None, false)
+                (None, None)
             }
             Event::Message(message) => return self.on_message(at, message, now),
             Event::Dialed(Err(error)) | Event::Lost(error) => {
                 let grantor = &self.grantors.all[at].endpoint;
                 tracing::debug!(%grantor, %error, "no connection to a grantor");
                 let no_room = error.kind() == ErrorKind::ResourceBusy;
-                (no_room.then(|| dial::unreachable(grantor, &error)), no_room)
+                (no_room.then(|| dial::unreachable(grantor, &error)), Some(error.kind()))
             }
         };
-        self.grantors.on_failure(at, now, no_room, self.shared.network.random());
+        self.grantors.on_failure(at, now, error, self.shared.network.random());
         if self.grantors.open(self.current).is_none() {
             self.current = None;
             self.add_kept_members();
@@ -221,15 +229,17 @@ impl Driver {
         }
         let Some(health) = grantor.open.as_mut().map(|open| &mut open.health) else { return };
         match message {
-            FromGrantor::Named { cap, named, position, is_leader } => {
-                health.is_leader = is_leader;
+            FromGrantor::Named { cap, named, position, leader } => {
+                self.on_leader(at, leader);
                 // Kept first, so that no later process in this home starts at an earlier version.
                 self.saw(position, true, now);
                 self.shared.followed.on_named(cap, named);
             }
-            FromGrantor::Pong { in_majority, is_leader } => {
-                health.is_leader = is_leader;
-                health.on_pong(now, in_majority);
+            FromGrantor::Pong { in_majority, in_step, leader } => {
+                health.on_pong(now, self.progress.waiting_since.filter(|_| is_current));
+                // The follower's word does not cover batches, and a peer moves without a handshake.
+                (health.in_majority, health.in_step) = (in_majority, in_step && !self.refilling);
+                self.on_leader(at, leader);
                 if is_current && self.unanswered.is_some() {
                     self.detour.suspect(now, &self.progress.waits);
                 }
@@ -242,10 +252,10 @@ impl Driver {
                 self.change_detour(Detour::to(self.shared.network.clone(), seat));
             }
             FromGrantor::Leader(leader) => {
-                health.leader = leader;
                 health.in_majority |= leader.is_some();
+                self.on_leader(at, leader);
             }
-            FromGrantor::Welcome { roster, position } => self.learn(roster, position),
+            FromGrantor::Welcome { roster, position, .. } => self.learn(roster, position),
             FromGrantor::Reply { id, result: Err(Refusal::NoMajority), .. } if is_current => {
                 self.calls.retry(id, now + health.liveness.round_trip.silent_after());
             }
@@ -271,6 +281,16 @@ impl Driver {
         }
     }
 
+    fn on_leader(&mut self, at: usize, leader: Option<Leader>) {
+        self.grantors.on_leader(at, leader);
+        let Some(Leader { device, .. }) = self.grantors.leader else { return };
+        if self.shared.leader.lock().replace(device) != Some(device)
+            && let Some(Err(error)) = self.shared.store.as_ref().map(|it| it.keep_leader(device))
+        {
+            tracing::debug!(%error, "cannot store who leads");
+        }
+    }
+
     /// Does whatever is due, and returns when to look again.
     fn tend(&mut self, now: Instant) -> Option<Instant> {
         let Shared { network, roster, cut_off, .. } = &*self.shared;
@@ -281,7 +301,9 @@ impl Driver {
         if self.calls.is_empty() && self.unanswered.is_none() {
             self.progress.on_idle();
         }
-        self.grantors.check(now, self.current.zip(self.progress.waiting_since));
+        self.grantors.is_idle = self.calls.is_empty() && now >= self.last_work + IDLE;
+        let watches = self.is_peer() || !self.shared.followed.is_empty();
+        self.grantors.check(now, self.current.zip(self.progress.waiting_since), watches);
         let works = self.grantors.any_works();
         let since = cut_off.lock().unwrap_or(now);
         *cut_off.lock() = (!works).then_some(since);
@@ -300,28 +322,34 @@ impl Driver {
         {
             self.progress.on_request(now);
         }
-        let (want, shared, seen) = (self.want(now), &self.shared, self.seen);
-        let next_dial = self.grantors.provide(now, want, |member, rank| {
+        let (want, shared, seen) = (self.want(), &self.shared, self.seen);
+        let random = || shared.network.random();
+        let next_dial = self.grantors.provide(now, want, random, |member, rank| {
             dial::dial(shared.network.clone(), member, rank, shared.roster.lock().group, seen)
                 .boxed()
         });
         self.current.take_if(|_| want == Want::Only(None));
-        let next_check = self.grantors.check(now, self.current.zip(self.progress.waiting_since));
+        let next_check =
+            self.grantors.check(now, self.current.zip(self.progress.waiting_since), watches);
         let next_call = self.calls.next_due(self.current.is_some());
         let overdue = [self.progress.overdue_at(), self.detour.silent_at()];
-        [next_dial, next_check, next_call].into_iter().chain(overdue).flatten().min()
+        let idle =
+            Some(self.last_work + IDLE).filter(|at| now < *at && self.shared.store.is_none());
+        [next_dial, next_check, next_call, idle].into_iter().chain(overdue).flatten().min()
     }
 
     /// Moves to the best connection. All work starts over there, so nothing in flight is lost.
     fn choose(&mut self, now: Instant) {
         let mut start_over = false;
         if self.progress.overdue_at().is_some_and(|due| due <= now) {
-            start_over = self.progress.on_overdue();
-            if let Some(open) = self.grantors.open(self.current) {
-                open.health.stalled_at = Some(now);
-            }
+            let health = self.grantors.open(self.current).map(|open| &mut open.health);
+            start_over = self.progress.on_overdue(now, health);
         }
-        let best = self.grantors.best(self.current, self.spares_leader());
+        // A command is the leader's work anyway, and a move would repeat it.
+        let current = self.grantors.open(self.current).map(|open| &open.health);
+        let at_leader = current.is_some_and(|it| it.leads() && it.stalled_at.is_none());
+        let wants_leader = self.is_peer() || at_leader && self.calls.has_command();
+        let best = self.grantors.best(self.current, wants_leader);
         if best != self.current {
             tracing::debug!(from = ?self.current, to = ?best, "moving to another grantor");
             if let Some(left) = self.grantors.open(self.current).filter(|_| self.refilling) {
@@ -343,28 +371,31 @@ impl Driver {
         }
     }
 
-    /// A link that follows versions gets a message for each, so it keeps away from the leader.
-    fn spares_leader(&self) -> bool {
-        self.subscriber.is_none() && !self.shared.followed.is_empty()
+    fn is_peer(&self) -> bool {
+        self.subscriber.as_ref().is_some_and(|run| !run.is_closed())
     }
 
-    fn want(&mut self, now: Instant) -> Want {
-        if self.subscriber.as_ref().is_some_and(|run| !run.is_closed()) {
+    fn want(&mut self) -> Want {
+        if self.is_peer() {
             return Want::All;
         }
-        let (has_work, follows) = (!self.calls.is_empty(), self.spares_leader());
+        let (has_work, is_idle) = (!self.calls.is_empty(), self.grantors.is_idle);
+        let follows = !self.shared.followed.is_empty();
         let may_hang_up = self.shared.store.is_none() && !follows;
-        let is_idle = !has_work && now >= self.last_work + IDLE_HEARTBEATS * HEARTBEAT;
+        // One call costs the leader less than it would cost a follower to be dialled as well.
+        let stays = self.calls.made() > 1 || !has_work && !may_hang_up;
         let rank = if has_work { Rank::Device } else { Rank::Spare };
         match self.grantors.open(self.current).map(|open| &open.health) {
             _ if is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(rank),
-            Some(health) if health.liveness.is_silent() && has_work => Want::Search(rank),
+            Some(health) if health.liveness.is_silent() && (has_work || follows) => {
+                Want::Search(rank)
+            }
             Some(health) if !health.in_majority || self.progress.is_stalled() => {
                 Want::Search(Rank::Spare)
             }
-            Some(health) if follows && !health.spares_the_leader() => Want::Search(Rank::Spare),
+            Some(health) if health.leads() && stays => Want::Search(Rank::Spare),
             Some(_) => Want::Only(self.current),
         }
     }

@@ -10,7 +10,10 @@ use tokio::time::Instant;
 use crate::liveness::{GIVE_UP, Liveness};
 
 /// Finds a grantor that has vanished while the link had no work for it.
-pub const HEARTBEAT: Duration = Duration::from_secs(5);
+/// It is less than TCP's keepalive and half of what a grantor waits for an idle device.
+pub const HEARTBEAT: Duration = Duration::from_secs(25);
+/// The same for a link that waits to be told of the next leader, or of new versions.
+pub const WATCHERS_HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// What is known about the grantor at the other end of one connection.
 pub struct Health {
@@ -19,8 +22,10 @@ pub struct Health {
     /// Whom it takes for the leader.
     pub leader: Option<Leader>,
     pub in_majority: bool,
-    /// It last said that it leads.
-    pub is_leader: bool,
+    /// It has said that its calls wait for nothing but the leader.
+    pub in_step: bool,
+    /// A wait before this earns it no ping.
+    pub excused_until: Instant,
     /// When work was last overdue there.
     pub stalled_at: Option<Instant>,
 }
@@ -34,39 +39,51 @@ pub struct Progress {
     pub waits: RoundTrip,
     /// Grows until an answer comes, across moves too, so that a slow group is given enough time.
     overdue: Backoff,
+    /// Since the last answer, work has been overdue at a grantor that may be to blame.
+    stalled: bool,
 }
 
 impl Health {
-    pub fn new(device: DeviceId, now: Instant, round_trip: Duration) -> Self {
+    pub fn new(
+        device: DeviceId,
+        now: Instant,
+        round_trip: Duration,
+        leader: Option<Leader>,
+    ) -> Self {
         Self {
             device,
             liveness: Liveness::new(now, RoundTrip::new(round_trip, MIN_SILENCE), HEARTBEAT),
-            leader: None,
+            leader,
             in_majority: true,
-            is_leader: false,
+            in_step: leader.is_some_and(|leader| leader.device != device),
+            excused_until: now,
             stalled_at: None,
         }
     }
 
-    pub fn on_pong(&mut self, now: Instant, in_majority: bool) {
+    /// Pings thin out as a wait goes on, so that a slow grantor gets few of them.
+    pub fn on_pong(&mut self, now: Instant, waiting_since: Option<Instant>) {
         self.liveness.end_ping(now);
-        self.in_majority = in_majority;
+        self.excused_until = now + waiting_since.map_or(Duration::ZERO, |since| (now - since) / 4);
     }
 
-    /// Whether it can tell of new versions at no cost to the leader, whose packets are scarce.
-    pub fn spares_the_leader(&self) -> bool {
-        !self.is_leader
-            && self.in_majority
-            && self.stalled_at.is_none()
-            && !self.liveness.is_silent()
+    /// Whether it takes itself for the leader.
+    pub fn leads(&self) -> bool {
+        self.leader.is_some_and(|leader| leader.device == self.device)
+    }
+
+    /// Whether it answers, and has a majority.
+    pub fn works(&self) -> bool {
+        !self.liveness.is_silent() && self.in_majority
     }
 
     /// The best connection has the greatest merit. A newer term exposes a leader that was replaced,
-    /// long before that leader knows it. Followers with a majority take turns while work stalls.
-    pub fn merit(&self) -> impl Ord + use<> {
-        let leads = self.leader.is_some_and(|leader| leader.device == self.device);
+    /// long before that leader knows it. Grantors with a majority take turns while work stalls,
+    /// except that a link which `wants_leader` stays there. Any other takes a follower if it can.
+    pub fn merit(&self, wants_leader: bool) -> impl Ord + use<> {
+        let (leads, term) = (self.leads(), self.leader.map(|leader| leader.term));
         let turn = self.in_majority.then_some(Reverse(self.stalled_at));
-        (!self.liveness.is_silent(), self.leader.map(|leader| leader.term), leads, turn)
+        (!self.liveness.is_silent(), term, leads && wants_leader, turn, !leads)
     }
 }
 
@@ -77,6 +94,7 @@ impl Progress {
             from_request: false,
             waits: RoundTrip::new(Duration::ZERO, 2 * MIN_SILENCE),
             overdue: Backoff::new(MIN_SILENCE, GIVE_UP),
+            stalled: false,
         }
     }
 
@@ -95,8 +113,9 @@ impl Progress {
             }
         }
         grantor.liveness.on_answer();
-        (grantor.in_majority, grantor.stalled_at) = (true, None);
+        (grantor.in_majority, grantor.excused_until, grantor.stalled_at) = (true, now, None);
         self.overdue.reset();
+        self.stalled = false;
     }
 
     /// No answer is owed any more, or the work starts over elsewhere.
@@ -109,14 +128,19 @@ impl Progress {
         Some(self.waiting_since? + self.waits.silent_after() + self.overdue.current())
     }
 
-    /// Returns whether the wait has been so long that all work should be sent again.
-    pub fn on_overdue(&mut self) -> bool {
-        self.overdue.current() == self.overdue.next_delay()
+    /// Returns whether the wait has been so long that all work should be sent again. Until then a
+    /// `grantor` that is in step is not blamed: when the leader is slow, dials and repeats slow it more.
+    pub fn on_overdue(&mut self, now: Instant, grantor: Option<&mut Health>) -> bool {
+        let is_too_long = self.overdue.current() == self.overdue.next_delay();
+        if let Some(grantor) = grantor.filter(|it| is_too_long || !it.in_step) {
+            (grantor.stalled_at, self.stalled) = (Some(now), true);
+        }
+        is_too_long
     }
 
-    /// Whether work is waiting, and some has been overdue since the last answer.
+    /// Whether work is waiting, and another grantor might do better.
     pub fn is_stalled(&self) -> bool {
-        self.waiting_since.is_some() && !self.overdue.current().is_zero()
+        self.waiting_since.is_some() && self.stalled
     }
 }
 
@@ -130,7 +154,7 @@ mod tests {
     /// The grantor numbered `own`, which takes `leader` for the leader of `term`.
     fn grantor(own: u8, leader: u8, term: u64) -> Health {
         let leader = Some(Leader { device: DeviceId([leader; 32]), term });
-        Health { leader, ..Health::new(DeviceId([own; 32]), Instant::now(), MS) }
+        Health::new(DeviceId([own; 32]), Instant::now(), MS, leader)
     }
 
     #[tokio::test(start_paused = true)]
@@ -141,9 +165,9 @@ mod tests {
         assert_eq!(health.liveness.poll(start, Some(start)), Step::WaitUntil(start + 50 * MS));
         assert_eq!(health.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
         health.liveness.poll(start + 99 * MS, Some(start));
-        assert!(health.merit() > grantor(2, 1, 1).merit());
+        assert!(health.merit(true) > grantor(2, 1, 1).merit(true));
         health.liveness.poll(start + 100 * MS, Some(start));
-        assert!(health.merit() < grantor(2, 1, 1).merit());
+        assert!(health.merit(true) < grantor(2, 1, 1).merit(true));
         assert_eq!(health.liveness.poll(start + 100 * MS + GIVE_UP, None), Step::Close);
     }
 
@@ -152,7 +176,7 @@ mod tests {
         let (mut health, mut progress) = (grantor(1, 1, 1), Progress::new());
         let start = Instant::now();
         assert_eq!(health.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
-        health.on_pong(start + 3_000 * MS, true);
+        health.on_pong(start + 3_000 * MS, None);
         assert!(health.liveness.round_trip.silent_after() <= 150 * MS);
         for at in (301..310).map(|tens| start + 10 * tens * MS) {
             progress.on_request(at);
@@ -172,7 +196,14 @@ mod tests {
             Health { in_majority: false, ..grantor(5, 2, 2) },
             grantor(1, 1, 1),
         ];
-        assert!(best_first.is_sorted_by(|better, worse| better.merit() > worse.merit()));
+        assert!(best_first.is_sorted_by(|better, worse| better.merit(true) > worse.merit(true)));
+    }
+
+    #[test]
+    fn a_device_takes_the_leader_only_over_a_follower_that_has_stalled() {
+        let stalled = Health { stalled_at: Some(Instant::now()), ..grantor(4, 2, 2) };
+        let best_first = [grantor(3, 2, 2), grantor(2, 2, 2), stalled, grantor(5, 1, 1)];
+        assert!(best_first.is_sorted_by(|better, worse| better.merit(false) > worse.merit(false)));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! A device's link to its grantor group.
 //!
 //! A serving peer's link is connected to every grantor, and sends its work to the leader, or else
-//! to a follower, which forwards it. Any other link uses one grantor, and connects to the rest only
-//! while its work is overdue. Calls are repeated across moves; request ids make that safe.
+//! to a follower, which forwards it. Any other link uses one follower, and connects to more grantors
+//! only while that one is to blame for overdue work. Calls are repeated across moves; request ids make that safe.
 
 mod calls;
 mod detour;
@@ -21,7 +21,7 @@ use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{GroupId, Position, Refusal, RunId};
+use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -50,6 +50,10 @@ pub trait GroupStore: Send + Sync {
     fn keep_roster(&self, roster: &Roster) -> io::Result<()>;
     /// The group's log is committed up to `position`.
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()>;
+    /// `leader` now leads. See [`Group::led_by`].
+    fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// One run's channel for refills.
@@ -76,6 +80,8 @@ struct Handle {
 struct Shared {
     network: Arc<dyn Network>,
     roster: Mutex<Roster>,
+    /// As last heard.
+    leader: Mutex<Option<DeviceId>>,
     seen_at_start: Position,
     store: Option<Box<dyn GroupStore>>,
     /// Since when no grantor with a majority has answered.
@@ -102,6 +108,18 @@ impl Group {
         store: Box<dyn GroupStore>,
     ) -> Self {
         Self::over(network, roster, seen, Some(store))
+    }
+
+    /// Says who led when the device last heard, so that its first dial goes to another grantor.
+    /// A wrong guess costs the leader one connection.
+    pub fn led_by(self, leader: Option<DeviceId>) -> Self {
+        *self.0.shared.leader.lock() = leader;
+        self
+    }
+
+    /// The leader, as last heard.
+    pub fn leader(&self) -> Option<DeviceId> {
+        *self.0.shared.leader.lock()
     }
 
     /// The network that this device uses.
@@ -179,9 +197,19 @@ impl Group {
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
     ) -> Self {
-        let (roster, (cut_off, path, merger, followed)) = (roster.into(), Default::default());
-        let shared =
-            Shared { network, roster, seen_at_start, store, cut_off, path, merger, followed };
+        let (roster, (leader, cut_off, path, merger, followed)) =
+            (roster.into(), Default::default());
+        let shared = Shared {
+            network,
+            roster,
+            leader,
+            seen_at_start,
+            store,
+            cut_off,
+            path,
+            merger,
+            followed,
+        };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))
     }

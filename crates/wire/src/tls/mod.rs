@@ -83,8 +83,10 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
     ) -> io::Result<Connection> {
+        // A crowd of devices that kept adding sockets would keep a full backlog full.
+        let most = if rank == Rank::Device { 2 } else { MAX_CONNECTS };
         let (tries, spacing) =
-            rank.connect_again_after().map_or((1, Duration::ZERO), |after| (MAX_CONNECTS, after));
+            rank.connect_again_after().map_or((1, Duration::ZERO), |after| (most, after));
         let connect = async |turn: u32| {
             if turn > 0 {
                 sleep(spacing * turn).await;
@@ -93,6 +95,7 @@ impl Tls {
             if let Some(source) = self.source {
                 socket.bind((source, 0).into())?;
             }
+            delay_acks(SockRef::from(&socket))?;
             socket.connect(address).await
         };
         let (tcp, ..) = select_all((0..tries).map(|turn| Box::pin(connect(turn)))).await;
@@ -134,6 +137,7 @@ impl Network for Tls {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(BACKLOG)?;
+        delay_acks(SockRef::from(&listener))?;
         let bound = listener.local_addr()?.to_string();
         let acceptor = TlsAcceptor::from(keys::accepting(self.credentials.clone()));
         let connections = HandshakeLimiter::connections(listener, move |tcp, rank| {
@@ -162,6 +166,12 @@ async fn greet(
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// A new connection would acknowledge each step of its handshakes in a packet of its own, although
+/// the next step follows at once. Accepted sockets inherit this from their listener.
+fn delay_acks(socket: SockRef) -> io::Result<()> {
+    socket.set_tcp_quickack(false)
 }
 
 fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {

@@ -24,8 +24,9 @@ use crate::net::roll::{Tally, Teller};
 
 /// The pause between one gauge's measurements.
 const PAUSE: Duration = Duration::from_millis(40);
-/// The leader is pinged from the places of at most this many serving peers.
-const MAX_PINGERS: usize = 16;
+/// The leader is pinged from the places of at most this many serving peers. Each costs it about 70
+/// packets a second.
+const MAX_PINGERS: usize = 4;
 /// After this long without an answer, a pinger tries the next grantor.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// The size of a small entry's write.
@@ -134,8 +135,8 @@ impl Part {
 async fn leads(connection: &mut Connection) -> io::Result<bool> {
     connection.writer.send(&ToGrantor::Ping).await?;
     loop {
-        if let FromGrantor::Pong { is_leader, .. } = connection.reader.message().await? {
-            return Ok(is_leader);
+        if let FromGrantor::Pong { leader, .. } = connection.reader.message().await? {
+            return Ok(leader.is_some_and(|leader| leader.device == connection.remote));
         }
     }
 }

@@ -142,8 +142,13 @@ impl Part {
 
     /// A node's link to the grantors, for its commands during the load.
     pub fn link(&self, node: usize) -> Group {
-        let new = || Group::new(self.network(node, node), self.roster.clone());
+        let new = || self.link_over(self.network(node, node));
         self.links.lock().entry(node).or_insert_with(new).clone()
+    }
+
+    /// A new link that knows who led during the set-up, as a device's home would.
+    pub fn link_over(&self, network: Arc<dyn Network>) -> Group {
+        Group::new(network, self.roster.clone()).led_by(self.admin.leader())
     }
 
     /// Where a serving peer is now.

@@ -13,7 +13,7 @@ use countdown_client::{Capability, Client, Exchange, Options};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::{CapId, Refusal, SharePath};
-use countdown_wire::{Group, Network};
+use countdown_wire::Network;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -208,7 +208,7 @@ impl Reader {
             log.lock().replies.push(reply);
         };
         let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
-        Client::with(Group::new(self.network.clone(), part.roster.clone()), options)
+        Client::with(part.link_over(self.network.clone()), options)
     }
 }
 

@@ -1,0 +1,156 @@
+//! What devices send to the grantors beside refills, counted in frames on a paused clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::command::Command;
+use countdown_model::group::{Hello, Role, ToGrantor};
+use countdown_model::query::{Answer, Query};
+use countdown_model::{CapId, DeviceId, SharePath};
+use countdown_wire::Group;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+use crate::link::{MAX_STALL, Peer, bed, key};
+use crate::paused::{Bed, Port};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const DEVICES: usize = 90;
+
+/// The frames that each grantor has had from the devices on one network.
+#[derive(Clone, Default)]
+struct Counter(Arc<Mutex<BTreeMap<DeviceId, Frames>>>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Frames {
+    hellos: usize,
+    calls: usize,
+    others: usize,
+}
+
+impl Counter {
+    fn on(port: &Port) -> Self {
+        let counter = Self::default();
+        let counts = counter.0.clone();
+        port.conditions.send_modify(|now| {
+            now.tamper = Some(Arc::new(move |[_, to], frame| {
+                let mut counts = counts.lock();
+                let count = counts.entry(to).or_default();
+                match (postcard::take_from_bytes(&frame), postcard::take_from_bytes(&frame)) {
+                    (_, Ok((ToGrantor::Call { .. }, []))) => count.calls += 1,
+                    (Ok((Hello::Device { .. }, [])), _) => count.hellos += 1,
+                    _ => count.others += 1,
+                }
+                vec![frame]
+            }));
+        });
+        counter
+    }
+
+    /// The counts since the last call, in the order of the bed's grantors.
+    fn take(&self, bed: &Bed) -> [Frames; 3] {
+        let counts = std::mem::take(&mut *self.0.lock());
+        [0, 1, 2].map(|at| counts.get(&key(bed, at)).copied().unwrap_or_default())
+    }
+}
+
+fn devices(bed: &Bed, port: &Port, leader: Option<DeviceId>) -> Vec<Group> {
+    let new = |_| Group::new(Arc::new(port.clone()), bed.group.roster()).led_by(leader);
+    (0..DEVICES).map(new).collect()
+}
+
+async fn ask_routes(devices: &[Group], cap: CapId) {
+    let ask = devices.iter().map(|it| it.query(Query::Routes { cap, path: SharePath::root() }));
+    for answer in join_all(ask).await {
+        assert!(matches!(&answer, Ok(Answer::Routes(it)) if it.mirrors.len() == 1), "{answer:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn devices_that_know_the_leader_send_it_nothing() {
+    let (bed, port) = bed().await;
+    let (counter, devices) = (Counter::on(&port), devices(&bed, &port, Some(key(&bed, 0))));
+    ask_routes(&devices, bed.cap).await;
+    assert!(!join_all(devices.iter().map(|it| is_live(it, bed.cap))).await.contains(&false));
+    sleep(60 * SECOND).await;
+    let [leader, one, other] = counter.take(&bed);
+    assert_eq!((leader, one.others + other.others), (Frames::default(), 0));
+    assert_eq!((one.hellos + other.hellos, one.calls + other.calls), (DEVICES, 2 * DEVICES));
+    assert!(one.hellos.min(other.hellos) >= DEVICES / 4, "{one:?} against {other:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn devices_that_find_themselves_at_the_leader_leave_it() {
+    let (bed, port) = bed().await;
+    let (counter, devices) = (Counter::on(&port), devices(&bed, &port, Some(key(&bed, 1))));
+    for _ in 0..2 {
+        ask_routes(&devices, bed.cap).await;
+        sleep(SECOND).await;
+    }
+    assert!(counter.take(&bed)[0].hellos > 0);
+    // Their connections are closed by the time of the second round.
+    for _ in 0..2 {
+        ask_routes(&devices, bed.cap).await;
+        sleep(20 * SECOND).await;
+    }
+    assert_eq!(counter.take(&bed)[0], Frames::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_capability_that_was_just_granted_is_found_though_a_follower_is_behind() {
+    const APPEND: u32 = 2;
+    let (bed, port) = bed().await;
+    let devices = devices(&bed, &port, Some(key(&bed, 0)));
+    ask_routes(&devices, bed.cap).await;
+    let (leader, behind) = (key(&bed, 0), key(&bed, 1));
+    let is_entry = move |ends, frame: &[u8]| {
+        ends == [leader, behind] && matches!(postcard::from_bytes(frame), Ok((1_u64.., APPEND)))
+    };
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_entry)));
+    let (cap, asked) = (grant(&bed.group).await, Instant::now());
+    ask_routes(&devices, cap).await;
+    assert!(asked.elapsed() <= MAX_STALL, "{:?}", asked.elapsed());
+    assert!(bed.grantors[1].0.status().applied < bed.grantors[0].0.status().applied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_commits_cause_no_dial_and_no_repeat() {
+    let (bed, port) = bed().await;
+    let (counter, devices) = (Counter::on(&port), devices(&bed, &port, Some(key(&bed, 0))));
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(SECOND));
+    join_all(devices.iter().map(|it| command(it, Command::TopUp { cap: bed.cap, reads: 1 }))).await;
+    let [leader, one, other] = counter.take(&bed);
+    assert_eq!(leader, Frames::default());
+    assert_eq!((one.hellos + other.hellos, one.calls + other.calls), (DEVICES, DEVICES));
+    assert!(one.others + other.others <= 11 * DEVICES, "{one:?}, {other:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_peer_pings_the_leader_twice_a_minute() {
+    let (bed, port) = bed().await;
+    let mut peer = Peer::new(&bed, &port).await;
+    let counter = Counter::on(&port);
+    sleep(600 * SECOND).await;
+    let [leader, ..] = counter.take(&bed);
+    assert!(leader.others <= 24 && leader.hellos == 0, "{leader:?}");
+    assert!(peer.longest_of(1).await <= 10 * MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_reaches_only_the_leader_is_served_and_stays() {
+    let (bed, port) = bed().await;
+    port.conditions.send_modify(|now| now.held = [key(&bed, 1), key(&bed, 2)].into());
+    let devices = devices(&bed, &port, Some(key(&bed, 0)));
+    ask_routes(&devices, bed.cap).await;
+    for _ in 0..10 {
+        sleep(SECOND).await;
+        let asked = Instant::now();
+        ask_routes(&devices, bed.cap).await;
+        assert!(asked.elapsed() <= 10 * MS, "{:?}", asked.elapsed());
+    }
+    assert_eq!(bed.grantors[0].0.status().role, Role::Leader);
+}
