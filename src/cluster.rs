@@ -37,6 +37,8 @@ pub struct Shape {
     pub grantors: u16,
     pub peers: u16,
     pub agents: u16,
+    #[serde(default)]
+    pub relays: u16,
 }
 
 /// Homes in one folder, and the processes that run on them.
@@ -47,6 +49,7 @@ pub struct Cluster {
     ip: Ipv4Addr,
     untried_ports: Range<u16>,
     grantors: Vec<Node>,
+    /// Relays too.
     peers: Vec<Node>,
 }
 
@@ -80,16 +83,21 @@ impl Cluster {
         }
         let inviter = admin.client()?;
         let joiners = names("peer", shape.peers).chain(names("agent", shape.agents));
-        try_join_all(joiners.map(|name| self.admit(&inviter, name))).await?;
+        try_join_all(joiners.map(|name| self.admit(&inviter, name, false))).await?;
+        try_join_all(names("relay", shape.relays).map(|name| self.admit(&inviter, name, true)))
+            .await?;
 
         let mut starting = Vec::new();
-        for name in names("peer", shape.peers).chain(["admin".into()]) {
+        let relays = names("relay", shape.relays).map(|name| (name, "relay", daemon::RELAY_FILE));
+        let peers = names("peer", shape.peers).chain(["admin".into()]);
+        for (name, role, file) in relays.chain(peers.map(|name| (name, "serve", daemon::PEER_FILE)))
+        {
             if context.at(self.home(&name)).client()?.myself().await == Err(Refusal::Removed) {
                 context.out.note(format_args!("{name} was removed from the group, and stays off"));
                 continue;
             }
-            let address = self.address(&name, daemon::PEER_FILE)?;
-            let (node, stdout) = self.spawn(&name, &["serve", "--listen", &address])?;
+            let address = self.address(&name, file)?;
+            let (node, stdout) = self.spawn(&name, &[role, "--listen", &address])?;
             self.peers.push(node);
             starting.push((name, stdout));
         }
@@ -132,10 +140,14 @@ impl Cluster {
         Ok(members)
     }
 
-    async fn admit(&self, inviter: &Client, name: String) -> Result<()> {
+    async fn admit(&self, inviter: &Client, name: String, is_relay: bool) -> Result<()> {
         let home = self.home(&name);
         if home.roster()?.is_none() {
-            Client::join(home.path(), &inviter.invite(name.parse()?, false).await?).await?;
+            let invitation = match is_relay {
+                true => inviter.invite_relay(name.parse()?).await?,
+                false => inviter.invite(name.parse()?, false).await?,
+            };
+            Client::join(home.path(), &invitation).await?;
         }
         Ok(())
     }

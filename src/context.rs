@@ -43,8 +43,13 @@ impl Context {
 
     /// The network, under this device's key.
     pub fn network(&self) -> Result<Arc<dyn Network>> {
+        Ok(Arc::new(self.tls()?))
+    }
+
+    /// The same, for what needs real sockets.
+    pub fn tls(&self) -> Result<Tls> {
         let tls = Tls::new(&self.home.identity()?);
-        Ok(Arc::new(self.dial_from.into_iter().fold(tls, Tls::dialing_from)))
+        Ok(self.dial_from.into_iter().fold(tls, Tls::dialing_from))
     }
 
     /// A new link to this device's group.

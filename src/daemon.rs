@@ -1,6 +1,7 @@
 //! What the commands that run until they are stopped have in common.
 
 use std::io;
+use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
@@ -13,6 +14,8 @@ use tokio::signal::unix::{SignalKind, signal};
 pub const GRANTOR_FILE: &str = "grantor.json";
 /// The file in a home that holds its serving peer's [`Listening`].
 pub const PEER_FILE: &str = "peer.json";
+/// The file in a home that holds its relay's [`Listening`].
+pub const RELAY_FILE: &str = "relay.json";
 /// Set in the environment of a process that must not outlive the one that started it.
 pub const END_WITH_PARENT: &str = "COUNTDOWN_END_WITH_PARENT";
 /// Where a process listens unless it is given an address.
@@ -64,10 +67,17 @@ pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
+/// Whether only this machine can dial `address`.
+pub fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<SocketAddr>().is_ok_and(|at| at.ip().is_loopback())
+}
+
 /// Checks the form of `HOST:PORT`.
 pub fn address(text: &str) -> Result<String, &'static str> {
+    let is_host = |host: &str| !host.is_empty() && !host.contains([' ', '@']);
     match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("type HOST:PORT, such as 10.0.0.5:7400"),
     }
 }

@@ -7,6 +7,7 @@ mod daemon;
 mod input;
 mod metrics;
 mod output;
+mod reach;
 mod sequences;
 mod watcher;
 

@@ -1,4 +1,4 @@
-//! The monitoring port of a grantor or a serving peer: `/metrics` for Prometheus, and `/health`.
+//! The monitoring port of a grantor, a serving peer or a relay: `/metrics` for Prometheus, and `/health`.
 
 use std::convert::Infallible;
 use std::fmt::Write;
@@ -8,6 +8,7 @@ use countdown_grantor::GrantorStats;
 use countdown_model::group::Role;
 use countdown_model::{Refusal, escape};
 use countdown_peer::{Histogram, PeerStats};
+use countdown_relay::RelayStats;
 use futures::StreamExt;
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
@@ -94,7 +95,7 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
 }
 
 /// A serving peer's `/metrics`.
-pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
+pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>, relays: usize) -> String {
     let figures = json!({
         "served_total": stats.served,
         "waited_total": stats.budget.waited,
@@ -106,6 +107,8 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
         "refill_batches_total": stats.budget.batches,
         "refused_total": stats.refused,
         "sent_bytes_total": stats.bytes_sent,
+        "relayed_bytes_total": stats.bytes_relayed,
+        "relays": relays,
         "connections": stats.connections,
         "units_held": stats.holding,
         "merging": stats.merging,
@@ -115,6 +118,13 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>) -> String {
     write_figures(&mut page, "countdown_peer", &figures);
     write_histogram(&mut page, "countdown_peer_refill_wait_seconds", &stats.budget.refill_wait);
     write_histogram(&mut page, "countdown_peer_advance_wait_seconds", &stats.budget.advance_wait);
+    page
+}
+
+/// A relay's `/metrics`.
+pub fn of_relay(stats: &RelayStats) -> String {
+    let mut page = String::new();
+    write_figures(&mut page, "countdown_relay", &json!(stats));
     page
 }
 

@@ -23,6 +23,9 @@ pub struct Invite {
     /// Make it an administrator
     #[arg(long)]
     admin: bool,
+    /// Let it run a relay
+    #[arg(long, conflicts_with = "admin")]
+    relay: bool,
 }
 
 #[derive(clap::Args)]
@@ -43,7 +46,11 @@ impl Id {
 
 impl Invite {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let invitation = context.client()?.invite(self.name.clone(), self.admin).await?.to_string();
+        let (client, name) = (context.client()?, self.name.clone());
+        let invitation = match self.relay {
+            true => client.invite_relay(name).await?.to_string(),
+            false => client.invite(name, self.admin).await?.to_string(),
+        };
         context.out.result(&json!({"name": self.name, "invitation": invitation}), &invitation)
     }
 }

@@ -16,10 +16,10 @@ use serde_json::json;
 
 use super::inspect::brief;
 use super::share::hashing;
-use super::status::answers;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
 use crate::output::{Output, counted, number, table, word};
+use crate::reach::answers;
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {

@@ -14,6 +14,7 @@ mod mirror;
 mod mount;
 mod owners;
 mod read;
+mod relay;
 mod restore;
 mod revoke;
 mod scope;
@@ -53,6 +54,8 @@ pub enum Command {
     Devices(devices::Devices),
     /// Run this device as a serving peer
     Serve(serve::Serve),
+    /// Run this device as a relay, for devices that cannot be dialled
+    Relay(relay::Relay),
     /// Hash a folder and serve it in place; again for a new version
     Share(share::Share),
     /// List the shares that you own or mirror. An administrator sees all
@@ -96,7 +99,7 @@ pub enum Command {
     Show(inspect::Show),
     /// Draw a capability's delegation tree
     Tree(inspect::Tree),
-    /// Show the grantors and the serving peers
+    /// Show the grantors, the relays and the serving peers
     Status(status::Status),
     /// List who granted, delegated and revoked what
     Audit(audit::Audit),
@@ -126,6 +129,7 @@ impl Command {
                 ShareRecords::new(&context.home).review(&context.client()?).await?;
                 command.run(context).await
             }
+            Self::Relay(command) => command.run(context).await,
             Self::Share(command) => command.run(context).await,
             Self::Shares(command) => command.run(context).await,
             Self::Versions(command) => command.run(context).await,
@@ -167,6 +171,7 @@ impl Command {
         matches!(
             self,
             Self::Serve(_)
+                | Self::Relay(_)
                 | Self::Gateway(_)
                 | Self::Mount(_)
                 | Self::Grantor(grantor::GrantorCommand::Run(_))

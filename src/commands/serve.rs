@@ -10,7 +10,10 @@ use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
 use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
+use countdown_model::Refusal;
+use countdown_model::ways::{MAX_ADDRESSES, Ways};
 use countdown_peer::{MachineLock, Peer, PeerConfig};
+use countdown_wire::Standby;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
@@ -24,12 +27,12 @@ const STATS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Serve {
-    /// Where to listen. Remembered [default: a free loopback port]
+    /// Where to listen. Remembered [default: a free loopback port, and the group's relays]
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     listen: Option<String>,
-    /// Where holders reach this peer, if that differs. Remembered
+    /// Where holders reach this peer, if that differs. Repeat it for several. Remembered
     #[arg(long, value_name = "ADDR", value_parser = daemon::address, requires = "listen")]
-    advertise: Option<String>,
+    advertise: Vec<String>,
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
@@ -50,16 +53,21 @@ impl Serve {
         let mut stats_file = stats_file.transpose()?;
         let scrapes = metrics::Listener::bind(self.metrics).await?;
 
-        let given = self.listen.map(|listen| Listening { listen, advertise: self.advertise });
+        if self.advertise.len() > MAX_ADDRESSES {
+            bail!(Refusal::over_limit("addresses of a peer", MAX_ADDRESSES));
+        }
+        let advertise = Some(self.advertise.join(" ")).filter(|all| !all.is_empty());
+        let given = self.listen.map(|listen| Listening { listen, advertise });
         let listening = match given {
             None => context.home.load(daemon::PEER_FILE)?,
             given => given,
         };
+        let ways = ways(listening.as_ref());
         let config = PeerConfig {
             group: group.clone(),
             source: library.clone(),
             listen: listening.as_ref().map_or(daemon::LOOPBACK, |at| &at.listen).into(),
-            advertise: listening.as_ref().and_then(|at| at.advertise.clone()),
+            advertise: Some(ways.to_string()),
             location: lock.location(),
         };
         let refills = OwnThread::start("refills")?;
@@ -77,11 +85,12 @@ impl Serve {
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
             let client = Client::new(group.clone());
             let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
+            let standby = Standby::new(context.tls()?, peer.entrance());
             let page = async || {
                 // It reads the withdrawn files again, and their disk may hang.
                 let library = library.clone();
                 let withdrawn = spawn_blocking(move || Some(library.problems().ok()?.len())).await;
-                metrics::of_peer(&peer.stats(), withdrawn.ok().flatten())
+                metrics::of_peer(&peer.stats(), withdrawn.ok().flatten(), standby.relays())
             };
             let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
             tokio::select! {
@@ -90,6 +99,7 @@ impl Serve {
                 refusal = peer.ended() => bail!(refusal),
                 failed = record_stats(&peer, stats_file.as_mut()) => failed,
                 () = replicator.run(async || peer.nudged().await) => Ok(()),
+                () = standby.run(&group), if ways.relayed => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
         };
@@ -98,6 +108,14 @@ impl Serve {
         peer.stop().await;
         result.and(last)
     }
+}
+
+/// A peer cannot tell who can dial it, so it also stands by at a relay, unless it was told to keep
+/// to this machine.
+fn ways(listening: Option<&Listening>) -> Ways {
+    let advertised = listening.and_then(|at| at.advertise.as_deref()).unwrap_or_default();
+    let is_local = listening.is_some_and(|at| daemon::is_loopback(&at.listen));
+    Ways { relayed: !is_local, ..Ways::of(advertised) }
 }
 
 async fn record_stats(peer: &Peer, file: Option<&mut File>) -> Result<()> {

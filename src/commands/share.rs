@@ -8,18 +8,20 @@ use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Library, LibraryError, Loss, Progress, ShareOptions};
 use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning, is_a_mirrors_own};
+use countdown_model::ways::Ways;
 use countdown_model::{Backoff, Hash, Name, Outcome, Refusal, Scope, SharePath};
 use futures::FutureExt;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::mirror;
 use super::scope::not_an_owner;
-use super::{mirror, status};
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::input::{shown, with_whole_sequences};
 use crate::output::{Output, counted, number};
+use crate::reach;
 use crate::watcher::Watcher;
 
 #[derive(clap::Args)]
@@ -226,8 +228,11 @@ impl Share {
         let kept = client.kept_versions(name.clone()).await?;
         let place = kept.iter().find(|it| it.root == version.root).and_then(|it| it.view);
         let place = place.map(|view| view.number);
-        if last.is_none() && !status::answers(client.group(), &myself).await {
+        if last.is_none() && !reach::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can be read");
+        } else if last.is_none() && reach::outside_ways(client.group(), &myself) == Ways::default()
+        {
+            context.out.note("no other machine can reach this device; `countdown status` says why");
         }
         let value = json!({
             "share": name,

@@ -1,26 +1,24 @@
 //! `status`: asks every grantor about itself, so it also works with no majority.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::Problem;
 use countdown_model::group::{Endpoint, ReplicaStatus, Role};
 use countdown_model::query::DeviceView;
-use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::ways::Ways;
 use countdown_model::{DeviceId, GroupId, Name, Position, Refusal, escape};
-use countdown_wire::Group;
+use countdown_wire::{Group, Tls};
 use futures::future::join_all;
 use serde::Serialize;
-use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::output::{counted, number, table, word};
+use crate::reach::{self, OwnReach, Path};
 
 /// Most peers that are probed. Those that hold the most units come first.
 const PROBES: usize = 256;
-const PROBE_LIMIT: Duration = Duration::from_secs(2);
 /// The grantors are not asked at the same instant, so a smaller difference means nothing.
 const LAGGING_ENTRIES: u64 = 1_000;
 
@@ -34,9 +32,25 @@ struct Report {
     leader: Option<DeviceId>,
     grantors: Vec<GrantorRow>,
     /// Empty with no majority.
-    peers: Vec<PeerRow>,
+    #[serde(flatten)]
+    peers: Peers,
     /// Files of this device that no longer match their hashes.
     withdrawn: Vec<Problem>,
+}
+
+#[derive(Default, Serialize)]
+struct Peers {
+    peers: Vec<PeerRow>,
+    relays: Vec<RelayRow>,
+    /// If it serves.
+    this_device: Option<OwnReach>,
+}
+
+#[derive(Serialize)]
+struct RelayRow {
+    name: Name,
+    address: String,
+    state: &'static str,
 }
 
 #[derive(Serialize)]
@@ -55,6 +69,7 @@ struct PeerRow {
     name: Name,
     address: Option<String>,
     state: PeerState,
+    path: Option<Path>,
     holding: u64,
 }
 
@@ -62,6 +77,8 @@ struct PeerRow {
 #[serde(rename_all = "snake_case")]
 enum PeerState {
     Silent,
+    /// It listens only on loopback, and has no relay.
+    Unreachable,
     /// It answers, but cannot reach the grantors, so it gets no units.
     CutOff,
     Serving,
@@ -71,12 +88,13 @@ enum PeerState {
 
 impl Status {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let group = context.group()?;
+        let (group, tls) = (context.group()?, context.tls()?);
         let mut members = group.roster().members;
         let mut answers = ask(&group, &members).await;
         let led = answers.iter().flatten().any(|status| status.leader.is_some());
         let electing = 2 * answers.iter().flatten().count() > members.len();
-        let peers = if led || electing { peers(&group).await } else { Err(Refusal::NoMajority) };
+        let peers =
+            if led || electing { peers(&group, &tls).await } else { Err(Refusal::NoMajority) };
         let mut claims = leaders(&members, &answers);
         if group.roster().members != members {
             members = group.roster().members;
@@ -142,15 +160,25 @@ impl Report {
                 row.trouble.clone().unwrap_or_default(),
             ]
         });
-        let peers = self.peers.iter().map(|row| {
+        let Peers { peers, relays, this_device } = &self.peers;
+        let peer_rows = peers.iter().map(|row| {
             let address = escape(row.address.as_deref().unwrap_or("-")).into();
-            vec![row.name.to_string(), address, word(row.state), number(row.holding)]
+            let path = row.path.map_or("-".into(), word);
+            vec![row.name.to_string(), address, word(row.state), number(row.holding), path]
         });
+        let relay_rows = relays
+            .iter()
+            .map(|row| vec![row.name.to_string(), escape(&row.address).into(), row.state.into()]);
         let mut lines = table(&["GRANTOR", "ADDRESS", "STATE", "APPLIED"], grantors);
-        if !self.peers.is_empty() {
+        if !relays.is_empty() {
             lines.push(String::new());
-            lines.extend(table(&["PEER", "ADDRESS", "STATE", "UNITS HELD"], peers));
+            lines.extend(table(&["RELAY", "ADDRESS", "STATE"], relay_rows));
         }
+        if !peers.is_empty() {
+            lines.push(String::new());
+            lines.extend(table(&["PEER", "ADDRESS", "STATE", "UNITS HELD", "PATH"], peer_rows));
+        }
+        lines.extend(this_device.iter().flat_map(|reach| [String::new(), reach.describe()]));
         if !self.withdrawn.is_empty() {
             lines.push(String::new());
             lines.extend(self.withdrawn.iter().map(Problem::to_string));
@@ -200,39 +228,42 @@ fn rivals(claims: &[Claim]) -> Option<[DeviceId; 2]> {
     pairs.find(|(one, other)| one.0 != other.0 && one.1 != other.1).map(|(a, b)| [a.0, b.0])
 }
 
-/// Silent peers first, and then by the units that they hold.
-async fn peers(group: &Group) -> Result<Vec<PeerRow>, Refusal> {
-    let mut peers = Client::new(group.clone()).devices(true).await?;
+/// Peers in trouble first, and then by the units that they hold.
+async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
+    let client = Client::new(group.clone());
+    let (mut peers, relays) = tokio::try_join!(client.devices(true), client.relays())?;
     peers.retain(|peer| !peer.removed || peer.holding > 0);
     peers.sort_by_key(|peer| (Reverse(peer.holding), peer.address.is_none()));
-    let rows = peers.into_iter().enumerate().map(async |(rank, peer)| {
-        let state = match peer.address {
-            None if peer.holding == 0 => PeerState::Stopped,
-            _ if rank >= PROBES => PeerState::NotProbed,
-            _ => probe(group, &peer).await,
+    let rows = peers.iter().enumerate().map(async |(rank, peer)| {
+        let (state, path) = match peer.address {
+            None if peer.holding == 0 => (PeerState::Stopped, None),
+            _ if rank >= PROBES => (PeerState::NotProbed, None),
+            _ => probe(group, peer).await,
         };
-        PeerRow { name: peer.name, address: peer.address, state, holding: peer.holding }
+        let DeviceView { name, address, holding, .. } = peer.clone();
+        PeerRow { name, address, state, path, holding }
     });
-    let mut rows = join_all(rows).await;
-    rows.sort_by_key(|row| row.state);
-    Ok(rows)
-}
-
-/// Whether `peer` runs and can be reached.
-pub async fn answers(group: &Group, peer: &DeviceView) -> bool {
-    probe(group, peer).await != PeerState::Silent
-}
-
-async fn probe(group: &Group, peer: &DeviceView) -> PeerState {
-    let ping = async {
-        let endpoint = Endpoint { device: peer.id, address: peer.address.clone()? };
-        let mut connection = group.network().dial(&endpoint).await.ok()?;
-        connection.writer.send(&ToPeer::Ping).await.ok()?;
-        connection.reader.message().await.ok()
+    let relay_rows = relays.iter().map(async |relay| {
+        let state = if reach::is_relaying(tls, relay).await { "relaying" } else { "unreachable" };
+        RelayRow { name: relay.name.clone(), address: relay.endpoint.address.clone(), state }
+    });
+    let own = async {
+        let myself = peers.iter().find(|peer| peer.id == group.network().device())?;
+        OwnReach::find(group, myself, &relays).await
     };
-    match timeout(PROBE_LIMIT, ping).await {
-        Ok(Some(FromPeer::Pong { cut_off: false })) => PeerState::Serving,
-        Ok(Some(FromPeer::Pong { cut_off: true })) => PeerState::CutOff,
-        _ => PeerState::Silent,
+    let (mut peers, relays, this_device) = tokio::join!(join_all(rows), join_all(relay_rows), own);
+    peers.sort_by_key(|row| row.state);
+    Ok(Peers { peers, relays, this_device })
+}
+
+async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Path>) {
+    let ways = reach::outside_ways(group, peer);
+    if peer.address.is_some() && ways == Ways::default() {
+        return (PeerState::Unreachable, None);
+    }
+    match reach::ping(group, peer.id, &ways).await {
+        Some(pong) if pong.cut_off => (PeerState::CutOff, Some(pong.path().await)),
+        Some(pong) => (PeerState::Serving, Some(pong.path().await)),
+        None => (PeerState::Silent, None),
     }
 }

@@ -17,7 +17,7 @@ use crate::input::shown;
 
 const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "cluster.json";
-const DEFAULT: Shape = Shape { grantors: 3, peers: 3, agents: 2 };
+const DEFAULT: Shape = Shape { grantors: 3, peers: 3, agents: 2, relays: 1 };
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -33,6 +33,9 @@ pub struct Up {
     /// Devices that only read [default: 2]
     #[arg(long, value_name = "N")]
     agents: Option<u16>,
+    /// Relays, for devices that join and then serve with no option [default: 1]
+    #[arg(long, value_name = "N")]
+    relays: Option<u16>,
     /// Where new nodes listen. Clusters on different loopback addresses never contend for a port
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST)]
     ip: Ipv4Addr,
@@ -76,6 +79,7 @@ impl Up {
             grantors: self.grantors.unwrap_or(fallback.grantors),
             peers: self.peers.unwrap_or(fallback.peers),
             agents: self.agents.unwrap_or(fallback.agents),
+            relays: self.relays.unwrap_or(fallback.relays),
         };
         if let Some(Shape { grantors, .. }) = earlier.filter(|old| old.grantors != shape.grantors) {
             let why = format!("this cluster has {grantors} grantors; leave out --grantors");

@@ -24,12 +24,23 @@ pub enum Revoked {
 impl Client {
     /// Makes the invitation with which one device can join as `name`. For administrators.
     pub async fn invite(&self, name: Name, admin: bool) -> Result<Invitation, Refusal> {
+        self.invite_by(|secret_hash| Command::Invite { name, secret_hash, admin }).await
+    }
+
+    /// Like [`Self::invite`], for a device that may then run a relay.
+    pub async fn invite_relay(&self, name: Name) -> Result<Invitation, Refusal> {
+        self.invite_by(|secret_hash| Command::InviteRelay { name, secret_hash }).await
+    }
+
+    async fn invite_by(
+        &self,
+        command: impl FnOnce(Hash) -> Command,
+    ) -> Result<Invitation, Refusal> {
         let mut secret = [0; 32];
         for word in secret.chunks_mut(8) {
             word.copy_from_slice(&self.group().network().random().to_le_bytes());
         }
-        let secret_hash = Hash(blake3::hash(&secret).into());
-        self.plain(Command::Invite { name, secret_hash, admin }).await?;
+        self.plain(command(Hash(blake3::hash(&secret).into()))).await?;
         Ok(Invitation { roster: self.group().roster(), secret })
     }
 

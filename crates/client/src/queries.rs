@@ -9,6 +9,7 @@ use countdown_model::query::{
     Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
     ShareView, UnheldShare, VersionView,
 };
+use countdown_model::relay::RelayView;
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
 
@@ -139,6 +140,11 @@ impl Client {
     /// This device as the group knows it.
     pub async fn myself(&self) -> Result<DeviceView, Refusal> {
         ask!(self.group(), Query::Myself, Device)
+    }
+
+    /// The relays that have started and were not removed, running or not.
+    pub async fn relays(&self) -> Result<Vec<RelayView>, Refusal> {
+        ask!(self.group(), Query::Relays, Relays)
     }
 
     /// The group's devices, or only its serving peers.

@@ -29,6 +29,8 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 pub const TOLERATED_QUEUEING: Duration = Duration::from_millis(4);
 /// A peer whose round trip is longer than a mirror's by more than this comes after that mirror.
 pub const TOLERATED_DISTANCE: Duration = Duration::from_millis(50);
+/// A relay counts as this much further, so that any direct copy spares it the bytes.
+pub const RELAYED_DISTANCE: Duration = Duration::from_secs(1);
 
 /// How long a peer that failed a read comes after its mirrors, the first time.
 pub const MIN_AVOID: Duration = Duration::from_secs(2);

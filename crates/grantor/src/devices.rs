@@ -43,7 +43,7 @@ pub async fn serve(
     group: GroupId,
     seen: Position,
 ) -> io::Result<()> {
-    let Connection { remote: device, mut reader, mut writer } = connection;
+    let Connection { remote: device, mut reader, mut writer, .. } = connection;
     let first = wait_for_replica(node, &mut reader).await;
     let refusal = match (node.members(), node.replica().filter(|_| first.is_none())) {
         (Some(members), _) if members.group != group => Refusal::Denied(format!(

@@ -98,6 +98,10 @@ impl Ledger {
             Command::Invite { name, secret_hash, admin } => {
                 self.invite(call, name, *secret_hash, *admin)
             }
+            Command::InviteRelay { name, secret_hash } => {
+                self.invite_relay(call, name, *secret_hash)
+            }
+            Command::StartRelay { address } => self.start_relay(call, address),
             Command::Join { secret } => self.join_again(call.by, secret),
             Command::RemoveDevice { name, destroyed, heir } => {
                 self.remove_device(call, name, *destroyed, heir.as_ref())

@@ -4,7 +4,6 @@
 //! its appointment and the share's versions, and what it does hold is its own latest report.
 
 use countdown_model::command::{Done, Issue, Version};
-use countdown_model::group::Endpoint;
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
@@ -313,10 +312,7 @@ impl Ledger {
             share: share.name.clone(),
             share_id: id,
             peer: device.name.clone(),
-            endpoint: device
-                .address
-                .clone()
-                .map(|address| Endpoint { device: device.key, address }),
+            endpoint: device.endpoint(&self.relays()),
             scope: scope.clone(),
             newest: share.newest,
             missed: replaced[replaced.len().saturating_sub(missed as usize)..].to_vec(),

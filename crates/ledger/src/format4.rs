@@ -24,6 +24,7 @@ pub struct Added {
     pub held: HeldVersions,
     pub issuers: Issuers,
     pub fates: Fates,
+    pub relays: crate::relays::Relays,
     pub pruning: crate::pruning::Pruning,
     pub following: crate::following::Following,
 }

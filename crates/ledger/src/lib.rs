@@ -33,6 +33,7 @@ mod pruning;
 mod query;
 mod quotas;
 mod receipt;
+mod relays;
 mod removal;
 mod requests;
 mod restoring;
@@ -158,6 +159,7 @@ impl Ledger {
         ledger.added.unlogged = self.added.unlogged.clone();
         ledger.added.fates.copy_forfeits(&self.added.fates);
         ledger.added.held = self.added.held.clone();
+        ledger.added.relays = self.added.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
         ledger.added.pruning.ended = self.added.pruning.ended.clone();
         ledger.drop_ended_appointments();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
+use countdown_model::group::Endpoint;
 use countdown_model::limits::{FRAME_BYTES, PAGE_ROWS};
 use countdown_model::query::{
     Answer, CapState, CapView, DeviceView, Page, Query, Reach, ShareView,
@@ -85,12 +86,14 @@ impl Ledger {
             Query::Appointments { cursor } => {
                 Answer::Appointments(self.appointments_page(by, from(cursor)))
             }
-            Query::Myself => Answer::Device(self.device_view(by)),
+            Query::Relays => Answer::Relays(self.relay_views().collect()),
+            Query::Myself => Answer::Device(self.device_view(by, &self.relays())),
             Query::Devices { only_peers, cursor } => {
+                let relays = self.relays();
                 let devices = (from(cursor)..self.devices.count())
                     .filter(|device| !only_peers || self.devices[*device].latest_run.is_some());
                 Answer::Devices(page(
-                    devices.map(|device| (device.into(), self.device_view(device))),
+                    devices.map(|device| (device.into(), self.device_view(device, &relays))),
                 ))
             }
             Query::RemovedKeys { cursor } => {
@@ -229,7 +232,7 @@ impl Ledger {
         }
     }
 
-    fn device_view(&self, index: DeviceRef) -> DeviceView {
+    fn device_view(&self, index: DeviceRef, relays: &[Endpoint]) -> DeviceView {
         let device = &self.devices[index];
         DeviceView {
             name: device.name.clone(),
@@ -237,7 +240,8 @@ impl Ledger {
             admin: device.admin,
             removed: device.removed,
             run: device.latest_run,
-            address: device.address.clone(),
+            address: device.address.as_ref().and_then(|all| all.split(' ').next()).map(Into::into),
+            ways: device.endpoint(relays).map(|endpoint| endpoint.address),
             holding: device.runs.iter().map(|run| self.runs[*run].holding).sum::<u64>()
                 + self.stand_ins.reported_by(index),
             reads: self.devices.reads[index],

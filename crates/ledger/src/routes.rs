@@ -36,6 +36,7 @@ pub struct RouteTable {
     named: Option<Named>,
     share: Share,
     devices: Paged<Device>,
+    relays: Vec<Endpoint>,
 }
 
 /// Clips appointments to one capability's scope.
@@ -159,6 +160,7 @@ impl Ledger {
             named,
             share,
             devices: self.devices.records(),
+            relays: self.relays(),
         })
     }
 }
@@ -177,7 +179,7 @@ impl RouteTable {
 
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath) -> Routes {
-        let Self { cap, terms, published_unix_ms, named, share, devices } = self;
+        let Self { cap, terms, published_unix_ms, named, share, devices, relays } = self;
         let spread = u64::from_be_bytes(cap.0);
         let (top, searching, narrowing) =
             (SharePath::root(), Comparisons::default(), Comparisons::default());
@@ -203,10 +205,9 @@ impl RouteTable {
             for peer in some_of(peers, spread).filter(|peer| seen.insert(*peer)) {
                 let device = &devices[peer];
                 let scope = clipper.clip(peer, || &share.appointments[&peer]);
-                let (Some(scope), Some(address)) = (scope, device.address.clone()) else {
+                let (Some(scope), Some(endpoint)) = (scope, device.endpoint(&relays)) else {
                     continue;
                 };
-                let endpoint = Endpoint { device: device.key, address };
                 let mirror = Mirror { name: device.name.clone(), endpoint, scope };
                 bytes += encoded_size(&mirror);
                 if bytes > ANSWER_BYTES {

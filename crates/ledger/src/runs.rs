@@ -14,7 +14,7 @@ use crate::steps::Effects;
 use crate::table::{Found, Slot};
 
 /// A DNS name of 253 bytes, a colon and a port.
-const ADDRESS_BYTES: usize = 259;
+pub const ADDRESS_BYTES: usize = 259;
 
 /// A run that has not ended. Its [`RunId`] is its serial in the table of runs.
 #[derive(Clone, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ impl Ledger {
             return Err(unfinished());
         }
         match (&request.command, self.standing(request.by)) {
-            (Command::Invite { name, .. }, Standing::Admin) => {
+            (Command::Invite { name, .. } | Command::InviteRelay { name, .. }, Standing::Admin) => {
                 self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
             }
             (Command::Publish { version, .. }, _) if version.root == NEWEST => {

@@ -79,6 +79,10 @@ pub enum Command {
     CheckCopies { share: Name },
     /// `Issued`. Like `Delegate`, but the children stay at the version that the parent names now.
     DelegatePinned { parent: CapId, issue: Issue, pooled: bool },
+    /// `Ok`. Like `Invite`, for a device that may then run a relay.
+    InviteRelay { name: Name, secret_hash: Hash },
+    /// `Ok`. A relay says where it listens. It stays listed until it is removed.
+    StartRelay { address: String },
 }
 
 /// One version of a share.

@@ -16,6 +16,7 @@ use crate::{CapId, DeviceId, GroupId, Position, Refusal, RunId, escape};
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Endpoint {
     pub device: DeviceId,
+    /// A serving peer may have several [`crate::ways::Ways`].
     pub address: String,
 }
 

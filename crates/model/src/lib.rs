@@ -12,6 +12,8 @@ pub mod mirror;
 pub mod query;
 pub mod read;
 pub mod refill;
+pub mod relay;
+pub mod ways;
 
 mod backoff;
 mod encoding;

@@ -62,6 +62,9 @@ pub const FOLLOWED: usize = 1_024;
 /// Most unused invitations in a group.
 pub const OPEN_INVITATIONS: usize = 100_000;
 
+/// Most relays of one group.
+pub const RELAYS: usize = 64;
+
 /// Most devices that ever join one group.
 pub const DEVICES: usize = 1_000_000;
 

@@ -7,6 +7,7 @@ use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
 use crate::refill::Terms;
+use crate::relay::RelayView;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId, SharePath};
 
 /// A question from a device. The comment on each names its [`Answer`]. A paged question starts at
@@ -64,6 +65,8 @@ pub enum Query {
     /// `Roots`: for each follower and number, that version's root if the follower has named it. For
     /// the peers of its share, and up to a page.
     NamedRoots(Vec<(CapId, u64)>),
+    /// `Relays`.
+    Relays,
 }
 
 /// The reply to a [`Query`].
@@ -88,6 +91,7 @@ pub enum Answer {
     Audit(Page<AuditRecord>),
     Keys(Page<DeviceId>),
     Roots(Vec<Option<Hash>>),
+    Relays(Vec<RelayView>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -268,6 +272,8 @@ pub struct DeviceView {
     pub run: Option<RunId>,
     /// Where that run listens, unless it has ended.
     pub address: Option<String>,
+    /// All the [`crate::ways::Ways`] to it, of which `address` is the first.
+    pub ways: Option<String>,
     /// Units that its runs hold.
     pub holding: u64,
     /// Operations reported served under capabilities that it holds or held.

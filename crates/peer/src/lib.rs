@@ -8,7 +8,6 @@ mod session;
 mod shared_budget;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,8 +18,9 @@ use countdown_content::Source;
 use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
+use countdown_model::ways::Ways;
 use countdown_model::{Outcome, Refusal, RunId, escape, limits};
-use countdown_wire::{Group, Listener};
+use countdown_wire::{Connection, Group, Listener};
 use followers::Followers;
 pub use lock::MachineLock;
 use removals::Removals;
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use session::Session;
 use shared_budget::SharedBudget;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,7 +40,7 @@ pub struct PeerConfig {
     pub group: Group,
     pub source: Arc<dyn Source>,
     pub listen: String,
-    /// The address that holders are told, if it is not the one that was bound.
+    /// The [`Ways`] that holders are told. If they name no address, the one that was bound is added.
     pub advertise: Option<String>,
     pub location: RunLocation,
 }
@@ -51,6 +51,7 @@ pub struct Peer {
     run: RunId,
     group: Group,
     shared: Arc<Shared>,
+    entrance: mpsc::Sender<Connection>,
     serving: JoinSet<()>,
     _refilling: JoinSet<()>,
 }
@@ -64,6 +65,9 @@ pub struct PeerStats {
     pub served: u64,
     /// Bytes of replies, proofs included.
     pub bytes_sent: u64,
+    /// Those of them that went through a relay.
+    #[serde(default)]
+    pub bytes_relayed: u64,
     pub refused: u64,
     pub connections: u64,
     /// Units in this run's hands now.
@@ -81,6 +85,7 @@ struct Shared {
     followers: Followers,
     served: AtomicU64,
     bytes_sent: AtomicU64,
+    bytes_relayed: AtomicU64,
     refused: AtomicU64,
     connections: AtomicU64,
 }
@@ -100,12 +105,7 @@ impl Peer {
                 Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
             })?;
         let address = listener.address().to_owned();
-        let advertised = advertise.unwrap_or_else(|| address.clone());
-        if advertised.parse::<SocketAddr>().is_ok_and(|bound| bound.ip().is_unspecified()) {
-            return Err(Refusal::BadInput(format!(
-                "holders cannot dial {advertised}; advertise an address of this host"
-            )));
-        }
+        let advertised = Ways::of(&advertise.unwrap_or_default()).or_at(&address)?.to_string();
         let link = {
             let _there = refills.enter();
             group.refills()
@@ -121,6 +121,7 @@ impl Peer {
             followers: Followers::new(),
             served: 0.into(),
             bytes_sent: 0.into(),
+            bytes_relayed: 0.into(),
             refused: 0.into(),
             connections: 0.into(),
         });
@@ -132,13 +133,19 @@ impl Peer {
         serving.spawn(async move { told.removals.follow(&asked).await });
         let asking = shared.clone();
         serving.spawn(async move { asking.followers.ask(&asking.group).await });
-        serving.spawn(accept(listener, shared.clone()));
-        Ok(Self { address, run, group, shared, serving, _refilling: refilling })
+        let (entrance, entering) = mpsc::channel(1);
+        serving.spawn(accept(listener, entering, shared.clone()));
+        Ok(Self { address, run, group, shared, entrance, serving, _refilling: refilling })
     }
 
     /// The address that was bound.
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    /// Takes the connections of holders that came by way of a relay.
+    pub fn entrance(&self) -> mpsc::Sender<Connection> {
+        self.entrance.clone()
     }
 
     /// The run's id in the ledger.
@@ -155,6 +162,7 @@ impl Peer {
             served: self.shared.served.load(Ordering::Relaxed),
             merging: self.group.is_merging(),
             bytes_sent: self.shared.bytes_sent.load(Ordering::Relaxed),
+            bytes_relayed: self.shared.bytes_relayed.load(Ordering::Relaxed),
             refused: self.shared.refused.load(Ordering::Relaxed),
             connections: self.shared.connections.load(Ordering::Relaxed),
         }
@@ -225,7 +233,11 @@ async fn register(
     }
 }
 
-async fn accept(mut listener: Listener, shared: Arc<Shared>) {
+async fn accept(
+    mut listener: Listener,
+    mut entering: mpsc::Receiver<Connection>,
+    shared: Arc<Shared>,
+) {
     let (mut sessions, mut holders) = (JoinSet::new(), BTreeMap::new());
     let mut removed = shared.removals.keys();
     loop {
@@ -241,6 +253,7 @@ async fn accept(mut listener: Listener, shared: Arc<Shared>) {
                 holders.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                 continue;
             }
+            Some(connection) = entering.recv() => connection,
             connection = listener.accept() => match connection {
                 Some(connection) => connection,
                 None => return,

@@ -279,6 +279,9 @@ impl Session {
             self.shared.served.fetch_add(self.leaving.len() as u64, Relaxed);
             timeout(STALL_LIMIT, self.connection.writer.flush()).await??;
             self.shared.bytes_sent.fetch_add(bytes as u64, Relaxed);
+            if self.connection.is_relayed() {
+                self.shared.bytes_relayed.fetch_add(bytes as u64, Relaxed);
+            }
         }
         self.settle();
         self.sent_this_turn += bytes;

@@ -12,6 +12,7 @@ use countdown_model::{DeviceId, encode_into, limits};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::oneshot;
 
 const HEADER_BYTES: usize = 4;
 /// Small, because a process may hold thousands of quiet connections.
@@ -31,6 +32,16 @@ pub struct Connection {
     pub remote: DeviceId,
     pub reader: FrameReader,
     pub writer: FrameWriter,
+    pub(crate) relayed: Option<Relayed>,
+}
+
+/// One end of a connection that goes through a relay.
+pub(crate) enum Relayed {
+    /// It may yet get a direct connection.
+    Caller(Option<oneshot::Receiver<Connection>>),
+    Called {
+        _in_use: Arc<()>,
+    },
 }
 
 /// The receiving half of a [`Connection`]. Every method is cancel-safe.
@@ -38,6 +49,7 @@ pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
     buffer: BytesMut,
     read_ahead: usize,
+    limit: usize,
     received: Arc<AtomicU64>,
 }
 
@@ -55,7 +67,27 @@ impl Connection {
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
     ) -> Self {
         let (read, write) = tokio::io::split(stream);
-        Self { remote, reader: FrameReader::new(read), writer: FrameWriter::new(write) }
+        Self {
+            remote,
+            reader: FrameReader::new(read),
+            writer: FrameWriter::new(write),
+            relayed: None,
+        }
+    }
+
+    /// Whether its bytes go through a relay.
+    pub fn is_relayed(&self) -> bool {
+        self.relayed.is_some()
+    }
+
+    /// A direct connection to the same device, if this one was dialled through a relay and the two
+    /// meet within a few seconds. Only the first call can give one.
+    pub fn shortcut(&mut self) -> impl Future<Output = Option<Connection>> + use<> {
+        let found = match &mut self.relayed {
+            Some(Relayed::Caller(found)) => found.take(),
+            _ => None,
+        };
+        async { found?.await.ok() }
     }
 }
 
@@ -67,8 +99,14 @@ impl FrameReader {
             stream: Box::new(stream),
             buffer,
             read_ahead: MIN_READ_BYTES,
+            limit: limits::FRAME_BYTES,
             received: Arc::default(),
         }
+    }
+
+    /// Refuses frames of more than `bytes` from now on, before it makes room for them.
+    pub fn set_limit(&mut self, bytes: usize) {
+        self.limit = bytes;
     }
 
     /// The next frame. The end of the stream is an `UnexpectedEof` error.
@@ -130,7 +168,7 @@ impl FrameReader {
 
     fn next_length(&self) -> io::Result<Option<usize>> {
         match self.buffer.first_chunk().map(|header| u32::from_le_bytes(*header) as usize) {
-            Some(length) if length > limits::FRAME_BYTES => Err(oversized()),
+            Some(length) if length > self.limit => Err(oversized(self.limit)),
             length => Ok(length),
         }
     }
@@ -168,7 +206,7 @@ impl FrameWriter {
         let mut result = encoded.map(|()| body(&mut self.buffer));
         let length = self.buffer.len() - start - HEADER_BYTES;
         if length > limits::FRAME_BYTES {
-            result = Err(oversized());
+            result = Err(oversized(limits::FRAME_BYTES));
         }
         match result {
             Ok(Ok(())) => {
@@ -222,7 +260,7 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<(T, &[u8])> {
     })
 }
 
-fn oversized() -> io::Error {
-    let refusal = countdown_model::Refusal::over_limit("bytes in a frame", limits::FRAME_BYTES);
+fn oversized(limit: usize) -> io::Error {
+    let refusal = countdown_model::Refusal::over_limit("bytes in a frame", limit);
     io::Error::new(io::ErrorKind::InvalidData, refusal)
 }

@@ -11,6 +11,7 @@ mod home;
 mod identity;
 mod liveness;
 mod network;
+mod reach;
 mod throttle;
 mod tls;
 
@@ -22,5 +23,6 @@ pub use home::Home;
 pub use identity::Identity;
 pub use liveness::{GIVE_UP, Liveness, Step};
 pub use network::{Listener, Network, Rank};
+pub use reach::{Line, Lines, RECEIVE_BYTES, Standby};
 pub use throttle::Throttle;
 pub use tls::{PROTOCOL, Tls};

@@ -8,9 +8,10 @@ use std::ops::Deref;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 
+use super::internet::Host;
 use super::{Device, Process, Sandbox, eventually, noise, write};
 
-/// Three grantors, a serving `admin`, `peer-N` and `agent-N`.
+/// Three grantors, a serving `admin`, `relay-1`, `peer-N` and `agent-N`.
 pub struct Cluster {
     restarted: RefCell<BTreeMap<String, Process>>,
     up: RefCell<Process>,
@@ -28,6 +29,13 @@ impl Cluster {
         // An address of its own, so that no other test takes a killed node's port.
         let ip = std::net::Ipv4Addr::from(rand::random_range(0x7f80_0000..0x7fff_0000));
         let up = up(&sandbox, &format!("up homes --peers {peers} --agents {agents} --ip {ip}"));
+        Self { restarted: RefCell::default(), up: RefCell::new(up), sandbox }
+    }
+
+    /// Runs `up` with `options` on `host`, where its devices then are.
+    pub fn inside(host: &Host, options: &str) -> Self {
+        let sandbox = Sandbox::inside(host);
+        let up = up(&sandbox, &format!("up homes {options}"));
         Self { restarted: RefCell::default(), up: RefCell::new(up), sandbox }
     }
 

@@ -9,14 +9,20 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use super::internet::Host;
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_countdown");
 
 /// A test's own folder: the working folder of its commands, and the home of its devices.
-pub struct Sandbox(TempDir);
+pub struct Sandbox(TempDir, Namespace);
+
+/// A process in the network namespace that commands are to run in, unless that is the test's own.
+type Namespace = Option<u32>;
 
 /// One device's home.
 pub struct Device<'a> {
     sandbox: &'a Sandbox,
+    namespace: Namespace,
     pub home: PathBuf,
 }
 
@@ -37,7 +43,12 @@ pub struct Process {
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(TempDir::new().unwrap(), None)
+    }
+
+    /// Its commands run on `host`.
+    pub fn inside(host: &Host) -> Self {
+        Self(TempDir::new().unwrap(), Some(host.pid()))
     }
 
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
@@ -45,12 +56,16 @@ impl Sandbox {
     }
 
     pub fn device(&self, name: &str) -> Device<'_> {
-        Device { sandbox: self, home: self.path("homes").join(name) }
+        Device { sandbox: self, namespace: self.1, home: self.path("homes").join(name) }
     }
 
     /// Any program, cut off from the user's own Countdown files.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
-        let mut command = Command::new(program);
+        self.command_in(self.1, program.as_ref())
+    }
+
+    fn command_in(&self, namespace: Namespace, program: &OsStr) -> Command {
+        let mut command = namespace.map_or(Command::new(program), |pid| Host::enter(pid, program));
         command.current_dir(self.0.path()).stdin(Stdio::null());
         command.env("COUNTDOWN_RUNTIME_DIR", self.path("runtime"));
         command.env("COUNTDOWN_HOME", self.path("homes/default"));
@@ -60,9 +75,14 @@ impl Sandbox {
 }
 
 impl Device<'_> {
+    /// The same home, on `host`.
+    pub fn inside(self, host: &Host) -> Self {
+        Self { namespace: Some(host.pid()), ..self }
+    }
+
     /// `line` is split at spaces.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = self.sandbox.command(BINARY);
+        let mut command = self.sandbox.command_in(self.namespace, BINARY.as_ref());
         command.arg("--home").arg(&self.home).args(line.split(' '));
         command
     }

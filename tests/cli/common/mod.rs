@@ -2,6 +2,7 @@
 
 mod cluster;
 mod device;
+pub mod internet;
 
 use std::fs;
 use std::path::Path;

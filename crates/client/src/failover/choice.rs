@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::TOLERATED_DISTANCE;
+use crate::timing::{RELAYED_DISTANCE, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them.
@@ -161,7 +161,9 @@ impl Failover<'_> {
             let has_refused = retry == Retry::Due;
             // Lanes want the links of several peers, and a manifest is asked of each in turn.
             let is_ordinary = matches!(self.capability.preference, Preference::Rank(0));
-            let distance = peer.distance().filter(|_| is_ordinary);
+            let is_lane = matches!(self.capability.preference, Preference::Lane(_));
+            let distance =
+                peer.distance().filter(|far| is_ordinary || (is_lane && *far >= RELAYED_DISTANCE));
             if !wants_more(Candidate { peer: peer.clone(), standing, has_refused, distance }) {
                 break;
             }

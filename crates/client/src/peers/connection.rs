@@ -12,6 +12,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{Connection, FrameReader, Network};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -20,7 +21,7 @@ use super::congestion::Congestion;
 use super::link::{Lateness, Link, Phase};
 use super::liveness::{Liveness, Verdict};
 use super::peer::{Fault, Peer};
-use crate::timing::{IDLE, MIN_SILENCE, OVERDUE};
+use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, RELAYED_DISTANCE};
 use crate::{Exchange, Observer, raw};
 
 /// What all of a client's connections share.
@@ -46,6 +47,7 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
                 context: &context,
                 received: connection.reader.received(),
                 connection,
+                shortcut: None,
                 liveness: Liveness::new(now - started, now),
                 answered: false,
                 watching: false,
@@ -100,6 +102,8 @@ struct Driver<'a> {
     blamed: Weak<Peer>,
     context: &'a Context,
     connection: Connection,
+    /// A direct connection. It takes over once the relayed one is owed nothing.
+    shortcut: Option<Connection>,
     liveness: Liveness,
     /// The reader's count of bytes when we last looked.
     received: u64,
@@ -117,6 +121,7 @@ impl Driver<'_> {
     async fn exchange(&mut self) -> io::Result<()> {
         let mut timer = pin!(sleep_until(self.check_at));
         let mut work = pin!(self.link.work.notified());
+        let mut shortcut = pin!(self.connection.shortcut().fuse());
         loop {
             let Connection { reader, writer, .. } = &mut self.connection;
             let flushing = writer.pending() > 0;
@@ -129,6 +134,7 @@ impl Driver<'_> {
                     tokio::task::yield_now().await;
                     self.send()?;
                 }
+                direct = &mut shortcut => self.shortcut = direct,
                 arrived = arrival(reader, self.received) => self.receive(arrived?)?,
                 () = &mut timer => {
                     if !self.check(Instant::now())? {
@@ -136,6 +142,7 @@ impl Driver<'_> {
                     }
                 }
             }
+            self.take_shortcut()?;
             if self.connection.writer.pending() == 0 && self.link.is_spent() {
                 return Ok(());
             }
@@ -145,7 +152,20 @@ impl Driver<'_> {
         }
     }
 
+    fn take_shortcut(&mut self) -> io::Result<()> {
+        let is_drained =
+            |_: &mut _| self.connection.writer.pending() == 0 && !self.link.has_requests_out();
+        let Some(direct) = self.shortcut.take_if(is_drained) else { return Ok(()) };
+        (self.received, self.connection) = (direct.reader.received(), direct);
+        self.liveness = Liveness::new(2 * self.liveness.round_trip().min(), Instant::now());
+        self.note_distance();
+        self.send()
+    }
+
     fn send(&mut self) -> io::Result<()> {
+        if self.shortcut.is_some() {
+            return Ok(());
+        }
         let now = Instant::now();
         if !self.link.has_requests_out() {
             self.liveness.restart_quiet(now);
@@ -205,7 +225,8 @@ impl Driver<'_> {
     }
 
     fn note_distance(&self) {
-        let distance = Some(self.liveness.round_trip().min());
+        let detour = RELAYED_DISTANCE * u32::from(self.connection.is_relayed());
+        let distance = Some(self.liveness.round_trip().min() + detour);
         self.blamed.upgrade().inspect(|peer| peer.state.lock().distance = distance);
     }
 

@@ -18,6 +18,7 @@ mod policies;
 mod pruning;
 mod quotas;
 mod refills;
+mod relays;
 mod replay;
 mod routes;
 mod runs;

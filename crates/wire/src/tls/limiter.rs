@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::HANDSHAKE_LIMIT;
-use crate::{Connection, Rank, Throttle};
+use crate::{Rank, Throttle};
 
 /// Far below a handshake's limit, so that a busy listener never drops one that it held up.
 const TURN_LIMIT: Duration = Duration::from_millis(250);
@@ -51,10 +51,10 @@ struct Queue {
 
 impl HandshakeLimiter {
     /// The callers of `listener` that get through `handshake`.
-    pub fn connections<F: Future<Output = io::Result<Connection>> + Send + 'static>(
+    pub fn connections<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
         listener: TcpListener,
         handshake: impl Fn(TcpStream, Rank) -> F + Clone + Send + 'static,
-    ) -> impl Stream<Item = Connection> {
+    ) -> impl Stream<Item = T> {
         let all = (Self::new(), listener, handshake, JoinSet::new());
         stream::unfold(all, |(limiter, listener, handshake, mut callers)| async move {
             loop {

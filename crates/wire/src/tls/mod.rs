@@ -7,6 +7,7 @@ mod limiter;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,17 +17,20 @@ use futures::future::select_all;
 use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::reach::{Dialer, race};
 use crate::{Connection, Identity, Listener, Network, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
-use limiter::HandshakeLimiter;
+pub(crate) use limiter::HandshakeLimiter;
 
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+/// The time between the dials of one device's addresses. A LAN has answered by then.
+pub(crate) const ADDRESS_STAGGER: Duration = Duration::from_millis(25);
 const BACKLOG: u32 = 4_096;
 /// The sockets that one dial may open. See [`Rank::connect_again_after`].
 const MAX_CONNECTS: u32 = 25;
@@ -44,13 +48,17 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub struct Tls {
     device: DeviceId,
     credentials: Arc<CertifiedKey>,
-    source: Option<IpAddr>,
+    acceptor: TlsAcceptor,
+    dialer: Arc<Dialer>,
+    pub(crate) source: Option<IpAddr>,
 }
 
 impl Tls {
     /// Connects and listens as `identity`.
     pub fn new(identity: &Identity) -> Self {
-        Self { device: identity.device(), credentials: keys::credentials(identity), source: None }
+        let (device, credentials) = (identity.device(), keys::credentials(identity));
+        let acceptor = TlsAcceptor::from(keys::accepting(credentials.clone()));
+        Self { device, credentials, acceptor, dialer: Arc::default(), source: None }
     }
 
     /// Makes outgoing connections from `source`, for a host with several addresses.
@@ -77,11 +85,62 @@ impl Tls {
         Ok(connection)
     }
 
+    /// Shakes hands with any device that proves its key, over a stream that is already open.
+    pub async fn accept_over(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
+    ) -> io::Result<Connection> {
+        let stream = BufferedStream::new(stream).0;
+        let stream =
+            self.acceptor.accept_with(stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
+        let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;
+        Ok(Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream))
+    }
+
+    pub(crate) async fn bind(address: &str) -> io::Result<TcpListener> {
+        let address = lookup_host(address).await?.next().ok_or_else(|| no_address(address))?;
+        let socket = socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let listener = socket.listen(BACKLOG)?;
+        delay_acks(SockRef::from(&listener))?;
+        Ok(listener)
+    }
+
+    /// Tries all that `names` stand for together. Sets `has_socket` when some machine answers.
+    pub(crate) async fn dial_directly(
+        &self,
+        names: &[String],
+        remote: DeviceId,
+        rank: Rank,
+        has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
+        let mut attempts = Vec::new();
+        for name in names {
+            attempts.push(async move {
+                let connect = |address| self.connect(address, remote, rank, has_socket);
+                let attempts = lookup_host(name).await?.map(connect).collect();
+                race(attempts, ADDRESS_STAGGER).await
+            });
+        }
+        race(attempts, ADDRESS_STAGGER).await
+    }
+
+    async fn greet(self, mut tcp: TcpStream, watcher: Option<Handle>) -> io::Result<Connection> {
+        if let Some(runtime) = watcher {
+            let _there = runtime.enter();
+            tcp = TcpStream::from_std(tcp.into_std()?)?;
+        }
+        self.accept_over(tuned(tcp)?).await
+    }
+
     async fn connect(
         &self,
         address: SocketAddr,
         remote: DeviceId,
         rank: Rank,
+        has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
         // A crowd of devices that kept adding sockets would keep a full backlog full.
         let most = if rank == Rank::Device { 2 } else { MAX_CONNECTS };
@@ -99,6 +158,7 @@ impl Tls {
             socket.connect(address).await
         };
         let (tcp, ..) = select_all((0..tries).map(|turn| Box::pin(connect(turn)))).await;
+        has_socket.fetch_or(tcp.is_ok(), Relaxed);
         self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(limiter::explain)
     }
 }
@@ -114,17 +174,7 @@ impl Network for Tls {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
-        let attempts = async {
-            let mut outcome = Err(no_address(&endpoint.address));
-            for address in lookup_host(&endpoint.address).await? {
-                outcome = self.connect(address, endpoint.device, rank).await;
-                if outcome.is_ok() {
-                    break;
-                }
-            }
-            outcome
-        };
-        timeout(HANDSHAKE_LIMIT, attempts).await?
+        timeout(HANDSHAKE_LIMIT, self.dialer.dial(self, endpoint, rank)).await?
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
@@ -132,39 +182,16 @@ impl Network for Tls {
     }
 
     async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
-        let address = lookup_host(address).await?.next().ok_or_else(|| no_address(address))?;
-        let socket = socket_for(address)?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        let listener = socket.listen(BACKLOG)?;
-        delay_acks(SockRef::from(&listener))?;
-        let bound = listener.local_addr()?.to_string();
-        let acceptor = TlsAcceptor::from(keys::accepting(self.credentials.clone()));
+        let listener = Self::bind(address).await?;
+        let (bound, tls) = (listener.local_addr()?.to_string(), self.clone());
         let connections = HandshakeLimiter::connections(listener, move |tcp, rank| {
-            greet(acceptor.clone(), tcp, (rank == Rank::Peer).then(|| refills.clone()))
+            tls.clone().greet(tcp, (rank == Rank::Peer).then(|| refills.clone()))
         });
         Ok(Listener::new(bound, connections))
     }
 }
 
-async fn greet(
-    acceptor: TlsAcceptor,
-    mut tcp: TcpStream,
-    watcher: Option<Handle>,
-) -> io::Result<Connection> {
-    if let Some(runtime) = watcher {
-        let _there = runtime.enter();
-        tcp = TcpStream::from_std(tcp.into_std()?)?;
-    }
-    let stream = acceptor
-        .accept_with(BufferedStream::new(tuned(tcp)?).0, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD))
-        .await?;
-    let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;
-    Ok(Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream))
-}
-
-fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
@@ -174,7 +201,7 @@ fn delay_acks(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_quickack(false)
 }
 
-fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {
+pub(crate) fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {
     let socket = SockRef::from(&tcp);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;

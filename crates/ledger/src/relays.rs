@@ -1,0 +1,94 @@
+//! The devices that were invited as relays, and where they listen.
+
+use countdown_model::command::Done;
+use countdown_model::group::Endpoint;
+use countdown_model::limits::RELAYS;
+use countdown_model::relay::RelayView;
+use countdown_model::ways::Ways;
+use countdown_model::{Hash, Name, Refusal};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::Device;
+use crate::quotas::within;
+use crate::runs::ADDRESS_BYTES;
+
+/// Some may have been removed, or have had their invitation withdrawn.
+pub type Relays = Vec<Relay>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Relay {
+    name: Name,
+    /// A device of that name is a relay only if it joined with this.
+    invitation: Hash,
+    address: Option<String>,
+}
+
+impl Ledger {
+    pub(crate) fn invite_relay(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        invitation: Hash,
+    ) -> Result<Done, Refusal> {
+        self.require_admin(call.by, "invite a relay")?;
+        let is_open = |it: &Relay| self.devices.invited.get(&it.name) == Some(&it.invitation);
+        let others = self.added.relays.iter().filter(|it| it.name != *name);
+        let mut relays: Relays =
+            others.filter(|it| is_open(it) || self.device_of(it).is_some()).cloned().collect();
+        relays.push(Relay { name: name.clone(), invitation, address: None });
+        within(relays.len() as u64, RELAYS, || {
+            format!("a group has at most {RELAYS} relays; `countdown remove` one")
+        })?;
+        self.invite(call, name, invitation, false)?;
+        self.added.relays = relays;
+        Ok(Done::Ok)
+    }
+
+    pub(crate) fn start_relay(&mut self, call: &Call, address: &str) -> Result<Done, Refusal> {
+        if address.len() > ADDRESS_BYTES || Ways::of(address).direct != [address] {
+            return Err(Refusal::BadInput("a relay's address is one HOST:PORT".into()));
+        }
+        let key = self.devices[call.by].key;
+        let is_own = |relay| self.device_of(relay).is_some_and(|device| device.key == key);
+        let own = self.added.relays.iter().position(is_own).ok_or_else(|| {
+            Refusal::Denied(
+                "this device is no relay; join from another home, with an invitation from \
+                 `countdown invite NAME --relay`"
+                    .into(),
+            )
+        })?;
+        self.added.relays[own].address = Some(address.into());
+        Ok(Done::Ok)
+    }
+
+    pub(crate) fn relay_views(&self) -> impl Iterator<Item = RelayView> {
+        self.added.relays.iter().filter_map(|relay| {
+            let (device, address) = (self.device_of(relay)?.key, relay.address.clone()?);
+            Some(RelayView { name: relay.name.clone(), endpoint: Endpoint { device, address } })
+        })
+    }
+
+    pub(crate) fn relays(&self) -> Vec<Endpoint> {
+        self.relay_views().map(|relay| relay.endpoint).collect()
+    }
+
+    fn device_of(&self, relay: &Relay) -> Option<&Device> {
+        let device = &self.devices[*self.devices.by_name.get(&relay.name)?];
+        (!device.removed && device.invitation == Some(relay.invitation)).then_some(device)
+    }
+}
+
+impl Device {
+    /// How its running peer is reached, in a group with these `relays`.
+    pub fn endpoint(&self, relays: &[Endpoint]) -> Option<Endpoint> {
+        let address = self.address.as_ref()?;
+        let is_plain = !address.contains([' ', '@']);
+        let named = || Ways::of(address).with_relays(self.key, relays).to_string();
+        Some(Endpoint {
+            device: self.key,
+            address: if is_plain { address.clone() } else { named() },
+        })
+    }
+}

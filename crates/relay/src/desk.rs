@@ -1,0 +1,101 @@
+//! Pairs one device's idle line with its callers, in the order of their coming.
+
+use std::collections::VecDeque;
+
+use countdown_model::relay::{ANSWER_LIMIT, Whereabouts};
+use countdown_wire::Line;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// Where a line is to be sent, for a caller.
+pub type Taker<L = Offer> = oneshot::Sender<L>;
+
+/// A line that stood by.
+pub struct Offer {
+    pub line: Line,
+    pub at: Whereabouts,
+}
+
+pub struct Desk<L = Offer>(Mutex<State<L>>);
+
+struct State<L> {
+    /// Asks the line that stands by to hand itself over.
+    idle: Option<oneshot::Sender<Taker<L>>>,
+    callers: VecDeque<Taker<L>>,
+    /// When a line was last taken. The device is then opening another.
+    taken_at: Option<Instant>,
+}
+
+impl<L> Desk<L> {
+    /// Takes the place of any earlier line, whose receiver then fails. Gives the first caller.
+    pub fn stand_by(&self) -> oneshot::Receiver<Taker<L>> {
+        let (sender, receiver) = oneshot::channel();
+        let state = &mut *self.0.lock();
+        state.idle = Some(sender);
+        state.pair();
+        receiver
+    }
+
+    /// Joins the queue for a line, unless none can be expected.
+    pub fn call(&self) -> Option<oneshot::Receiver<L>> {
+        let state = &mut *self.0.lock();
+        let stands_by = state.idle.as_ref().is_some_and(|line| !line.is_closed());
+        let is_expected = state.taken_at.is_some_and(|at| at.elapsed() < ANSWER_LIMIT);
+        (stands_by || is_expected).then(|| {
+            let (taker, line) = oneshot::channel();
+            state.callers.push_back(taker);
+            state.pair();
+            line
+        })
+    }
+
+    /// How many callers have no line yet.
+    pub fn waiting(&self) -> usize {
+        self.0.lock().callers.len()
+    }
+}
+
+impl<L> State<L> {
+    fn pair(&mut self) {
+        while self.callers.pop_front_if(|caller| caller.is_closed()).is_some() {}
+        if !self.callers.is_empty()
+            && let Some(line) = self.idle.take()
+            && let Some(caller) = self.callers.pop_front()
+        {
+            match line.send(caller) {
+                Ok(()) => self.taken_at = Some(Instant::now()),
+                Err(caller) => self.callers.push_front(caller),
+            }
+        }
+    }
+}
+
+impl<L> Default for Desk<L> {
+    fn default() -> Self {
+        Self(Mutex::new(State { idle: None, callers: VecDeque::new(), taken_at: None }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_wait_their_turn_only_while_the_device_is_expected_back() {
+        let desk = Desk::<u8>::default();
+        assert!(desk.call().is_none());
+        let (old, new) = (desk.stand_by(), desk.stand_by());
+        assert!(old.await.is_err());
+        let [first, gone, third] = [(); 3].map(|()| desk.call().unwrap());
+        assert_eq!(desk.waiting(), 2);
+        drop(gone);
+        new.await.unwrap().send(1).unwrap();
+        desk.stand_by().await.unwrap().send(2).unwrap();
+        assert_eq!((first.await, third.await, desk.waiting()), (Ok(1), Ok(2), 0));
+
+        drop(desk.stand_by());
+        tokio::time::sleep(ANSWER_LIMIT).await;
+        assert!(desk.call().is_none());
+    }
+}

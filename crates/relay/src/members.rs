@@ -1,0 +1,143 @@
+//! The relay's copy of who is in the group, and of its relays.
+//!
+//! It asks the grantors at a pace of its own, so no crowd at the relay, of members or strangers,
+//! adds to their load. While they have no majority, the last copy holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::group::Endpoint;
+use countdown_model::query::{Answer, Query};
+use countdown_model::{DeviceId, Outcome, Refusal};
+use countdown_wire::Group;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::circuit::Turns;
+use crate::desk::Desk;
+use crate::stats::Count;
+
+/// A removed device is dropped within about this time.
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+/// A key that is not known, and may have just joined, brings the next refresh this much closer.
+const MIN_REFRESH_GAP: Duration = Duration::from_millis(250);
+/// How long such a key waits for it, and how many may.
+const UNKNOWN_WAIT: Duration = Duration::from_secs(1);
+const MAX_UNKNOWN: u64 = 256;
+
+#[derive(Default)]
+pub struct Members {
+    known: Mutex<Known>,
+    pub relays: Mutex<Vec<Endpoint>>,
+    /// How many refreshes have ended.
+    refreshes: watch::Sender<u64>,
+    is_wanted: Notify,
+    unknown: Count,
+    refusal: watch::Sender<Option<Refusal>>,
+}
+
+#[derive(Default)]
+struct Known {
+    members: BTreeMap<DeviceId, Arc<Member>>,
+    /// How far the group's two lists have been read. Both only grow.
+    joined: u64,
+    removed: u64,
+}
+
+/// What the relay keeps for one member.
+#[derive(Default)]
+pub struct Member {
+    pub desk: Desk,
+    /// Its lines, except one that has been handed to a caller.
+    pub lines: Count,
+    /// For the bytes of its calls, in each direction.
+    pub turns: [Turns; 2],
+    removed: watch::Sender<bool>,
+}
+
+impl Members {
+    pub fn get(&self, key: DeviceId) -> Option<Arc<Member>> {
+        self.known.lock().members.get(&key).cloned()
+    }
+
+    /// Like [`Self::get`], but gives a key that has just joined the time to become known.
+    pub async fn admit(&self, key: DeviceId) -> Option<Arc<Member>> {
+        if let Some(member) = self.get(key) {
+            return Some(member);
+        }
+        let _place = self.unknown.hold(MAX_UNKNOWN)?;
+        let mut refreshes = self.refreshes.subscribe();
+        let wait = async {
+            // The first may have begun before the key joined.
+            for _ in 0..2 {
+                self.is_wanted.notify_one();
+                refreshes.changed().await.ok()?;
+                if let Some(member) = self.get(key) {
+                    return Some(member);
+                }
+            }
+            None
+        };
+        timeout(UNKNOWN_WAIT, wait).await.ok()?
+    }
+
+    /// Returns when the group will no longer answer this relay.
+    pub async fn refusal(&self) -> Refusal {
+        let mut refusal = self.refusal.subscribe();
+        let refusal = refusal.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        refusal.expect("the sender lives, and has a refusal")
+    }
+
+    pub async fn follow(&self, group: &Group) {
+        loop {
+            sleep(MIN_REFRESH_GAP).await;
+            let _ = timeout(REFRESH_EVERY - MIN_REFRESH_GAP, self.is_wanted.notified()).await;
+            match self.refresh(group).await {
+                Err(refusal) if refusal.outcome() != Outcome::Unavailable => {
+                    return drop(self.refusal.send_replace(Some(refusal)));
+                }
+                _ => self.refreshes.send_modify(|count| *count += 1),
+            }
+        }
+    }
+
+    /// Reads what is new. Only one may run at a time.
+    pub async fn refresh(&self, group: &Group) -> Result<(), Refusal> {
+        loop {
+            let (cursor, removed) = {
+                let known = self.known.lock();
+                (known.joined, known.removed)
+            };
+            // Removals are asked for first. So a device that they name either is known by then, or
+            // is marked as removed in the list of devices.
+            let gone = group.query(Query::RemovedKeys { cursor: removed }).await?;
+            let joined = group.query(Query::Devices { only_peers: false, cursor });
+            let (Answer::Keys(gone), (Answer::Devices(joined), Answer::Relays(relays))) =
+                (gone, tokio::try_join!(joined, group.query(Query::Relays))?)
+            else {
+                return Err(Refusal::NoMajority);
+            };
+            let known = &mut *self.known.lock();
+            known.joined += joined.rows.len() as u64;
+            known.removed += gone.rows.len() as u64;
+            let members = joined.rows.into_iter().filter(|device| !device.removed);
+            known.members.extend(members.map(|device| (device.id, Arc::default())));
+            for member in gone.rows.iter().filter_map(|key| known.members.remove(key)) {
+                member.removed.send_replace(true);
+            }
+            *self.relays.lock() = relays.into_iter().map(|relay| relay.endpoint).collect();
+            if joined.next.or(gone.next).is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Member {
+    /// Returns once the member has been removed.
+    pub async fn removal(&self) {
+        let _ = self.removed.subscribe().wait_for(|removed| *removed).await;
+    }
+}

@@ -1,0 +1,124 @@
+//! The caller's side: a device's own addresses first, and then its relays.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use countdown_model::DeviceId;
+use countdown_model::group::Endpoint;
+use countdown_model::relay::{ANSWER_LIMIT, FromRelay, ToRelay};
+use countdown_model::ways::Ways;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::meeting::Meeting;
+use super::race;
+use crate::frame::Relayed;
+use crate::{Connection, Rank, Tls};
+
+/// How long a device's own addresses have to take a socket before a relay is called.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// The further time for the handshake, if one did. A peer that is merely busy must get no calls on
+/// top, but another LAN may have another machine at that address.
+const HANDSHAKE_START: Duration = Duration::from_secs(1);
+/// A call takes seven one-way trips between sites, so this spares the next relay up to 55 ms.
+const RELAY_STAGGER: Duration = Duration::from_millis(400);
+const REMEMBERED_DEVICES: usize = 4_096;
+
+/// The relay that last carried a connection to each device. A reader dials again when a connection
+/// has stalled or broken, so that relay then comes after the next, whatever it did wrong.
+#[derive(Default)]
+pub struct Dialer(Mutex<BTreeMap<DeviceId, DeviceId>>);
+
+impl Dialer {
+    /// Connects to `to` by any of its ways.
+    pub async fn dial(&self, tls: &Tls, to: &Endpoint, rank: Rank) -> io::Result<Connection> {
+        let Ways { direct, relays, .. } = Ways::of(&to.address);
+        let has_socket = AtomicBool::new(false);
+        let direct = tls.dial_directly(&direct, to.device, rank, &has_socket);
+        if relays.is_empty() {
+            return direct.await;
+        }
+        let head_start = async {
+            sleep(HEAD_START).await;
+            if has_socket.load(Relaxed) {
+                sleep(HANDSHAKE_START).await;
+            }
+        };
+        let (mut direct, called) = (pin!(direct), self.call_relays(tls, relays, to.device));
+        tokio::select! {
+            biased;
+            dialled = &mut direct => return match dialled {
+                Err(error) if error.kind() != io::ErrorKind::ResourceBusy => called.await,
+                dialled => dialled,
+            },
+            () = head_start => {}
+        }
+        race(vec![called.boxed(), direct.boxed()], Duration::ZERO).await
+    }
+
+    async fn call_relays(
+        &self,
+        tls: &Tls,
+        mut relays: Vec<Endpoint>,
+        device: DeviceId,
+    ) -> io::Result<Connection> {
+        let last = self.0.lock().remove(&device);
+        if let Some(place) = relays.windows(2).position(|pair| Some(pair[0].device) == last) {
+            relays.swap(place, place + 1);
+        }
+        let calls = relays.into_iter().map(|relay| async move {
+            call(tls, &relay, device).await.map(|connection| (relay.device, connection))
+        });
+        let (relay, connection) = race(calls.collect(), RELAY_STAGGER).await?;
+        if connection.is_relayed() {
+            let mut carriers = self.0.lock();
+            if carriers.len() >= REMEMBERED_DEVICES {
+                carriers.pop_first();
+            }
+            carriers.insert(device, relay);
+        }
+        Ok(connection)
+    }
+}
+
+async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Connection> {
+    let mut line = tls.dial_line(relay).await?;
+    let meeting = Meeting::open(tls, &line)?;
+    line.send(&ToRelay::Call(device, tls.local(&line)?)).await?;
+    let theirs = match line.message(2 * ANSWER_LIMIT).await? {
+        FromRelay::Calling(theirs) => theirs,
+        FromRelay::Closing(reason) => return Err(io::Error::other(reason)),
+        _ => return Err(io::Error::other("the relay did not answer the call")),
+    };
+    let own = tls.clone();
+    let handshake = move |tcp| {
+        let tls = own.clone();
+        async move { tls.dial_over(tcp, device, Rank::Device).await }
+    };
+    let mut direct = meeting.connections(&theirs, handshake.clone());
+    let mut connection = tokio::select! {
+        biased;
+        Some(connection) = direct.next() => return Ok(connection),
+        relayed = handshake(line.into_socket()) => match relayed {
+            Ok(connection) => connection,
+            Err(error) => return direct.next().await.ok_or(error),
+        },
+    };
+    let (mut found, shortcut) = oneshot::channel();
+    connection.relayed = Some(Relayed::Caller(Some(shortcut)));
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = found.closed() => {}
+            direct = direct.next() => if let Some(direct) = direct {
+                let _ = found.send(direct);
+            },
+        }
+    });
+    Ok(connection)
+}

@@ -1,0 +1,60 @@
+//! Several attempts at one thing.
+
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+/// The first success. Each attempt starts `stagger` after the last, or when one fails. If all fail,
+/// the error is that of the earliest in the list.
+pub async fn race<T>(
+    attempts: Vec<impl Future<Output = io::Result<T>>>,
+    stagger: Duration,
+) -> io::Result<T> {
+    let (mut waiting, mut running) = (attempts.into_iter().enumerate(), FuturesUnordered::new());
+    let mut errors = Vec::new();
+    loop {
+        if let Some((place, attempt)) = waiting.next() {
+            running.push(async move { attempt.await.map_err(|error| (place, error)) });
+        }
+        tokio::select! {
+            biased;
+            ended = running.next() => match ended {
+                Some(Ok(done)) => return Ok(done),
+                Some(Err(failure)) => errors.push(failure),
+                None => break,
+            },
+            () = sleep(stagger), if waiting.len() > 0 => {}
+        }
+    }
+    let first = errors.into_iter().min_by_key(|(place, _)| *place);
+    Err(first.map_or_else(|| io::Error::other("it has no address"), |(_, error)| error))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Each attempt takes some milliseconds, and succeeds or not. Gives the outcome and its time.
+    async fn run(plan: &[(u64, bool)]) -> (Result<usize, String>, u128) {
+        let attempts = plan.iter().enumerate().map(|(place, (millis, succeeds))| async move {
+            sleep(Duration::from_millis(*millis)).await;
+            succeeds.then_some(place).ok_or_else(|| io::Error::other(place.to_string()))
+        });
+        let start = Instant::now();
+        let outcome = race(attempts.collect(), Duration::from_millis(100)).await;
+        (outcome.map_err(|error| error.to_string()), start.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_attempt_costs_the_stagger_and_a_failed_one_only_its_own_time() {
+        assert_eq!(run(&[(99, true), (0, true)]).await, (Ok(0), 99));
+        assert_eq!(run(&[(9_000, true), (10, true)]).await, (Ok(1), 110));
+        assert_eq!(run(&[(5, false), (10, true)]).await, (Ok(1), 15));
+        assert_eq!(run(&[(500, false), (10, false)]).await, (Err("0".into()), 500));
+    }
+}

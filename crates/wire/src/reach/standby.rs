@@ -1,0 +1,308 @@
+//! The called device's side: one idle line to a relay, and the calls that come on it.
+//!
+//! While it is being read it stands by at a second relay too, so that a reader can leave a relay
+//! which answers pings but spoils calls. It asks the group for relays only at its start, when it
+//! comes into use, and while no relay has it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use countdown_model::group::Endpoint;
+use countdown_model::query::{Answer, Query};
+use countdown_model::relay::{ANSWER_LIMIT, FromRelay, HEARTBEAT, Reason, ToRelay, Whereabouts};
+use countdown_model::ways::own_relays;
+use countdown_model::{Backoff, DeviceId};
+use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::Line;
+use super::interfaces::{self, Changes};
+use super::meeting::Meeting;
+use crate::frame::Relayed;
+use crate::tls::HANDSHAKE_LIMIT;
+use crate::{Connection, Group, Network, Tls};
+
+const REDIAL: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
+/// The first delay lets a dead relay's devices reach their next one without asking the grantors.
+const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
+/// How long a device counts as in use after a call.
+const IN_USE: Duration = Duration::from_secs(60);
+/// Most lines that are opened together for a crowd of callers.
+const MAX_LINES: usize = 32;
+
+/// Keeps a device within reach of callers that cannot dial it.
+pub struct Standby(Arc<Shared>);
+
+struct Shared {
+    tls: Tls,
+    calls: mpsc::Sender<Connection>,
+    /// How many relays have the device now.
+    standing: AtomicUsize,
+    rung: Notify,
+    network_changed: Notify,
+    /// Each relayed connection holds a copy.
+    in_use: Arc<()>,
+}
+
+/// One of the device's own relays.
+struct Post {
+    relay: Endpoint,
+    kept: Option<Kept>,
+    redial: Backoff,
+    redial_at: Instant,
+}
+
+/// The task that keeps lines at a relay. Dropping this ends it.
+struct Kept {
+    task: AbortHandle,
+    since: Instant,
+    presence: Arc<Presence>,
+}
+
+/// Whether a relay has confirmed a line.
+struct Presence {
+    shared: Arc<Shared>,
+    stands: AtomicBool,
+}
+
+struct Ring {
+    line: Line,
+    caller: DeviceId,
+    at: Whereabouts,
+    waiting: u32,
+}
+
+impl Standby {
+    /// Will hand the connections of callers to `calls`.
+    pub fn new(tls: Tls, calls: mpsc::Sender<Connection>) -> Self {
+        let (standing, rung, network_changed, in_use) = Default::default();
+        Self(Arc::new(Shared { tls, calls, standing, rung, network_changed, in_use }))
+    }
+
+    /// How many relays can ring this device now.
+    pub fn relays(&self) -> usize {
+        self.0.standing.load(Relaxed)
+    }
+
+    /// Stands by for ever.
+    pub async fn run(&self, group: &Group) {
+        let shared = &self.0;
+        let (mut posts, mut tasks) = (Vec::<Post>::new(), JoinSet::new());
+        let (changes, mut addresses) = (Changes::watch(), interfaces::addresses());
+        let (mut asking, mut ask_again) = (Some(ask(group)), ASK_AGAIN);
+        let (mut ask_at, mut used_until) = (None, None);
+        loop {
+            let redial_at = self.man(&mut posts, &mut tasks, 1 + usize::from(used_until.is_some()));
+            let until = |at: Option<Instant>| OptionFuture::from(at.map(sleep_until));
+            let mut is_in_doubt = false;
+            tokio::select! {
+                biased;
+                Some(ended) = tasks.join_next_with_id() => if let Ok((task, error)) = ended {
+                    posts.iter_mut().for_each(|post| post.on_end(task, &error, shared.tls.random()));
+                    is_in_doubt = true;
+                },
+                Some(relays) = OptionFuture::from(asking.as_mut()) => {
+                    if let Some(relays) = relays {
+                        posts = relays.into_iter().map(|it| Post::among(&mut posts, it)).collect();
+                    }
+                    (asking, is_in_doubt) = (None, true);
+                }
+                () = changes.next() => {
+                    // A line from an old address is dead, and tells callers of the wrong LAN.
+                    let has_moved = std::mem::replace(&mut addresses, interfaces::addresses()) != addresses;
+                    for post in &mut posts {
+                        post.kept.take_if(|_| has_moved);
+                        post.redial_at = Instant::now();
+                    }
+                    shared.network_changed.notify_waiters();
+                }
+                () = shared.rung.notified() => {
+                    if used_until.replace(Instant::now() + IN_USE).is_none() {
+                        asking = Some(ask(group));
+                    }
+                }
+                Some(()) = until(used_until) => {
+                    let is_read = Arc::strong_count(&shared.in_use) > 1;
+                    used_until = is_read.then(|| Instant::now() + IN_USE);
+                }
+                Some(()) = until(ask_at) => {
+                    ask_at = None;
+                    match self.relays() {
+                        0 => asking = Some(ask(group)),
+                        _ => ask_again.reset(),
+                    }
+                }
+                Some(()) = until(redial_at) => {}
+            }
+            if is_in_doubt && ask_at.is_none() {
+                ask_at = Some(Instant::now() + ask_again.next_jittered(shared.tls.random()));
+            }
+        }
+    }
+
+    /// Keeps lines at the first `wanted` posts that will have them. Returns when to look again.
+    fn man(
+        &self,
+        posts: &mut [Post],
+        tasks: &mut JoinSet<io::Error>,
+        wanted: usize,
+    ) -> Option<Instant> {
+        let now = Instant::now();
+        let mut kept: Vec<_> = posts.iter_mut().filter(|post| post.kept.is_some()).collect();
+        kept.sort_by_cached_key(|post| !post.kept.as_ref().is_some_and(Kept::stands));
+        let mut missing = wanted.saturating_sub(kept.len());
+        kept.into_iter().skip(wanted).for_each(|post| post.kept = None);
+        for post in posts.iter_mut().filter(|it| it.kept.is_none() && it.redial_at <= now) {
+            if missing > 0 {
+                let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
+                let task = tasks.spawn(keep(post.relay.clone(), presence.clone()));
+                post.kept = Some(Kept { task, since: now, presence });
+                missing -= 1;
+            }
+        }
+        let vacant = posts.iter().filter(|post| post.kept.is_none() && missing > 0);
+        vacant.map(|post| post.redial_at).min()
+    }
+}
+
+fn ask(group: &Group) -> BoxFuture<'_, Option<Vec<Endpoint>>> {
+    async move {
+        let Ok(Answer::Relays(all)) = group.query(Query::Relays).await else { return None };
+        let all: Vec<_> = all.into_iter().map(|relay| relay.endpoint).collect();
+        Some(own_relays(group.network().device(), &all))
+    }
+    .boxed()
+}
+
+impl Post {
+    /// The post for `relay`, taken out of `known` if it is there.
+    fn among(known: &mut Vec<Self>, relay: Endpoint) -> Self {
+        match known.iter().position(|post| post.relay == relay) {
+            Some(place) => known.swap_remove(place),
+            None => Self { relay, kept: None, redial: REDIAL, redial_at: Instant::now() },
+        }
+    }
+
+    fn on_end(&mut self, task: tokio::task::Id, error: &io::Error, random: u64) {
+        let Some(kept) = self.kept.take_if(|kept| kept.task.id() == task) else { return };
+        if kept.since.elapsed() > HEARTBEAT {
+            self.redial.reset();
+        }
+        if self.redial.current().is_zero() {
+            tracing::warn!(relay = %self.relay, %error, "no line to a relay");
+        }
+        self.redial_at = Instant::now() + self.redial.next_jittered(random);
+    }
+}
+
+impl Kept {
+    fn stands(&self) -> bool {
+        self.presence.stands.load(Relaxed)
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Presence {
+    fn confirm(&self) {
+        if !self.stands.swap(true, Relaxed) {
+            self.shared.standing.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.shared.standing.fetch_sub(self.stands.load(Relaxed).into(), Relaxed);
+    }
+}
+
+/// Replaces each line that a call uses up, until the relay fails.
+async fn keep(relay: Endpoint, presence: Arc<Presence>) -> io::Error {
+    let (shared, mut lines, mut wanted) = (&presence.shared, stream::FuturesUnordered::new(), 1);
+    loop {
+        while lines.len() < wanted {
+            lines.push(wait_for_ring(&relay, &presence));
+        }
+        wanted = 1;
+        match lines.next().await.expect("a line is open") {
+            Ok(Some(ring)) => {
+                wanted = (ring.waiting as usize).saturating_add(1).min(MAX_LINES);
+                shared.rung.notify_one();
+                tokio::spawn(timeout(HANDSHAKE_LIMIT, answer(ring, shared.clone())));
+            }
+            _ if !lines.is_empty() => {}
+            // Two copies of a home would otherwise replace each other's line without pause.
+            Ok(None) => sleep(REDIAL.clone().next_delay()).await,
+            Err(error) => return error,
+        }
+    }
+}
+
+/// Opens one line, and pings on it. Gives `None` if a newer line takes its place.
+async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Option<Ring>> {
+    let Shared { tls, network_changed, .. } = &*presence.shared;
+    let mut line = timeout(HANDSHAKE_LIMIT, tls.dial_line(relay)).await??;
+    line.send(&ToRelay::StandBy(tls.local(&line)?)).await?;
+    let mut is_owed = true;
+    loop {
+        let heard = tokio::select! {
+            biased;
+            heard = line.message(if is_owed { ANSWER_LIMIT } else { HEARTBEAT }) => heard,
+            () = network_changed.notified(), if !is_owed => Err(io::ErrorKind::TimedOut.into()),
+        };
+        match heard {
+            Ok(FromRelay::StandingBy) => {
+                presence.confirm();
+                is_owed = false;
+            }
+            Ok(FromRelay::Ring { caller, at, waiting }) => {
+                presence.confirm();
+                return Ok(Some(Ring { line, caller, at, waiting }));
+            }
+            Ok(FromRelay::Closing(Reason::Replaced)) => return Ok(None),
+            Ok(FromRelay::Closing(reason)) => return Err(io::Error::other(reason)),
+            Ok(FromRelay::Calling(_)) => {
+                return Err(io::Error::other("the relay answered no call"));
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut && !is_owed => {
+                line.send(&ToRelay::Ping).await?;
+                is_owed = true;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Shakes hands on every socket of the call. The caller chooses, and closes the rest.
+async fn answer(ring: Ring, shared: Arc<Shared>) -> io::Result<()> {
+    let Ring { mut line, caller, at, .. } = ring;
+    let meeting = Meeting::open(&shared.tls, &line)?;
+    line.send(&ToRelay::Accept).await?;
+    let tls = shared.tls.clone();
+    let handshake = move |tcp| {
+        let tls = tls.clone();
+        async move { tls.accept_over(tcp).await }
+    };
+    let relayed = handshake(line.into_socket()).map(|connection| {
+        let relayed = Some(Relayed::Called { _in_use: shared.in_use.clone() });
+        stream::iter(connection.map(|connection| Connection { relayed, ..connection }))
+    });
+    let direct = meeting.connections(&at, handshake);
+    let mut connections = stream::select(direct, relayed.flatten_stream().boxed());
+    while let Some(connection) = connections.next().await {
+        if connection.remote == caller {
+            let _ = shared.calls.send(connection).await;
+        }
+    }
+    Ok(())
+}

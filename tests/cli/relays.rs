@@ -1,0 +1,262 @@
+//! What a relay allows its members and strangers, on loopback.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use countdown_content::Library;
+use countdown_model::Hash;
+use countdown_model::command::RunLocation;
+use countdown_model::group::Endpoint;
+use countdown_model::relay::{FromRelay, Local, Reason, ToRelay};
+use countdown_model::ways::own_relays;
+use countdown_peer::{Peer, PeerConfig};
+use countdown_wire::{Connection, Home, Identity, Network, RECEIVE_BYTES, Standby, Tls};
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::common::{Cluster, MIB, noise, write};
+
+/// Not a bound on speed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// `agent-1` stands by at `relay-1`, and the test takes its calls.
+struct Bed {
+    cluster: Cluster,
+    relay: Endpoint,
+    calls: mpsc::Receiver<Connection>,
+    standby: Arc<Standby>,
+}
+
+impl Bed {
+    async fn on(cluster: Cluster) -> Self {
+        let address = cluster.admin().json("status")["relays"][0]["address"].take();
+        let relay = tls(&cluster, "relay-1").device();
+        let relay = Endpoint { device: relay, address: address.as_str().unwrap().into() };
+        let (own, (sender, calls)) = (tls(&cluster, "agent-1"), mpsc::channel(1));
+        let group = Home::new(cluster.agent(1).home).group(Arc::new(own.clone())).unwrap();
+        let standby = Arc::new(Standby::new(own, sender));
+        let running = standby.clone();
+        tokio::spawn(async move { running.run(&group).await });
+        until(|| standby.relays() == 1).await;
+        Self { cluster, relay, calls, standby }
+    }
+
+    fn called(&self) -> Endpoint {
+        Endpoint { device: tls(&self.cluster, "agent-1").device(), address: self.relay.to_string() }
+    }
+
+    /// Both ends of a call from `name`.
+    async fn call(&mut self, name: &str) -> (Connection, Connection) {
+        let caller = tls(&self.cluster, name).dial(&self.called()).await.unwrap();
+        (caller, self.calls.recv().await.unwrap())
+    }
+}
+
+fn tls(cluster: &Cluster, name: &str) -> Tls {
+    Tls::new(&Home::new(cluster.device(name).home).identity().unwrap())
+}
+
+async fn until(is_so: impl Fn() -> bool) {
+    let wait = async {
+        while !is_so() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap();
+}
+
+/// Sends for as long as it can, and counts what the network has taken.
+async fn pour(mut connection: Connection, sent: Arc<AtomicUsize>) {
+    while connection.writer.push_bytes(&(), &[7; 4096]).is_ok()
+        && connection.writer.flush().await.is_ok()
+    {
+        sent.fetch_add(4096, Relaxed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_is_turned_away_and_a_device_that_has_just_joined_is_not() {
+    let mut bed = Bed::on(Cluster::new()).await;
+    let stranger = Tls::new(&Identity::generate());
+    let mut line = stranger.dial_line(&bed.relay).await.unwrap();
+    let closing: FromRelay = line.message(PATIENCE).await.unwrap();
+    assert_eq!(closing, FromRelay::Closing(Reason::NoMember));
+    assert!(stranger.dial(&bed.called()).await.is_err() && bed.calls.is_empty());
+    for first_bytes in [&b""[..], b"\x16\x03\x01\x01", b"GET / HTTP/1.1\r\n\r\n"] {
+        let mut tcp = TcpStream::connect(&bed.relay.address).await.unwrap();
+        tcp.write_all(first_bytes).await.unwrap();
+        let _closed = timeout(PATIENCE, tcp.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+
+    fs::write(bed.cluster.path("invitation"), bed.cluster.admin().ok("invite new")).unwrap();
+    bed.cluster.device("new").ok("join invitation");
+    let (caller, called) = bed.call("new").await;
+    assert!(caller.is_relayed() && called.remote == tls(&bed.cluster, "new").device());
+    let refusal = bed.cluster.device("new").refused(4, "relay --listen 127.0.0.1:0");
+    assert!(refusal.contains("invite NAME --relay"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_device_loses_its_calls_and_its_line_and_a_removed_relay_stops() {
+    let mut bed = Bed::on(Cluster::with(0, 3)).await;
+    let (_removed, mut called) = bed.call("agent-2").await;
+    let (mut innocent, mut theirs) = bed.call("agent-3").await;
+    bed.cluster.admin().ok("remove agent-2");
+    assert!(timeout(PATIENCE, called.reader.frame()).await.unwrap().is_err());
+    assert!(tls(&bed.cluster, "agent-2").dial(&bed.called()).await.is_err());
+    theirs.writer.send(&7_u8).await.unwrap();
+    assert_eq!(innocent.reader.message::<u8>().await.unwrap(), 7);
+
+    bed.cluster.admin().ok("remove agent-1");
+    assert!(timeout(PATIENCE, innocent.reader.frame()).await.unwrap().is_err());
+    until(|| bed.standby.relays() == 0).await;
+
+    bed.cluster.admin().ok("remove relay-1");
+    let pid = bed.cluster.pid("relay-1");
+    until(|| rustix::process::test_kill_process(pid).is_err()).await;
+    assert_eq!(bed.cluster.admin().json("status")["relays"], serde_json::json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_stops_reading_banks_only_a_fixed_amount_at_the_relay() {
+    let mut bed = Bed::on(Cluster::new()).await;
+    let ((mut caller, called), sent) = (bed.call("agent-2").await, Arc::<AtomicUsize>::default());
+    tokio::spawn(pour(called, sent.clone()));
+    // A fast start would let the kernels grow their buffers.
+    let read = 64 * MIB;
+    for _ in 0..read / 4096 {
+        caller.reader.frame().await.unwrap();
+    }
+    let mut last = 0;
+    while last != sent.load(Relaxed) {
+        last = sent.load(Relaxed);
+        sleep(Duration::from_millis(500)).await;
+    }
+    // What the relay's sockets hold: bytes that have come and are not read, or are not yet sent.
+    let port =
+        format!(":{:04X}", bed.relay.address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap());
+    let table = fs::read_to_string("/proc/net/tcp").unwrap();
+    let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let queues = rows.filter(|row| row[1].ends_with(&port)).flat_map(|row| row[4].split(':'));
+    let held: usize = queues.map(|bytes| usize::from_str_radix(bytes, 16).unwrap()).sum();
+    assert!((1..=RECEIVE_BYTES + (256 << 10)).contains(&held), "{held}");
+    // All the rest is in the two devices' own kernels, whose buffers have limits too.
+    assert!(last - read < 48 * MIB, "{last}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_with_many_calls_gets_no_more_than_one_with_a_single_call() {
+    let cluster = Cluster::with(0, 3);
+    cluster.stop("relay-1");
+    let _relay = cluster.device("relay-1").start("relay --mbit-s 16");
+    let mut bed = Bed::on(cluster).await;
+    let (mut ends, got) = (Vec::new(), [(); 2].map(|()| Arc::new(AtomicUsize::new(0))));
+    for (name, got, calls) in [("agent-2", &got[0], 12), ("agent-3", &got[1], 1)] {
+        for _ in 0..calls {
+            ends.push((bed.call(name).await, got.clone()));
+        }
+    }
+    for ((mut caller, called), got) in ends {
+        tokio::spawn(pour(called, Arc::default()));
+        tokio::spawn(async move {
+            while let Ok(frame) = caller.reader.frame().await {
+                got.fetch_add(frame.len(), Relaxed);
+            }
+        });
+    }
+    until(|| got[0].load(Relaxed) > 3 * MIB).await;
+    let single = got[1].load(Relaxed);
+    assert!((2 * MIB..4 * MIB).contains(&single), "{single}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_of_callers_is_put_through_and_none_can_break_the_line_that_it_rings() {
+    let mut bed = Bed::on(Cluster::new()).await;
+    let (caller, called) = (tls(&bed.cluster, "agent-2"), bed.called());
+    // As many addresses as fit its own frame would not fit the ring's.
+    let mut line = caller.dial_line(&bed.relay).await.unwrap();
+    let local = Local { port: 1, addresses: vec![[127, 0, 0, 1].into(); 94] };
+    line.send(&ToRelay::Call(called.device, local)).await.unwrap();
+    assert!(matches!(line.message(PATIENCE).await.unwrap(), FromRelay::Calling(_)));
+    let mut tcp = line.into_socket();
+    tcp.write_all(b"no handshake").await.unwrap();
+    assert_eq!(tcp.read_u8().await.unwrap(), 0x15, "the device's own TLS sends an alert");
+
+    let answer = async {
+        for _ in 0..64 {
+            bed.calls.recv().await.unwrap().writer.send(&7_u8).await.unwrap();
+        }
+    };
+    let call = async |_| {
+        let mut connection = caller.dial(&called).await.unwrap();
+        assert_eq!(connection.reader.message::<u8>().await.unwrap(), 7);
+    };
+    tokio::join!(answer, join_all((0..64).map(call)));
+}
+
+/// Stands in front of a relay, and flips a bit now and then once a connection has carried some.
+async fn spoil(front: TcpListener, relay: String, flips: Arc<AtomicUsize>) {
+    while let Ok((outside, _)) = front.accept().await {
+        let (mut asked, mut answer) = outside.into_split();
+        let (mut answered, mut ask) = TcpStream::connect(&relay).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut asked, &mut ask).await });
+        let (flips, mut buffer, mut carried) = (flips.clone(), vec![0; 64 << 10], 0);
+        tokio::spawn(async move {
+            while let Ok(count @ 1..) = answered.read(&mut buffer).await {
+                carried += count;
+                if carried > 100_000 {
+                    buffer[count / 2] ^= 1;
+                    flips.fetch_add(1, Relaxed);
+                }
+                answer.write_all(&buffer[..count]).await?;
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_gets_round_a_relay_that_alters_bytes() {
+    let (cluster, flips) = (Cluster::new(), Arc::<AtomicUsize>::default());
+    fs::write(cluster.path("invitation"), cluster.admin().ok("invite relay-2 --relay")).unwrap();
+    cluster.device("relay-2").ok("join invitation");
+    cluster.stop("relay-1");
+    let (own, mut names) = (tls(&cluster, "agent-1"), ["relay-1", "relay-2"]);
+    let keys =
+        names.map(|name| Endpoint { device: tls(&cluster, name).device(), address: name.into() });
+    names.sort_by_key(|name| own_relays(own.device(), &keys)[0].address != *name);
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let line = format!("relay --listen 127.0.0.1:0 --advertise {}", front.local_addr().unwrap());
+    let bad = cluster.device(names[0]).start(&line);
+    tokio::spawn(spoil(front, bad.first_line.replace("relaying ", ""), flips.clone()));
+    let _good = cluster.device(names[1]).start("relay --listen 127.0.0.1:0");
+
+    // The peer's own address is that of a socket which refuses every caller.
+    let deaf = TcpSocket::new_v4().unwrap();
+    deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    write(cluster.path("work/plate"), noise("plate", 3 * MIB));
+    cluster.agent(1).ok("share work --name work");
+    let home = Home::new(cluster.agent(1).home);
+    let group = home.group(Arc::new(own.clone())).unwrap();
+    let config = PeerConfig {
+        group: group.clone(),
+        source: Arc::new(Library::open(home.library_dir()).unwrap()),
+        listen: "127.0.0.1:0".into(),
+        advertise: Some(format!("{} relayed", deaf.local_addr().unwrap())),
+        location: RunLocation { machine: Hash([1; 32]), boot: Hash([1; 32]), lock: Hash([1; 32]) },
+    };
+    let peer = Peer::start(config).await.unwrap();
+    let standby = Arc::new(Standby::new(own, peer.entrance()));
+    let running = standby.clone();
+    tokio::spawn(async move { running.run(&group).await });
+    until(|| standby.relays() == 1).await;
+
+    let cap = cluster.agent(1).ok("grant work --to agent-2 --reads 100");
+    assert!(cluster.agent(2).bytes(&format!("cat {cap} plate")) == noise("plate", 3 * MIB));
+    assert!(flips.load(Relaxed) > 0 && peer.stats().bytes_relayed == peer.stats().bytes_sent);
+}
