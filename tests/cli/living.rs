@@ -189,7 +189,9 @@ fn a_watched_copy_is_a_true_copy_of_each_version() {
         await_line(&cluster, &format!("version {}:", publish(&cluster, change)));
         assert_true_copy(&cluster, "out");
     }
-    assert!(await_line(&cluster, "version 2:").contains("fetched 0 B"), "a further name is a link");
+    for further_name_or_moved in ["version 2:", "version 5:"] {
+        assert!(await_line(&cluster, further_name_or_moved).contains("fetched 0 B"));
+    }
     assert!(watching.stop());
 
     let mut watching = watch(&cluster, &format!("{cap} out"));
@@ -217,6 +219,18 @@ fn a_version_costs_a_watched_copy_what_changed_and_deletes_nothing_unasked() {
     assert!(await_line(&cluster, "version 2:").contains("1 file, 7 B"));
     assert_eq!(served(&cluster, &cap) - before, 4, "three listings and the file");
     assert_eq!(shell(&cluster, "cat out/sq/sh7/f out/sq/sh8/f"), "retake\nframe");
+}
+
+#[test]
+fn a_watched_copy_fetches_a_renamed_file_only_if_its_own_was_altered() {
+    let cluster = Cluster::new();
+    cluster.share(&[("sh1/movie", 3 * MIB), ("sh1/altered", 10), ("sh1/empty", 0)]);
+    let _watching = watch(&cluster, &format!("{} out --delete", follower(&cluster, "--reads 99")));
+    await_line(&cluster, "version 1:");
+    write(cluster.path("out/sh1/altered"), "0123456789");
+    publish(&cluster, "mv sh1 sh2; cp sh2/movie again");
+    assert!(await_line(&cluster, "version 2:").contains("fetched 10 B; deleted 1 name"));
+    assert_true_copy(&cluster, "out");
 }
 
 #[test]

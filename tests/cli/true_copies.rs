@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
+use rustix::process::Signal;
+
 use crate::common::{Cluster, MIB, Ran, eventually, noise};
 
 /// Links of each kind, a script, old and odd times, decomposed names, a hole and a hard link.
@@ -249,7 +251,21 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     shell(&cluster, "rm homes/peer-1/mirrors/reel/*/unchanged/f");
     publish_lightly(&cluster, "echo second > changed/f");
     assert!(!cluster.path(TREE).join("unchanged/f").exists());
-    publish(&cluster, "echo third > changed/f");
+
+    // Nor after a version that could not be had.
+    cluster.signal("peer-1", Signal::STOP);
+    shell(&cluster, "echo third > reel/changed/f");
+    cluster.admin().ok("share reel --name reel");
+    shell(&cluster, "echo overwritten > reel/changed/f");
+    cluster.signal("peer-1", Signal::CONT);
+    let state = || cluster.admin().json("mirror list")[0]["state"].take();
+    eventually("the mirror fails", || (state() == "failing").then_some(()));
+    publish_lightly(&cluster, "true");
+    assert_eq!(
+        shell(&cluster, &format!("cat {TREE}/changed/f; ls {TREE}/unchanged")),
+        "overwritten\n"
+    );
+    publish(&cluster, "echo last > changed/f");
 }
 
 #[test]

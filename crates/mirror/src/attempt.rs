@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::store::Store;
-use crate::tended::Whole;
+use crate::tended::{Ended, Whole};
 use crate::{Replicator, blocking, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
@@ -78,6 +78,14 @@ impl<'a> Attempt<'a> {
             Err(refusal) => CopyState::Failed(refusal.to_string()),
         };
         result.and(self.report(state).await)
+    }
+
+    /// A version that cannot be had, as when its owner has overwritten a file since, leaves the
+    /// earlier copy as it was.
+    pub fn ended(self, has_succeeded: bool) -> Ended {
+        let whole = Whole { root: self.appointment.newest.root, target: self.appointment.target };
+        let whole = if has_succeeded { Some(whole) } else { self.earlier.into_inner() };
+        Ended { has_succeeded, whole, report: self.reported.into_inner() }
     }
 
     /// Serves the newest version's files that `folder` has, and fetches only the manifest.
@@ -166,7 +174,8 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
-        let since = self.since();
+        // From here on the tree is no longer that version's.
+        let since = self.earlier.lock().take().map(|earlier| earlier.root);
         let update = move || {
             let (manifest, catalog) = (
                 library.manifest_for(share_id, newest.root, &scope, since)?,
@@ -196,6 +205,9 @@ impl<'a> Attempt<'a> {
     /// Copies the version `root`. Without `version`, the ledger would grant no new capability.
     async fn copy(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
         let result = self.check_and_fetch(root, version).await;
+        if result.as_ref().is_err_and(|refusal| !may_be_the_sources(refusal)) {
+            self.earlier.lock().take();
+        }
         // Any other failure leaves a capability that the next attempt can use.
         if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = result {
             self.revoke(|cap| cap.root == root).await?;
@@ -367,4 +379,9 @@ impl<'a> Attempt<'a> {
         *self.reported.lock() = Some(report);
         Ok(())
     }
+}
+
+/// Whether a failure to copy says nothing against what this device has.
+fn may_be_the_sources(refusal: &Refusal) -> bool {
+    refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer)
 }

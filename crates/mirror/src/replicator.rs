@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::Attempt;
 use crate::store::Store;
-use crate::tended::{FIRST_RETRY, ROUND, Start, Tended, Whole};
+use crate::tended::{Ended, FIRST_RETRY, ROUND, Start, Tended};
 use crate::{ShareRecords, blocking, nudge, scrub};
 
 /// The least time between two rounds, however many nudges come.
@@ -121,8 +121,8 @@ impl Replicator {
                 tokio::select! {
                     biased;
                     Some(ended) = tasks.join_next() => {
-                        let (share, whole) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-                        if !copies.entry(share).or_default().end(whole, Instant::now(), self.random()) {
+                        let (share, ended) = ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                        if !copies.entry(share).or_default().end(ended, Instant::now(), self.random()) {
                             continue;
                         }
                     }
@@ -143,7 +143,7 @@ impl Replicator {
         &self,
         appointments: &[Appointment],
         copies: &mut BTreeMap<Name, Tended>,
-        tasks: &mut JoinSet<(Name, Option<Whole>)>,
+        tasks: &mut JoinSet<(Name, Ended)>,
         common: &Common,
     ) {
         for appointment in appointments {
@@ -160,17 +160,15 @@ impl Replicator {
     }
 
     /// Makes one attempt at a copy, unless it may be whole and a look at the disk shows that it is.
-    /// Returns what is whole now.
     async fn tend(
         self,
         appointment: Appointment,
         start: Start,
         mut common: Common,
-    ) -> (Name, Option<Whole>) {
+    ) -> (Name, Ended) {
         let _turn = common.turns.acquire().await;
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
-        let whole = Whole { root: version, target: appointment.target };
         let mut attempt = Attempt::new(&self, &appointment);
         if let Start::From(earlier) = start {
             attempt.build_on(earlier);
@@ -179,22 +177,22 @@ impl Replicator {
             && blocking(move || library.holds(share_id, version, &scope)).await
             && attempt.update_tree().await.is_ok()
         {
-            return (share, Some(whole));
+            return (share, attempt.ended(true));
         }
         // Somebody waits for that request, and the ledger ignores reports about earlier targets.
         let is_asked_anew = |it: &Appointment| {
             it.share == share && it.must_verify && it.target.revision > appointment.target.revision
         };
-        let attempt = tokio::select! {
+        let result = tokio::select! {
             biased;
-            attempt = attempt.run() => attempt,
-            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, None),
+            result = attempt.run() => result,
+            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, Ended::default()),
         };
-        match &attempt {
+        match &result {
             Ok(()) => tracing::info!(%share, %version, "mirrored"),
             Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),
         }
-        (share, attempt.ok().map(|()| whole))
+        (share, attempt.ended(result.is_ok()))
     }
 
     /// Whether the library has the newest version. Without it, it could not even withdraw a file.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use countdown_model::mirror::{Appointment, CopyState, Target};
+use countdown_model::mirror::{Appointment, CopyReport, Target};
 use countdown_model::{Backoff, Hash};
 use tokio::time::Instant;
 
@@ -15,6 +15,8 @@ pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(1);
 pub(crate) struct Tended {
     /// What this run has last seen whole. The ledger's report may be from before a restart.
     whole: Option<Whole>,
+    /// The report that this run has left in the ledger.
+    report: Option<CopyReport>,
     /// Whether the library has withdrawn a file since the last task began.
     is_damaged: bool,
     /// Whether a task is under way.
@@ -33,6 +35,15 @@ pub(crate) struct Whole {
     pub target: Target,
 }
 
+/// How a task has left its copy.
+#[derive(Default)]
+pub(crate) struct Ended {
+    pub has_succeeded: bool,
+    /// After a failure, that may still be what the task started from.
+    pub whole: Option<Whole>,
+    pub report: Option<CopyReport>,
+}
+
 /// What a task may start from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Start {
@@ -48,6 +59,7 @@ impl Default for Tended {
         let backoff = Backoff::new(FIRST_RETRY, ROUND);
         Self {
             whole: None,
+            report: None,
             is_damaged: false,
             is_busy: false,
             was_passed_over: false,
@@ -69,16 +81,13 @@ impl Tended {
         }
         let has_failed = !self.backoff.current().is_zero();
         // Any other report is from a process that has looked at the copy since, and found less.
-        let is_reported = |whole: &Whole| {
-            let report = appointment.report.as_ref();
-            report.is_some_and(|it| it.target == whole.target && it.state == CopyState::Complete)
-        };
+        let is_as_left = appointment.report == self.report;
         let start = match self.whole {
-            _ if self.is_damaged || has_failed => Start::Afresh,
+            _ if self.is_damaged || (has_failed && appointment.is_complete()) => Start::Afresh,
             Some(_) if appointment.is_complete() => return None,
             None if appointment.is_complete() => Start::MayBeWhole,
             Some(whole)
-                if is_reported(&whole)
+                if is_as_left
                     && whole.root != appointment.newest.root
                     && !appointment.must_verify =>
             {
@@ -91,14 +100,14 @@ impl Tended {
     }
 
     /// The task has ended. Returns whether to look at the ledger again at once.
-    pub fn end(&mut self, whole: Option<Whole>, now: Instant, random: u64) -> bool {
-        (self.is_busy, self.whole) = (false, whole);
-        if whole.is_some() {
+    pub fn end(&mut self, ended: Ended, now: Instant, random: u64) -> bool {
+        (self.is_busy, self.whole, self.report) = (false, ended.whole, ended.report);
+        if ended.has_succeeded {
             self.backoff.reset();
         } else {
             self.retry = Some(now + self.backoff.next_jittered(random));
         }
-        std::mem::take(&mut self.was_passed_over) && whole.is_some()
+        std::mem::take(&mut self.was_passed_over) && ended.has_succeeded
     }
 
     pub fn note_damage(&mut self) {

@@ -1,7 +1,10 @@
 //! A copy that is brought from version to version, at the cost of what changed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::Hash;
+use std::iter::successors;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 
 use countdown_content::{Entry, FileEntry, Kind};
@@ -9,8 +12,9 @@ use countdown_model::{Refusal, Scope, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::destination::Destination;
+use super::reuse::{LocalCopy, copy_all};
 use super::sweep::Sweep;
-use super::{Existing, MAX_CACHED_BYTES, Progress, blocking};
+use super::{Existing, MAX_CACHED_BYTES, Progress, blocking, check_names, stopped};
 use crate::listing::find;
 use crate::walk::LISTINGS_AT_ONCE;
 use crate::{Capability, Inventory, Listed};
@@ -18,7 +22,7 @@ use crate::{Capability, Inventory, Listed};
 /// A folder that holds what a capability shows, and replaces whatever differs from that.
 ///
 /// The first update looks at every file. Later ones list only the folders that changed, and look
-/// only at the files that did.
+/// only at the files that did. Bytes that the copy has under another name are not fetched again.
 pub struct KeptCopy {
     destination: PathBuf,
     scope: Scope,
@@ -68,13 +72,28 @@ impl KeptCopy {
         stop: impl Future<Output = ()>,
     ) -> Result<Updated, Refusal> {
         let (changed, mut inventory) = self.compare(version).await?;
+        let (wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
+        let sources = self.holding(&wanted, FileEntry::content, &mut spellings);
         self.keep_only(&changed, &HashSet::new());
-        let wanted = inventory.files.clone();
-        self.add_first_names(&mut inventory);
+        // A further name of a hard-linked file is linked to the one that comes first.
+        let linked: Vec<_> =
+            wanted.iter().filter(|it| it.1.attributes.hard_linked).cloned().collect();
+        let first_names = self.holding(&linked, |file| *file, &mut inventory.spellings);
+        let copies = copies(&wanted, &sources, &first_names);
+        inventory.files.splice(..0, first_names.into_iter().map(|(file, path)| (path, file)));
         let (dates, to) = (inventory.dates.clone(), &self.destination);
         let mut to = version.destination(to, Existing::Replace, MAX_CACHED_BYTES).await?;
         to.adapt_to(&inventory, version.version().is_some());
-        let done = to.note_done();
+        let (done, mut stop) = (to.note_done(), pin!(stop));
+        // First, or a copy could make a twin of a folder that is spelled anew.
+        let inventory = check_names(to.clone(), inventory).await?;
+        let mut from = to.clone();
+        from.spellings = Arc::new(spellings);
+        tokio::select! {
+            biased;
+            () = &mut stop => return Err(stopped()),
+            copied = copy_all(from, to.clone(), copies) => copied?,
+        }
         let progress = version.download_to(to.clone(), inventory, report, stop).await;
         let progress = progress.inspect_err(|_| {
             let done = done.lock();
@@ -185,29 +204,45 @@ impl KeptCopy {
         }
     }
 
-    /// Puts before each new name of a hard-linked file one that the copy has, to be linked to.
-    fn add_first_names(&self, inventory: &mut Inventory) {
-        let new = inventory.files.iter().map(|(_, file)| *file);
-        let mut sought: HashSet<FileEntry> = new.filter(|it| it.attributes.hard_linked).collect();
-        let mut found = Vec::new();
-        for (folder, entries) in &self.folders {
-            if sought.is_empty() {
-                break;
-            }
-            let files = entries.iter().filter_map(|entry| Some((entry, entry.kind.file()?)));
-            for (entry, file) in files.filter(|(_, file)| file.attributes.hard_linked) {
+    /// For each `key` among `files`, a path at which the copy has a file with that key. Adds to
+    /// `spellings` what it takes to find those.
+    fn holding<K: Hash + Eq>(
+        &self,
+        files: &[(SharePath, FileEntry)],
+        key: impl Fn(&FileEntry) -> K,
+        spellings: &mut BTreeMap<SharePath, Box<str>>,
+    ) -> HashMap<K, SharePath> {
+        let (sought, mut found) = (files.iter().map(|(_, file)| key(file)), HashMap::new());
+        let sought: HashSet<K> = sought.collect();
+        for (folder, entries) in self.folders.iter().filter(|_| !sought.is_empty()) {
+            let files = entries.iter().filter_map(|entry| Some((entry, key(&entry.kind.file()?))));
+            for (entry, key) in files.filter(|(_, key)| sought.contains(key)) {
                 let path = folder.join(&entry.name).ok().filter(|path| self.scope.covers(path));
-                found.extend(path.filter(|_| sought.remove(&file)).map(|path| (path, file)));
+                found.extend(path.map(|path| (key, path)));
             }
         }
-        for path in found
-            .iter()
-            .flat_map(|(path, _)| std::iter::successors(Some(path.clone()), SharePath::parent))
+        for path in
+            found.values().flat_map(|path| successors(Some(path.clone()), SharePath::parent))
         {
             let beside = path.parent().and_then(|folder| self.folders.get(&folder));
             let spelling = beside.and_then(|entries| find(entries, path.name())?.spelling.clone());
-            inventory.spellings.extend(spelling.map(|spelling| (path, spelling)));
+            spellings.extend(spelling.map(|spelling| (path, spelling)));
         }
-        inventory.files.splice(..0, found);
+        found
     }
+}
+
+/// The `wanted` files that can be copied from another name, and will not be linked to one.
+fn copies(
+    wanted: &[(SharePath, FileEntry)],
+    sources: &HashMap<(u64, countdown_model::Hash), SharePath>,
+    first_names: &HashMap<FileEntry, SharePath>,
+) -> Vec<LocalCopy> {
+    let mut linked: HashSet<FileEntry> = first_names.keys().copied().collect();
+    let unlinked = wanted.iter().filter(|(_, it)| !it.attributes.hard_linked || linked.insert(*it));
+    let copy = |(to, entry): &(SharePath, FileEntry)| {
+        let from = sources.get(&entry.content()).filter(|from| *from != to)?;
+        Some(LocalCopy { from: from.clone(), to: to.clone(), entry: *entry })
+    };
+    unlinked.filter_map(copy).collect()
 }

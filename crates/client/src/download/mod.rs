@@ -6,6 +6,7 @@ mod kept;
 mod lanes;
 mod names;
 mod partial;
+mod reuse;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,0 +1,65 @@
+//! Copies files within a destination, so that a new name for old bytes costs no unit.
+
+use std::fs::File;
+use std::io;
+
+use countdown_content::FileEntry;
+use countdown_model::{Refusal, SharePath};
+use rustix::fs::{AtFlags, OFlags, statat, unlinkat};
+use rustix::io::Errno;
+
+use super::attributes::{is_sparse, set_attributes};
+use super::destination::{Destination, LastFolder, open_in};
+use super::sync_all;
+
+/// Bytes that were at `from` in an earlier version, and are wanted at `to`.
+pub(super) struct LocalCopy {
+    pub from: SharePath,
+    pub to: SharePath,
+    pub entry: FileEntry,
+}
+
+/// `from` and `to` are one destination, as the two versions spell it. Whatever cannot be copied is
+/// left for the download.
+pub(super) async fn copy_all(
+    from: Destination,
+    to: Destination,
+    copies: Vec<LocalCopy>,
+) -> Result<(), Refusal> {
+    sync_all(copies, move |copy| copy.make(&from, &to)).await.map(drop)
+}
+
+impl LocalCopy {
+    fn make(&self, from: &Destination, to: &Destination) -> Option<()> {
+        // A copy would fill its holes.
+        if is_sparse(self.entry) {
+            return None;
+        }
+        let beside = from.existing_folder(&self.from.parent()?).ok()??;
+        let source = open_in(&beside, from.spelled(&self.from), OFlags::RDONLY).ok()?;
+        let folder = to.folder_of(&self.to, &mut LastFolder::default()).ok()?;
+        let there = statat(&folder, to.spelled(&self.to), AtFlags::SYMLINK_NOFOLLOW);
+        // One of that size may have the bytes already, and only a new time.
+        if there.is_ok_and(|it| it.st_size as u64 == self.entry.size) {
+            return None;
+        }
+        let working = format!("{}.part", to.partial_name(&self.to, self.entry));
+        let copy = open_in(&folder, &working, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).ok()?;
+        copy.try_lock().ok()?;
+        let named = self.fill(&copy, source).is_ok()
+            && to.name(&folder, &working, &self.to, self.entry).is_ok();
+        if !named {
+            unlinkat(&folder, working, AtFlags::empty()).ok();
+        }
+        Some(())
+    }
+
+    fn fill(&self, mut copy: &File, source: File) -> io::Result<()> {
+        let size = io::copy(&mut io::Read::take(source, self.entry.size), &mut copy)?;
+        if FileEntry::of_file(copy, size)?.content() != self.entry.content() {
+            return Err(Errno::STALE.into());
+        }
+        set_attributes(copy, self.entry.attributes)?;
+        copy.sync_all()
+    }
+}
