@@ -411,3 +411,12 @@ fn the_examples_in_the_manual_work() {
         2
     );
 }
+
+#[test]
+fn capabilities_that_are_alike_share_a_scope_with_their_team_only() {
+    let edit = ("count = 20, shots = 5", "count = 20, alike = 8, shots = 5");
+    let plan = try_plan(&[edit], "", Size::Small).unwrap();
+    let jobs: Vec<_> = plan.caps.iter().filter(|cap| cap.parent.is_some()).collect();
+    let teams = jobs.chunk_by(|one, next| one.shots == next.shots).map(<[_]>::len);
+    assert_eq!(teams.collect::<Vec<_>>(), [8, 8, 4]);
+}

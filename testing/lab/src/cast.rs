@@ -114,7 +114,7 @@ impl Cast {
         let secret = self.secret("invitation", name);
         let secret_hash = Hash(blake3::hash(&secret).into());
         let invite = Command::Invite { name: name.parse()?, secret_hash, admin: false };
-        let device = self.link(name, &admin.roster());
+        let device = self.link(name, &admin.roster()).led_by(admin.leader());
         let admitted = async {
             patiently(|| admin.command(invite.clone())).await?;
             patiently(|| device.command(Command::Join { secret })).await

@@ -69,8 +69,13 @@ impl Plan {
         let parents = class.parent.as_ref().map_or(Vec::new(), |names| self.caps_in(names));
         let weights = Weights::zipf(0..parents.len() as u32, class.parent_skew);
         let mut scopes = BTreeMap::new();
-        for number in 0..class.count as usize {
-            let parent = match parents.get(number) {
+        for number in 0..class.count {
+            let (team, place) = (number / class.alike, number % class.alike);
+            if let Some(last) = self.caps.last().filter(|_| place > 0) {
+                self.caps.push(last.clone());
+                continue;
+            }
+            let parent = match parents.get(team as usize) {
                 None if !parents.is_empty() => Some(parents[weights.draw(&mut random)]),
                 first => first.copied(),
             };

@@ -5,6 +5,7 @@ mod parse;
 mod validate;
 
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU32;
 
 /// Which of a `{ small = ..., full = ... }` pair applies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +126,9 @@ pub struct CapClass {
     pub parent: Option<Names>,
     #[serde(default)]
     pub parent_skew: f64,
+    /// So many in a row have one parent and one scope, and are made by one command.
+    #[serde(default = "lone")]
+    pub alike: NonZeroU32,
     pub holder: Option<Names>,
     pub files: Option<Names>,
     pub shots: Option<u32>,
@@ -335,6 +339,10 @@ impl Pick {
             Self::Percent(percent) => ((all as f64 * percent / 100.0).round() as usize).max(1),
         }
     }
+}
+
+fn lone() -> NonZeroU32 {
+    NonZeroU32::MIN
 }
 
 fn one<T: From<u8>>() -> T {

@@ -14,6 +14,7 @@ use countdown_client::Client;
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::query::CapView;
 use countdown_model::{CapId, Hash, Name, Refusal, limits};
+use countdown_wire::Group;
 use tokio::sync::{Semaphore, SetOnce};
 
 use super::part::Part;
@@ -65,7 +66,7 @@ impl Part {
                 alike.entry(self.likeness(cap)).or_default().push(cap);
             }
             in_bulk(by_issuer.into_iter().map(|(issuer, kinds)| async move {
-                let link = self.cast.link(&self.layout.places[issuer].name, &self.roster);
+                let link = self.set_up_link(&self.layout.places[issuer].name);
                 in_bulk(kinds.into_values().map(|caps| self.make_alike(&link, caps))).await
             }))
             .await?;
@@ -85,8 +86,7 @@ impl Part {
         let holders: BTreeSet<_> =
             wanted.iter().map(|it| self.plan.caps[*it as usize].holder).collect();
         let holdings = in_bulk(holders.iter().map(|&holder| async move {
-            let link =
-                self.cast.link(self.plan.devices[holder as usize].name.as_str(), &self.roster);
+            let link = self.set_up_link(self.plan.devices[holder as usize].name.as_str());
             let client = Client::new(link);
             let mut by_parent = BTreeMap::<_, Vec<CapView>>::new();
             for view in patiently(|| client.holdings()).await? {
@@ -146,11 +146,11 @@ impl Part {
         }
     }
 
-    async fn make_alike(
-        &self,
-        issuer: &countdown_wire::Group,
-        mut caps: Vec<CapIndex>,
-    ) -> Result<()> {
+    fn set_up_link(&self, name: &str) -> Group {
+        self.cast.link(name, &self.roster).led_by(self.admin.leader())
+    }
+
+    async fn make_alike(&self, issuer: &Group, mut caps: Vec<CapIndex>) -> Result<()> {
         let holder = |cap: &CapIndex| self.plan.caps[*cap as usize].holder;
         caps.sort_by_key(holder);
         let mut ids = Vec::new();
