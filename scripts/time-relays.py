@@ -289,7 +289,15 @@ def main() -> None:
         SUITES[options.suites[0]](World(options.programs.resolve(), options.inside))
         return
     # Every process of a suite ends with the first of its process namespace.
-    unshare = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc".split()
+    unshare = [
+        "unshare",
+        "--map-root-user",
+        "--net",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        "--mount-proc",
+    ]
     for suite in options.suites:
         with tempfile.TemporaryDirectory() as folder:
             inside = [sys.executable, "-u", __file__, options.programs, suite, "--inside", folder]

@@ -29,6 +29,7 @@ mod restore;
 mod rival_groups;
 mod routers;
 mod slow_disk;
+mod strangers;
 mod thin_disk;
 mod true_copies;
 mod usage;

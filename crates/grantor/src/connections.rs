@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::group::Hello;
+use countdown_model::limits::STRANGER_FRAME_BYTES;
 use countdown_wire::{Connection, Listener};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -39,6 +40,8 @@ impl Node {
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {
+        // Each kind of caller lifts this once it knows the key.
+        connection.reader.set_limit(STRANGER_FRAME_BYTES);
         match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
             Hello::Replica => {
                 let (mut task, consensus) = (JoinSet::new(), self.threads.consensus.clone());

@@ -16,7 +16,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::access::Required;
+use crate::access::{Required, judge};
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
@@ -26,6 +26,9 @@ use crate::replica::Replica;
 /// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
 const OPEN_CALLS: usize = 512;
 const OPEN_BYTES: usize = 1 << 20;
+/// A key that the group does not know gets this long to join, with this many calls open.
+const STRANGER_LIMIT: Duration = Duration::from_secs(10);
+const STRANGER_CALLS: usize = 4;
 /// With more than this unsent, nothing more is taken on.
 const UNSENT_BYTES: usize = 256 << 10;
 const RUNS_PER_CONNECTION: usize = 8;
@@ -147,6 +150,7 @@ enum RareEvent {
     NewRoster,
     NewLeader,
     SilenceCheck,
+    StrangerCheck,
 }
 
 impl<'a> Session<'a> {
@@ -164,11 +168,20 @@ impl<'a> Session<'a> {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
-        let mut received = reader.received();
+        let (mut received, mut is_known) = (reader.received(), self.is_known());
+        if !is_known {
+            let check = sleep(STRANGER_LIMIT).map(|()| RareEvent::StrangerCheck);
+            self.rare.push(check.into_stream().boxed());
+        }
         loop {
+            is_known = is_known || self.is_known();
+            let open_calls = if is_known { OPEN_CALLS } else { STRANGER_CALLS };
+            if is_known {
+                reader.set_limit(limits::FRAME_BYTES);
+            }
             let can_send = writer.pending() < UNSENT_BYTES;
             let can_take =
-                self.calls.len() + self.waiting.len() < OPEN_CALLS && self.open_bytes < OPEN_BYTES;
+                self.calls.len() + self.waiting.len() < open_calls && self.open_bytes < OPEN_BYTES;
             tokio::select! {
                 biased;
                 Some(event) = self.rare.next() => match event {
@@ -177,6 +190,8 @@ impl<'a> Session<'a> {
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
                     RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
+                    RareEvent::StrangerCheck if self.is_known() => {}
+                    RareEvent::StrangerCheck => return Err(io::ErrorKind::PermissionDenied.into()),
                     RareEvent::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
                             return Err(io::ErrorKind::TimedOut.into());
@@ -205,6 +220,10 @@ impl<'a> Session<'a> {
                 flushed = self.hold.flush(writer), if writer.pending() > 0 => flushed?,
             }
         }
+    }
+
+    fn is_known(&self) -> bool {
+        judge(&self.replica.core.state.read().ledger, self.device, Required::Known).is_ok()
     }
 
     /// The inner error is a reason to close the connection.

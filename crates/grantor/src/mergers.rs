@@ -62,6 +62,7 @@ pub async fn serve(
 impl Session<'_> {
     async fn run(mut self, connection: Connection) -> io::Result<()> {
         let Connection { mut reader, mut writer, .. } = connection;
+        reader.set_limit(limits::FRAME_BYTES);
         let mut has_ended = false;
         loop {
             if self.queued.is_none() && std::mem::take(&mut has_ended) {

@@ -86,6 +86,10 @@ impl Ledger {
             Query::Appointments { cursor } => {
                 Answer::Appointments(self.appointments_page(by, from(cursor)))
             }
+            Query::Members(keys) => {
+                let members = keys.iter().take(PAGE_ROWS).filter(|key| self.member(**key).is_ok());
+                Answer::Keys(page(members.map(|key| (0, *key))))
+            }
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, &self.relays())),
             Query::Devices { only_peers, cursor } => {

@@ -22,6 +22,8 @@ pub const PATH_BYTES: usize = 4_096;
 pub const NAME_BYTES: usize = 64;
 /// Most bytes in one frame on the wire.
 pub const FRAME_BYTES: usize = 4 << 20;
+/// Most bytes in a frame from a key that is not known to be a member's, and in any from a holder to a peer.
+pub const STRANGER_FRAME_BYTES: usize = 16 << 10;
 /// Most bytes in one command, as it is logged. Leaves room in a frame for an entry's headers.
 pub const COMMAND_BYTES: usize = FRAME_BYTES - (16 << 10);
 /// Most lines in one refill batch.

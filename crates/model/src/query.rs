@@ -67,6 +67,8 @@ pub enum Query {
     NamedRoots(Vec<(CapId, u64)>),
     /// `Relays`.
     Relays,
+    /// `Keys`: those of these, up to a page, that are members'.
+    Members(Vec<DeviceId>),
 }
 
 /// The reply to a [`Query`].

@@ -6,10 +6,11 @@ mod lock;
 mod removals;
 mod session;
 mod shared_budget;
+mod strangers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_budget::Budget;
@@ -27,6 +28,7 @@ use removals::Removals;
 use serde::{Deserialize, Serialize};
 use session::Session;
 use shared_budget::SharedBudget;
+use strangers::{Newcomer, Strangers};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -82,6 +84,7 @@ struct Shared {
     source: Arc<dyn Source>,
     nudge: Notify,
     removals: Removals,
+    strangers: Strangers,
     followers: Followers,
     served: AtomicU64,
     bytes_sent: AtomicU64,
@@ -118,6 +121,7 @@ impl Peer {
             source,
             nudge: Notify::new(),
             removals: Removals::default(),
+            strangers: Strangers::default(),
             followers: Followers::new(),
             served: 0.into(),
             bytes_sent: 0.into(),
@@ -133,6 +137,8 @@ impl Peer {
         serving.spawn(async move { told.removals.follow(&asked).await });
         let asking = shared.clone();
         serving.spawn(async move { asking.followers.ask(&asking.group).await });
+        let guarded = shared.clone();
+        serving.spawn(async move { guarded.strangers.drop_all(&guarded.group).await });
         let (entrance, entering) = mpsc::channel(1);
         serving.spawn(accept(listener, entering, shared.clone()));
         Ok(Self { address, run, group, shared, entrance, serving, _refilling: refilling })
@@ -266,7 +272,10 @@ async fn accept(
             let limit = limits::CONNECTIONS;
             Refusal::Unavailable(format!("the peer has {limit} connections, its limit; try later"))
         } else {
-            let session = sessions.spawn(Session::serve(connection, shared.clone()));
+            let was_served = Arc::<AtomicBool>::default();
+            let session =
+                sessions.spawn(Session::serve(connection, shared.clone(), was_served.clone()));
+            shared.strangers.watch(Newcomer { key: holder, was_served, session: session.clone() });
             holders.insert(session.id(), (holder, session));
             continue;
         };

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_budget::{Leaf, Taken, Unit};
@@ -41,6 +41,7 @@ const WRONG_GUESS_DELAY: Duration = Duration::from_millis(1);
 pub struct Session {
     connection: Connection,
     shared: Arc<Shared>,
+    was_served: Arc<AtomicBool>,
     mailbox: mpsc::UnboundedSender<Mail>,
     mail: mpsc::UnboundedReceiver<Mail>,
     /// Requests with no unit yet. A cancelled one keeps its slot until its wait ends.
@@ -69,20 +70,29 @@ impl Request {
 
 impl Session {
     /// Serves a holder, or hands a merger's member over.
-    pub async fn serve(mut connection: Connection, shared: Arc<Shared>) {
+    pub async fn serve(
+        mut connection: Connection,
+        shared: Arc<Shared>,
+        was_served: Arc<AtomicBool>,
+    ) {
+        connection.reader.set_limit(limits::STRANGER_FRAME_BYTES);
         let Ok(first) = connection.reader.frame().await else { return };
         match decode(&first) {
-            Ok((ToPeer::Merge { run }, _)) => shared.group.adopt(run, connection),
-            _ => Self::new(connection, shared).run(&first).await,
+            Ok((ToPeer::Merge { run }, _)) => {
+                connection.reader.set_limit(limits::FRAME_BYTES);
+                shared.group.adopt(run, connection);
+            }
+            _ => Self::new(connection, shared, was_served).run(&first).await,
         }
     }
 
-    fn new(connection: Connection, shared: Arc<Shared>) -> Self {
+    fn new(connection: Connection, shared: Arc<Shared>, was_served: Arc<AtomicBool>) -> Self {
         shared.connections.fetch_add(1, Relaxed);
         let (mailbox, mail) = mpsc::unbounded_channel();
         Self {
             connection,
             shared,
+            was_served,
             mailbox,
             mail,
             waiting: Slab::new(),
@@ -245,6 +255,7 @@ impl Session {
     ) -> io::Result<()> {
         if let Ok(Ok(())) = queued {
             self.leaving.push(unit);
+            self.was_served.store(true, Relaxed);
             self.wrong_guesses = self.wrong_guesses.saturating_sub(1);
             return Ok(());
         }

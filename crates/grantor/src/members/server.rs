@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use countdown_model::{DeviceId, GroupId, Refusal};
+use countdown_model::{DeviceId, GroupId, Refusal, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -19,12 +19,14 @@ use crate::{backup, founding, recovery};
 
 const OPEN_REQUESTS: usize = 1_024;
 const UNSENT_BYTES: usize = 1 << 20;
+/// The opening is sent along with the hello.
+const OPENING_LIMIT: Duration = Duration::from_secs(5);
 /// A member pings several times a second.
 const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 
 /// Serves a connection that began with `Hello::Replica`.
 pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
-    let frame = timeout(SILENCE_LIMIT, connection.reader.frame()).await??;
+    let frame = timeout(OPENING_LIMIT, connection.reader.frame()).await??;
     let opening = match decode(&frame)? {
         (VERSION, opening) => decode(opening)?.0,
         (version, _) => {
@@ -36,6 +38,7 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
     let admitted = admit(node, from, &opening);
     connection.writer.send(&admitted).await?;
     admitted.map_err(io::Error::other)?;
+    connection.reader.set_limit(limits::FRAME_BYTES);
     match opening {
         Opening::Calls(group) => {
             let Connection { reader, writer, .. } = connection;

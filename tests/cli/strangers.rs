@@ -1,0 +1,66 @@
+//! Keys that the group does not know, at grantors and peers.
+
+use std::time::Duration;
+
+use countdown_model::group::{Endpoint, Hello, ToGrantor};
+use countdown_model::limits::STRANGER_FRAME_BYTES;
+use countdown_model::read::ToPeer;
+use countdown_wire::{Connection, Home, Identity, Network, Tls};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use crate::common::Cluster;
+
+/// Not a bound on speed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+async fn is_answered(connection: &mut Connection, ping: &impl Serialize) -> bool {
+    connection.writer.send(ping).await.is_ok() && connection.reader.frame().await.is_ok()
+}
+
+/// All three send `hello` and then only ping. The member has come first.
+async fn only_the_member_stays(
+    cluster: &Cluster,
+    to: &Endpoint,
+    hello: &impl Serialize,
+    ping: &impl Serialize,
+) {
+    let dial = async |identity: Identity| {
+        let mut connection = Tls::new(&identity).dial(to).await.unwrap();
+        assert!(is_answered(&mut connection, hello).await);
+        connection
+    };
+    let mut member = dial(Home::new(cluster.agent(1).home).identity().unwrap()).await;
+    let (mut patient, mut greedy) =
+        (dial(Identity::generate()).await, dial(Identity::generate()).await);
+
+    greedy.writer.push_bytes(ping, &[0; STRANGER_FRAME_BYTES]).unwrap();
+    greedy.writer.flush().await.unwrap();
+    // A peer says why it closes, and nobody answers the ping.
+    if let Ok(last) = greedy.reader.frame().await {
+        assert!(String::from_utf8_lossy(&last).contains("bytes in a frame"));
+    }
+
+    let outstay = async {
+        while is_answered(&mut patient, ping).await {
+            assert!(is_answered(&mut member, ping).await);
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(PATIENCE, outstay).await.unwrap();
+    assert!(is_answered(&mut member, ping).await);
+}
+
+#[tokio::test]
+async fn a_stranger_may_send_little_and_is_dropped_while_an_idle_member_stays() {
+    let cluster = Cluster::new();
+    let admin = Home::new(cluster.admin().home);
+    let roster = admin.roster().unwrap().unwrap();
+    let address = cluster.admin().json("status")["peers"][0]["address"].as_str().unwrap().into();
+    let peer = Endpoint { device: admin.identity().unwrap().device(), address };
+    let hello = Hello::Device { group: roster.group, seen: 0 };
+    tokio::join!(
+        only_the_member_stays(&cluster, &roster.members[0], &hello, &ToGrantor::Ping),
+        only_the_member_stays(&cluster, &peer, &ToPeer::Ping, &ToPeer::Ping),
+    );
+}
