@@ -105,7 +105,8 @@ class World:
         work = self.folder / f"work-{device}"
         work.mkdir()
         (work / "plate").write_bytes(os.urandom(mib << 20))
-        (work / "small").write_bytes(b"x")
+        for number in range(20):
+            (work / f"small-{number}").write_text(str(number))
         self.run(host, device, f"share {work} --name {work.name}")
         return self.run(host, device, f"grant {work.name} --to agent-6 --reads 1000000")
 
@@ -164,7 +165,7 @@ def pairs(world: World) -> None:
         times = [first_line(process).split() for process in dials]
         direct = [float(late) for _, late in times if late != "never"]
         print(
-            f"{near or 'public'} to {far or 'public'}: first byte in ms:",
+            f"{near or 'the studio'} to {far}: first byte in ms:",
             f"{spread([float(first) for first, _ in times])}; {len(direct)} of 100 direct",
             f"at {spread(direct)}" if direct else "",
         )
@@ -195,11 +196,13 @@ def roaming(world: World) -> None:
     world.up(STUDIO, 1)
     (artist, router), reader = world.laptop("home"), world.laptop("home")[0]
     cap = world.serve(artist, "agent-1", 1)
-    url = first_line(start(world.command(reader, "agent-6", f"gateway {cap} --cache-mib 0")))
+    url = first_line(start(world.command(reader, "agent-6", f"gateway {cap}")))
+
+    uncached = (f"{url}small-{number}" for number in range(20))
 
     def resumed_after() -> float:
         began = time.monotonic()
-        reader.sh(f"until curl -qfs --noproxy '*' -o /dev/null {url}small; do :; done")
+        reader.sh(f"until curl -qfs --noproxy '*' -o /dev/null {next(uncached)}; do :; done")
         took = time.monotonic() - began
         time.sleep(2)
         return took
@@ -254,23 +257,25 @@ def crowd(world: World) -> None:
     admit = [*world.studio.enter, world.example, "crowd", str(world.folder / "admin"), str(each)]
     crowds = [start([*admit, f"127.0.1.{number}"]) for number in range(1, 9)]
 
-    def await_all() -> None:
+    def await_all(since: float) -> None:
         for process in crowds:
-            while int(first_line(process)) != each:
-                pass
+            while True:
+                standing, at = first_line(process).split()
+                if int(standing) == each and float(at) > since:
+                    break
 
     def mib(pids: list[int]) -> float:
         pages = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
         return pages * os.sysconf("SC_PAGE_SIZE") / (1 << 20)
 
-    await_all()
+    await_all(0)
     time.sleep(20)
     device_kib = mib([process.pid for process in crowds]) * 1024 / 30_000
     print(f"the relays' processes: {mib(relays):.0f} MiB; each device: {device_kib:.0f} KiB")
-    began = time.monotonic()
+    began = time.time()
     os.kill(relays[0], signal.SIGKILL)
-    await_all()
-    print(f"all stand by again after {time.monotonic() - began:.1f} s")
+    await_all(began)
+    print(f"all stand by again after {time.time() - began:.1f} s")
 
 
 SUITES = {suite.__name__: suite for suite in (pairs, uplink, roaming, idle, core, crowd)}

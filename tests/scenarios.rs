@@ -115,6 +115,11 @@ fn laptops_sleep_while_grantors_lose_their_disks() {
 }
 
 #[test]
+fn laptops_behind_routers_outlast_relays_that_die_stall_and_alter_bytes() {
+    play("routers");
+}
+
+#[test]
 fn mergers_are_killed_and_paused_while_they_merge() {
     let bench = Bench::new();
     let scenario = bench.path("mergers.toml");

@@ -4,11 +4,11 @@
 //! |---|---|
 //! | `dial HOME KEY@WAYS` | Prints the milliseconds to a peer's first pong, and to its first direct one |
 //! | `pour HOME CALLS SECONDS` | Calls itself through its relay, and prints the bytes that came |
-//! | `crowd ADMIN_HOME COUNT IP` | Admits devices that stand by, and prints how many do, whenever that changes |
+//! | `crowd ADMIN_HOME COUNT IP` | Admits devices that stand by, and prints how many do and the time, whenever that changes |
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use countdown_client::Client;
 use countdown_model::Hash;
@@ -101,7 +101,7 @@ async fn crowd(admin: Group, count: usize, ip: &str) -> Result<()> {
     loop {
         let standing = devices.iter().filter(|device| device.relays() > 0).count();
         if printed.replace(standing) != Some(standing) {
-            println!("{standing}");
+            println!("{standing} {}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64());
         }
         sleep(Duration::from_millis(20)).await;
     }

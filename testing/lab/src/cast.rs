@@ -111,9 +111,17 @@ impl Cast {
 
     /// Invites a device and joins it, over a connection that is closed afterwards.
     pub async fn admit(&self, admin: &Group, name: &str) -> Result<()> {
+        self.admit_as(admin, name, false).await
+    }
+
+    /// The same, for a device that may be a relay.
+    pub async fn admit_as(&self, admin: &Group, name: &str, is_relay: bool) -> Result<()> {
         let secret = self.secret("invitation", name);
         let secret_hash = Hash(blake3::hash(&secret).into());
-        let invite = Command::Invite { name: name.parse()?, secret_hash, admin: false };
+        let invite = match is_relay {
+            true => Command::InviteRelay { name: name.parse()?, secret_hash },
+            false => Command::Invite { name: name.parse()?, secret_hash, admin: false },
+        };
         let device = self.link(name, &admin.roster()).led_by(admin.leader());
         let admitted = async {
             patiently(|| admin.command(invite.clone())).await?;

@@ -94,6 +94,12 @@ pub struct DeviceGroup {
     pub down_mbit: Option<f64>,
     pub online_s: Option<f64>,
     pub offline_s: Option<f64>,
+    /// They are the group's relays.
+    #[serde(default)]
+    pub relay: bool,
+    /// Readers reach them only through a relay.
+    #[serde(default)]
+    pub behind_router: bool,
 }
 
 /// A set of files.

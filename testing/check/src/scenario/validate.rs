@@ -89,6 +89,10 @@ impl Scenario {
                 (online, offline) => online == offline,
             };
             place.needs(spells, "online_s", "must be above 0, and goes with offline_s")?;
+            let has_files = self.files.iter().any(|set| set.on.has(&group.name));
+            place.needs(!(group.relay && has_files), "relay", "is not for devices with files")?;
+            let is_reached = !group.behind_router || self.devices.iter().any(|it| it.relay);
+            place.needs(is_reached, "behind_router", "needs a group of relays")?;
         }
         for (index, set) in self.files.iter().enumerate() {
             let place = Place::of("files", index);

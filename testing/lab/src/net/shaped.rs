@@ -4,12 +4,18 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
+use countdown_model::ways::Ways;
 use countdown_wire::{Connection, Listener, Network, Rank, Tls, async_trait};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::runtime::{Builder, Runtime};
@@ -27,11 +33,15 @@ pub struct Map {
     pub nodes: BTreeMap<DeviceId, usize>,
     /// Where the nodes that advertise a relay really listen.
     pub behind_relay: BTreeMap<usize, SocketAddr>,
+    /// For each of the product's relays: whether it now alters what it passes on.
+    pub alters: BTreeMap<usize, AtomicBool>,
 }
 
 /// The network as one node inside the lab sees it. Links that nothing slows or cuts are left alone.
 pub struct Shaped {
     pub tls: Tls,
+    /// For calls through the product's relays, if there are any.
+    pub lines: Option<Tls>,
     pub node: usize,
     pub map: Arc<Map>,
 }
@@ -51,6 +61,11 @@ impl Network for Shaped {
         let Some(&far) = map.nodes.get(&endpoint.device) else {
             return Err(io::Error::other(format!("{endpoint} is not part of this run")));
         };
+        let Ways { relays, .. } = Ways::of(&endpoint.address);
+        if let Some(lines) = self.lines.as_ref().filter(|_| !relays.is_empty()) {
+            let address = Ways { relays, ..Ways::default() }.to_string();
+            return lines.dial_as(&Endpoint { device: endpoint.device, address }, rank).await;
+        }
         let direct = map.behind_relay.get(&far).map(SocketAddr::to_string);
         let address = direct.unwrap_or_else(|| endpoint.address.clone());
         if !map.fabric.affects(near, far) {
@@ -110,8 +125,28 @@ async fn pass_on(
             let outbound = TcpStream::connect(map.behind_relay[&node]).await?;
             inbound.set_nodelay(true)?;
             outbound.set_nodelay(true)?;
-            map.fabric.join((dialer, inbound), (node, outbound)).await;
+            let (answers, requests) = outbound.into_split();
+            let answers = Altered(answers, map.alters.get(&node));
+            map.fabric.join((dialer, inbound), (node, tokio::io::join(answers, requests))).await;
             io::Result::Ok(())
         });
+    }
+}
+
+/// While the flag is set, flips a bit in each piece that is too long to be a ping or a handshake.
+struct Altered<'a>(OwnedReadHalf, Option<&'a AtomicBool>);
+
+impl AsyncRead for Altered<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let start = buffer.filled().len();
+        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
+        if self.1.is_some_and(|alters| alters.load(Relaxed)) {
+            buffer.filled_mut().get_mut(start + 2_048).into_iter().for_each(|byte| *byte ^= 1);
+        }
+        Poll::Ready(Ok(()))
     }
 }

@@ -14,9 +14,10 @@ use countdown_host::OwnThread;
 use countdown_model::command::RunLocation;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
+use countdown_model::ways::Ways;
 use countdown_model::{Hash, Refusal};
 use countdown_peer::{Peer, PeerConfig};
-use countdown_wire::Group;
+use countdown_wire::{Group, Standby};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
@@ -160,7 +161,7 @@ impl Daemon {
         state.ending.clone()
     }
 
-    fn note_ending(&self, why: &Refusal) {
+    pub fn note_ending(&self, why: &Refusal) {
         self.state.lock().ending.get_or_insert_with(|| why.to_string());
     }
 }
@@ -186,7 +187,8 @@ impl Part {
             .map(|(_, node)| self.layout.number(node));
         let always = (0..self.layout.grantors).filter(|_| !least.is_zero());
         for node in always.chain(slowed).collect::<BTreeSet<_>>() {
-            let is_process = |_: &_| self.layout.places[node].duty != Duty::Inline;
+            let is_process =
+                |_: &_| !matches!(self.layout.places[node].duty, Duty::Inline | Duty::Relay);
             let Some(daemon) = self.daemons.get(&node).filter(is_process) else { continue };
             match SlowDisk::new() {
                 Ok(disk) if node < self.layout.grantors => {
@@ -216,9 +218,12 @@ impl Part {
         let mut state = self.daemons[&node].state.lock();
         if state.retired {
             return Ok(async { false }.boxed());
-        } else if self.layout.places[node].duty == Duty::Inline {
+        } else if let duty @ (Duty::Inline | Duty::Relay) = self.layout.places[node].duty {
             let ((alive, killed), (ready, heard)) = (oneshot::channel(), oneshot::channel());
-            let task = tokio::spawn(self.serve_inline(node, now, ready, killed));
+            let task = match duty {
+                Duty::Relay => tokio::spawn(self.relay_inline(node, ready, killed)),
+                _ => tokio::spawn(self.serve_inline(node, now, ready, killed)),
+            };
             state.run = Some(Run::Inline(alive, task));
             return Ok(heard.map(|heard| heard.is_ok()).boxed());
         }
@@ -293,11 +298,17 @@ impl Part {
         mut killed: oneshot::Receiver<()>,
     ) {
         let (place, here) = (&self.layout.places[node], Hash(self.nodes[node].endpoint.device.0));
+        let device = self.layout.device_at(node).expect("a peer is a device");
+        let (group, relayed) = (
+            Group::new(self.network(node, node), self.roster.clone()),
+            self.plan.device_group(device).behind_router,
+        );
+        let ways = Ways { relayed, ..Ways::of(&place.address.to_string()) };
         let config = PeerConfig {
-            group: Group::new(self.network(node, node), self.roster.clone()),
+            group: group.clone(),
             source: self.daemons[&node].source.get().expect("its files are laid in").clone(),
             listen: listening_for(place.address).to_string(),
-            advertise: Some(place.address.to_string()),
+            advertise: Some(ways.to_string()),
             // The lab ends each run before it starts the next, as the machine-wide lock would.
             location: RunLocation { machine: here, boot: here, lock: here },
         };
@@ -310,7 +321,8 @@ impl Part {
             Err(refusal) => return self.daemons[&node].note_ending(&refusal),
         };
         let _ = ready.send(());
-        let device = self.layout.device_at(node).expect("a peer is a device");
+        let standby = Standby::new(self.tls(node, node), peer.entrance());
+        let mut standing_by = Box::pin(standby.run(&group));
         let (mut sampler, mut alive) = (Sampler::new(device, started), true);
         while alive {
             alive = tokio::select! {
@@ -321,6 +333,7 @@ impl Part {
                     false
                 }
                 () = tokio::time::sleep(2 * STATS_EVERY) => true,
+                () = &mut standing_by, if relayed => false,
             };
             if let Some(sample) = sampler.step(self.now(), peer.stats()) {
                 self.record.lock().refills.push(sample);

@@ -218,7 +218,7 @@ impl Part {
                 let (kind, event) = (blow.kind.clone(), blow.event);
                 spawn_blocking(move || self.lose_power(node, &kind, event)).await??;
             }
-            FaultKind::Lie => daemon.set_lying(true),
+            FaultKind::Lie => self.set_lying(node, true),
             FaultKind::SlowDisk { write } => {
                 daemon.disk.get().inspect(|disk| disk.impose(Duration::from_micros(write)));
             }
@@ -256,7 +256,7 @@ impl Part {
                     return Ok(ready.await || self.nodes[node].crashes.load(Relaxed) > before);
                 }
             }
-            FaultKind::Lie => daemon.set_lying(false),
+            FaultKind::Lie => self.set_lying(node, false),
             FaultKind::SlowDisk { write } => {
                 daemon.disk.get().inspect(|disk| disk.lift(Duration::from_micros(write)));
             }
@@ -265,6 +265,11 @@ impl Part {
             _ => daemon.resume(),
         }
         Ok(true)
+    }
+
+    fn set_lying(&self, node: usize, lying: bool) {
+        self.daemons[&node].set_lying(lying);
+        self.map.alters.get(&node).inspect(|alters| alters.store(lying, Relaxed));
     }
 
     async fn flip_bits(&'static self, node: usize, percent: f64) -> Result<()> {
@@ -321,7 +326,7 @@ impl Part {
         match place.duty {
             Duty::Grantor => Some(home.grantor_dir()),
             Duty::Process => Some(home.path().into()),
-            Duty::Inline | Duty::Holder => None,
+            Duty::Inline | Duty::Relay | Duty::Holder => None,
         }
     }
 

@@ -49,6 +49,11 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
             relayed && addresses.len() < layout.processes().count(),
             "processes that share a host reach the grantors over the link of the first of them",
         ),
+        (
+            any_device(&|it| it.behind_router),
+            "no router is ever punched; tricks, `rotate` and the control run pass through none, \
+             and a cut between a reader and a peer spares the way through a relay",
+        ),
         (any_device(&|it| it.online_s.is_some()), NOT_FROZEN),
         (
             layout.places.iter().any(|place| place.duty == Duty::Inline),
@@ -77,9 +82,9 @@ pub fn is_skipped_everywhere(kind: &FaultKind) -> bool {
 /// Whether the lab leaves this fault out for a node with this duty.
 pub fn is_skipped(kind: &FaultKind, duty: Duty) -> bool {
     match kind {
-        FaultKind::Corrupt { .. } => matches!(duty, Duty::Grantor | Duty::Holder),
-        FaultKind::SlowDisk { .. } => matches!(duty, Duty::Inline | Duty::Holder),
-        FaultKind::Lie => duty != Duty::Inline,
+        FaultKind::Corrupt { .. } => matches!(duty, Duty::Grantor | Duty::Relay | Duty::Holder),
+        FaultKind::SlowDisk { .. } => matches!(duty, Duty::Inline | Duty::Relay | Duty::Holder),
+        FaultKind::Lie => !matches!(duty, Duty::Inline | Duty::Relay),
         FaultKind::Clone => duty != Duty::Process,
         _ => is_skipped_everywhere(kind),
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use countdown_check::Plan;
 use countdown_check::plan::{Action, DeviceIndex, Node, Targets};
 use countdown_check::record::FaultKind;
@@ -55,6 +55,8 @@ pub enum Duty {
     Process,
     /// A serving peer inside its part.
     Inline,
+    /// A relay inside its part.
+    Relay,
     /// It only reads or delegates.
     Holder,
 }
@@ -178,7 +180,7 @@ impl Layout {
             let target = self.number(target);
             // A signal stops a process, but only the network can stop what runs inside the lab.
             let inside = readers.contains(&target)
-                || matches!(self.places[target].duty, Duty::Inline | Duty::Holder);
+                || matches!(self.places[target].duty, Duty::Inline | Duty::Relay | Duty::Holder);
             match kind {
                 FaultKind::Cut { from: None, .. } => nodes[target].exposure.isolated = true,
                 FaultKind::Cut { from: Some(others), .. } => {
@@ -240,6 +242,7 @@ impl Layout {
                         Duty::Grantor | Duty::Process => 2,
                         Duty::Inline => 1,
                         Duty::Holder => 0,
+                        Duty::Relay => bail!("a scenario with relays runs on one host"),
                     };
                     ensure!(*next <= PORT_LIMIT, "{host} has more serving peers than ports");
                     (host, port).into()
@@ -333,8 +336,9 @@ fn duties(plan: &Plan, hosts: usize) -> Vec<Duty> {
         let crowded = serving[device.group] > PROCESSES_PER_HOST * hosts.min(machines)
             || (hosts > 1 && group.per_machine > PROCESSES_PER_MACHINE);
         match () {
+            () if group.relay => Duty::Relay,
             () if device.shots.is_empty() => Duty::Holder,
-            () if crowded || group.online_s.is_some() => Duty::Inline,
+            () if crowded || group.behind_router || group.online_s.is_some() => Duty::Inline,
             () => Duty::Process,
         }
     };
@@ -343,7 +347,7 @@ fn duties(plan: &Plan, hosts: usize) -> Vec<Duty> {
     for (fault, needed) in [(FaultKind::Clone, Duty::Process), (FaultKind::Lie, Duty::Inline)] {
         for (_, node) in faults(plan).filter(|(kind, _)| **kind == fault) {
             if let Node::Device(device) = node
-                && duties[device as usize] != Duty::Holder
+                && !matches!(duties[device as usize], Duty::Holder | Duty::Relay)
             {
                 duties[device as usize] = needed;
             }

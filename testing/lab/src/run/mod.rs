@@ -15,6 +15,7 @@ mod line;
 mod part;
 pub mod plain;
 mod reader;
+mod relays;
 mod revoke;
 mod samples;
 mod setup;

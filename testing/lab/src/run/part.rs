@@ -137,7 +137,14 @@ impl Part {
     /// The network from where `node` is, with the key of `keyholder`.
     pub fn network(&self, node: usize, keyholder: usize) -> Arc<dyn Network> {
         let tls = Tls::new(&self.cast.identity(&self.layout.places[keyholder].name));
-        Arc::new(Shaped { tls, node, map: self.map.clone() })
+        let lines = (!self.map.alters.is_empty()).then(|| self.tls(node, keyholder));
+        Arc::new(Shaped { tls, lines, node, map: self.map.clone() })
+    }
+
+    /// The same for lines to a relay, whose front knows the node by its address.
+    pub fn tls(&self, node: usize, keyholder: usize) -> Tls {
+        let tls = Tls::new(&self.cast.identity(&self.layout.places[keyholder].name));
+        tls.dialing_from(self.layout.places[node].address.ip())
     }
 
     /// A node's link to the grantors, for its commands during the load.
@@ -212,6 +219,9 @@ impl Part {
                 cast.endpoint(&place.name, if relayed { place.spare } else { place.address }),
             );
         }
+        let relays = (0..).zip(&layout.places).filter(|(_, place)| place.duty == Duty::Relay);
+        behind_relay.extend(relays.clone().map(|(node, place)| (node, place.address)));
+        let alters = relays.map(|(node, _)| (node, AtomicBool::new(false))).collect();
         let numbers = nodes.iter().enumerate().map(|(node, state)| (state.endpoint.device, node));
         let roster = cast.roster(members);
         let serving = layout.nodes_of(id).filter(|node| layout.places[*node].duty != Duty::Holder);
@@ -220,7 +230,7 @@ impl Part {
             kin: Kin::of(&plan),
             admin: cast.link(ADMIN, &roster),
             manifest: OnceLock::new(),
-            map: Arc::new(Map { fabric, nodes: numbers.collect(), behind_relay }),
+            map: Arc::new(Map { fabric, nodes: numbers.collect(), behind_relay, alters }),
             ids: plan.caps.iter().map(|_| SetOnce::new()).collect(),
             revoked: plan.caps.iter().map(|_| AtomicBool::new(false)).collect(),
             acknowledged: plan.events.iter().map(|_| SetOnce::new()).collect(),

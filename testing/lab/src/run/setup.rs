@@ -50,6 +50,12 @@ impl Part {
         };
         let devices = self.layout.nodes_of(self.id).filter_map(|node| self.layout.device_at(node));
         try_join(stocked, in_bulk(devices.map(|device| self.enrol(device, &share)))).await?;
+        let is_relay = |node: &usize| self.layout.places[*node].duty == Duty::Relay;
+        let (relays, peers): (Vec<usize>, Vec<usize>) = peers.into_iter().partition(is_relay);
+        for relay in relays {
+            self.open_front(relay).await?;
+            self.start_first(relay).await?;
+        }
         in_bulk(peers.iter().map(|&peer| self.start_first(peer))).await?;
         if !self.is_first() {
             return self.find_caps(self.caps_used()).await;
@@ -95,8 +101,9 @@ impl Part {
     }
 
     async fn enrol(&self, device: DeviceIndex, share: &Name) -> Result<()> {
+        let is_relay = self.plan.device_group(device).relay;
         let device = &self.plan.devices[device as usize];
-        self.cast.admit(&self.admin, device.name.as_str()).await?;
+        self.cast.admit_as(&self.admin, device.name.as_str(), is_relay).await?;
         if !device.shots.is_empty() {
             let (share, peer) = (share.clone(), device.name.clone());
             let appoint = Command::Appoint { share, peer, scope: self.plan.scope(&device.shots)? };

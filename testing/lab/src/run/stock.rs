@@ -47,6 +47,7 @@ pub fn lay_in(part: &Part) -> Result<()> {
         .daemons
         .keys()
         .filter_map(|&node| Some((node, part.layout.device_at(node)?)))
+        .filter(|(node, _)| part.layout.places[*node].duty != Duty::Relay)
         .collect();
     if peers.is_empty() {
         return Ok(());
