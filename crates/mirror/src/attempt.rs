@@ -35,8 +35,10 @@ pub(crate) struct Attempt<'a> {
     reported: Mutex<Option<CopyReport>>,
     /// This device's capabilities for copying the share.
     caps: Mutex<Vec<HeldCap>>,
-    /// The copy whose unchanged folders need no look.
+    /// The copy that it builds on, which the tree shows.
     earlier: Mutex<Option<Whole>>,
+    /// The version that was looked at last. Its complete folders need no further look.
+    looked_at: Mutex<Option<Hash>>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,12 +64,14 @@ impl<'a> Attempt<'a> {
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
             earlier: Mutex::default(),
+            looked_at: Mutex::default(),
         }
     }
 
     /// Works only on the folders that differ from `earlier`.
     pub fn build_on(&mut self, earlier: Whole) {
         *self.earlier.get_mut() = Some(earlier);
+        *self.looked_at.get_mut() = Some(earlier.root);
     }
 
     /// Checks the files, fetches what is missing, and reports the result.
@@ -121,7 +125,13 @@ impl<'a> Attempt<'a> {
             }
         }
         // Copying that version again could give it other files than its tree has.
-        self.earlier.lock().take_if(|whole| earlier.iter().any(|(root, _)| *root == whole.root));
+        if earlier.iter().any(|(root, _)| Some(*root) == *self.looked_at.lock()) {
+            self.start_afresh();
+        }
+        // Taken now, as the ledger may have forgotten that version by the time that its turn comes.
+        if missed.len() > 1 {
+            self.capability(newest.root, Some(*newest)).await?;
+        }
         for (root, version) in earlier.into_iter().filter(|(root, _)| *root != newest.root) {
             // An owner serves in place, so what it has overwritten since may be gone for good.
             if let Err(refusal) = self.copy(root, version).await {
@@ -130,11 +140,12 @@ impl<'a> Attempt<'a> {
         }
         self.copy(newest.root, Some(*newest)).await?;
         if !self.passes_a_look().await {
-            self.earlier.lock().take();
+            self.start_afresh();
             self.copy(newest.root, Some(*newest)).await?;
         }
         // A copy passes only when a whole pass finds nothing, so a repair is checked as well.
         if self.appointment.must_verify && self.rehash().await? > 0 {
+            self.start_afresh();
             self.copy(newest.root, Some(*newest)).await?;
             if self.rehash().await? > 0 {
                 let fault = "its copy is damaged again just after a repair; check its disk";
@@ -155,8 +166,9 @@ impl<'a> Attempt<'a> {
         !is_asked || blocking(move || library.holds(share_id, newest.root, &scope)).await
     }
 
-    fn since(&self) -> Option<Hash> {
-        self.earlier.lock().map(|earlier| earlier.root)
+    /// Has the rest of the attempt look at every file.
+    fn start_afresh(&self) {
+        (*self.earlier.lock(), *self.looked_at.lock()) = (None, None);
     }
 
     async fn prune(&self) -> Result<(), Refusal> {
@@ -206,7 +218,7 @@ impl<'a> Attempt<'a> {
     async fn copy(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
         let result = self.check_and_fetch(root, version).await;
         if result.as_ref().is_err_and(|refusal| !may_be_the_sources(refusal)) {
-            self.earlier.lock().take();
+            self.start_afresh();
         }
         // Any other failure leaves a capability that the next attempt can use.
         if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = result {
@@ -251,7 +263,7 @@ impl<'a> Attempt<'a> {
 
     async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
-        let (scope, since) = (self.appointment.scope.clone(), self.since());
+        let (scope, since) = (self.appointment.scope.clone(), *self.looked_at.lock());
         let stored = move || {
             library
                 .manifest_for(share, root, &scope, since)
@@ -277,6 +289,7 @@ impl<'a> Attempt<'a> {
             bytes_done.fetch_max(before + so_far.bytes, Ordering::Relaxed);
             progress(so_far);
         };
+        let is_last = matches!(folder, Folder::Fetched(_));
         let adopt = move || match folder {
             Folder::Adopted(at) => library.adopt(&share, share_id, &manifest, &scope, at, progress),
             Folder::Fetched(at) => {
@@ -284,6 +297,9 @@ impl<'a> Attempt<'a> {
             }
         };
         let adopted = blocking(adopt).await?;
+        if is_last {
+            *self.looked_at.lock() = Some(root);
+        }
         let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
         self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });
         Ok(adopted)
@@ -383,5 +399,6 @@ impl<'a> Attempt<'a> {
 
 /// Whether a failure to copy says nothing against what this device has.
 fn may_be_the_sources(refusal: &Refusal) -> bool {
-    refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer)
+    refusal.concerns_one_file()
+        || matches!(refusal, Refusal::NotHere | Refusal::NoPeer | Refusal::Denied(_))
 }

@@ -25,8 +25,8 @@ impl Library {
     }
 
     /// Like [`Self::manifest`], to be adopted here. It leaves in the library what `scope` does not
-    /// show, so it must be asked only about `scope`. It also leaves there the folders that are just as
-    /// in the version `since`, whose copies the caller knows to be whole.
+    /// show, so it must be asked only about `scope`. It also leaves there the folders that have all
+    /// their copies, and are just as in the version `since`, which the caller has looked at.
     pub fn manifest_for(
         &self,
         share: ShareId,
@@ -81,7 +81,9 @@ fn load(
 ) -> Result<Arc<Subtree>, Fault> {
     let is_needed = |path: &SharePath, address: Address| {
         (address.may_have_copies() || scope.reveals(path))
-            && !since.as_ref().is_some_and(|since| since.has_at(path, address))
+            && !since
+                .as_ref()
+                .is_some_and(|since| address.is_complete() && since.has_at(path, address))
     };
     let folders =
         version.walk(address, path.clone(), 0, is_needed).collect::<Result<Vec<_>, _>>()?;

@@ -193,6 +193,11 @@ impl Address {
         !matches!(self, Self::Stored(_, Totals { copies: 0, .. }))
     }
 
+    /// Whether every file below it is known to have a copy.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Self::Stored(_, totals) if totals.copies == totals.files)
+    }
+
     /// False if it is in `seen`, to which it is added.
     pub fn is_new(self, seen: &mut HashSet<Place>) -> bool {
         !matches!(self, Self::Stored(place, _) if !seen.insert(place))

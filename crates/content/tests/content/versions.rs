@@ -40,6 +40,27 @@ fn one_new_file_adds_little_to_the_library_of_an_owner_or_a_mirror() {
 }
 
 #[test]
+fn a_mirror_passes_over_only_the_unchanged_folders_that_it_has_whole() {
+    let owner = Device::with(&[("whole/f", b"1"), ("lacking/f", b"2"), ("changed/f", b"3")]);
+    let (mirror, all) = (Device::with(&[("whole/f", b"1"), ("changed/f", b"3")]), scope(&["."]));
+    let adopt = |manifest: &Manifest| {
+        let adopted = mirror.library.adopt(&reel(), SHARE, manifest, &all, &mirror.folder, drop);
+        Vec::from_iter(adopted.unwrap().missing.iter().map(|(path, _)| path.to_string()))
+    };
+    let first = owner.publish().0.version.root;
+    assert_eq!(adopt(&owner.library.manifest(SHARE, first).unwrap()), ["lacking/f"]);
+
+    owner.write("changed/g", b"4");
+    let second = owner.library.manifest(SHARE, owner.publish().0.version.root).unwrap();
+    let mut copy =
+        ManifestCopy::new(second.root(), mirror.library.earlier(SHARE, &all, Some(first)));
+    let changes = copy.add(&second.encoded()).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(changes.left_out(&all).map(|path| path.to_string())), ["whole"]);
+    assert_eq!(adopt(&changes), ["changed/g", "lacking/f"]);
+    assert_eq!(mirror.library.manifest(SHARE, second.root()).unwrap().encoded(), second.encoded());
+}
+
+#[test]
 fn sharing_one_path_gives_the_version_that_sharing_all_would() {
     let device = show();
     let newest = Some(device.publish().0.version);
