@@ -161,8 +161,11 @@ impl<'a> Failover<'a> {
                 None
             }
             // The connection is in order, or has ended and is about to say so.
-            Some(_) => None,
+            Some(_) => return Ok(()),
         };
+        if next.as_ref().is_none_or(|next| !next.is_promising()) {
+            self.route.peers.iter().for_each(|peer| self.capability.pool().hurry(peer, now));
+        }
         next.map_or(Ok(()), |next| self.send(&next, now))
     }
 

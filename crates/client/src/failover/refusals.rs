@@ -130,11 +130,7 @@ impl Failover<'_> {
             }
             _ => false,
         };
-        if !hopeful {
-            return Err(best);
-        }
-        self.route.peers.iter().for_each(|peer| self.capability.pool().hurry(peer, now));
-        Ok(())
+        if hopeful { Ok(()) } else { Err(best) }
     }
 
     /// What to tell the caller. A copy that could not be asked may be good, so it outranks the

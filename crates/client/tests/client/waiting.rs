@@ -27,6 +27,23 @@ async fn a_read_whose_peers_were_all_down_goes_to_whichever_returns_as_soon_as_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_at_a_peer_in_trouble_goes_to_a_mirror_as_soon_as_that_restarts() {
+    for mood in [Mood::Paused, Mood::Dark] {
+        for outage in [450, 700, 1_300].map(|ms| ms * MS) {
+            let (world, capability, first, second) = warm().await;
+            world.set(first, mood.clone());
+            world.set(second, Mood::Dead);
+            let restart = async {
+                sleep(outage).await;
+                world.set(second, Mood::Well);
+            };
+            let wait = tokio::join!(read(&capability), restart).0.unwrap();
+            assert!(wait < outage + 120 * MS, "{outage:?}: {wait:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn peers_that_hang_up_on_each_request_are_asked_only_a_few_times() {
     let (world, capability, first, second) = warm().await;
     [first, second].into_iter().for_each(|peer| world.set(peer, Mood::HangingUp));
