@@ -48,6 +48,8 @@ pub enum Rank {
     Grantor,
     /// A serving peer that needs refills.
     Peer,
+    /// A device whose command waits. A listener takes it for any other, but it dials more keenly.
+    Command,
     Device,
     /// A device that is waiting at another listener too.
     Spare,
@@ -56,11 +58,11 @@ pub enum Rank {
 impl Rank {
     /// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after
     /// a second. Grantors try again this soon, on a further socket. So do peers, which are many,
-    /// and a device's first dial.
+    /// commands, and a device's first dial.
     pub fn connect_again_after(self) -> Option<Duration> {
         match self {
             Self::Grantor => Some(Duration::from_millis(40)),
-            Self::Peer => Some(Duration::from_millis(160)),
+            Self::Peer | Self::Command => Some(Duration::from_millis(160)),
             Self::Device => Some(Duration::from_millis(500)),
             Self::Spare => None,
         }

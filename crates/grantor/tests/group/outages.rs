@@ -20,10 +20,6 @@ const MS: Duration = Duration::from_millis(1);
 /// They end at many points of TCP's back-off, and of every timer in the group.
 const OUTAGES_MS: [u32; 10] = [130, 250, 470, 650, 900, 1_450, 2_100, 3_150, 3_400, 5_300];
 
-/// A command's dials wait for the kernel to repeat their first packets. The three are up to this
-/// far apart, within each second.
-const DIAL_GAP: Duration = Duration::from_millis(450);
-
 /// The grantors, and a device with a peer's link and a command's.
 struct World {
     bed: Bed,
@@ -172,16 +168,10 @@ impl Stalls {
     }
 
     fn check(self) {
-        self.check_commands_within(MAX_STALL);
-    }
-
-    fn check_commands_within(self, limit: Duration) {
         for (case, [refill, command]) in &self.0 {
             println!("{case}: a refill stalls {refill:?}, a command {command:?}");
         }
-        assert!(
-            self.0.iter().all(|(_, [refill, command])| *refill <= MAX_STALL && *command <= limit)
-        );
+        assert!(self.0.iter().flat_map(|(_, stalls)| stalls).all(|stall| *stall <= MAX_STALL));
     }
 }
 
@@ -249,7 +239,7 @@ async fn work_resumes_within_250_ms_of_a_restart_that_brings_the_majority_back()
 
 /// Machines boot at different speeds, and the first to return dial the others in vain.
 #[tokio::test(start_paused = true)]
-async fn refills_resume_within_250_ms_of_the_last_return_from_a_power_cut() {
+async fn work_resumes_within_250_ms_of_the_last_return_from_a_power_cut() {
     let mut stalls = Stalls::default();
     for apart in [0, 30, 170, 450, 950, 1_700].map(|ms| ms * MS) {
         for outage in OUTAGES_MS.map(|ms| ms * MS).into_iter().take(7) {
@@ -266,12 +256,12 @@ async fn refills_resume_within_250_ms_of_the_last_return_from_a_power_cut() {
             stalls.add(format!("they return {apart:?} apart"), waits, outage + 2 * apart);
         }
     }
-    stalls.check_commands_within(MAX_STALL + DIAL_GAP);
+    stalls.check();
 }
 
 /// The switch boots last, so every grantor's first dials take as long as it does.
 #[tokio::test(start_paused = true)]
-async fn refills_resume_within_250_ms_of_the_networks_return_after_a_power_cut() {
+async fn work_resumes_within_250_ms_of_the_networks_return_after_a_power_cut() {
     let mut stalls = Stalls::default();
     for outage in OUTAGES_MS.map(|ms| ms * MS) {
         let (mut world, mut ends) = (World::new().await, Vec::new());
@@ -289,7 +279,7 @@ async fn refills_resume_within_250_ms_of_the_networks_return_after_a_power_cut()
         let (waits, ()) = tokio::join!(world.longest_of(20), heal);
         stalls.add("the network returns last".into(), waits, outage);
     }
-    stalls.check_commands_within(MAX_STALL + DIAL_GAP);
+    stalls.check();
 }
 
 /// The second falls just after the first is back at work, so a majority is always up. If the first

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use countdown_model::command::RequestId;
+use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, Reply, ToGrantor};
 use countdown_model::{Position, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{FrameWriter, Network};
+use crate::{FrameWriter, Network, Rank};
 
 /// Leaves a caller time to say "try later" within 10 s.
 const CALL_LIMIT: Duration = Duration::from_secs(6);
@@ -49,6 +49,17 @@ impl Calls {
     /// How many there have been.
     pub fn made(&self) -> u64 {
         self.next_id
+    }
+
+    /// How keenly to dial for them. Devices join and ask questions in crowds, which would only
+    /// grow with each further socket.
+    pub fn rank(&self) -> Rank {
+        let rank = |open: &Open| match open.call {
+            Call::Command(_, Command::Join { .. }) => Rank::Device,
+            Call::Command(..) => Rank::Command,
+            _ => Rank::Device,
+        };
+        self.open.values().map(rank).min().unwrap_or(Rank::Spare)
     }
 
     pub fn add(&mut self, call: Call, asked: Instant, reply: Replier) {

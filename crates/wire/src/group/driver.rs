@@ -384,13 +384,12 @@ impl Driver {
         let may_hang_up = self.shared.store.is_none() && !follows;
         // One call costs the leader less than it would cost a follower to be dialled as well.
         let stays = self.calls.made() > 1 || !has_work && !may_hang_up;
-        let rank = if has_work { Rank::Device } else { Rank::Spare };
         match self.grantors.open(self.current).map(|open| &open.health) {
             _ if is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
-            None => Want::Search(rank),
+            None => Want::Search(self.calls.rank()),
             Some(health) if health.liveness.is_silent() && (has_work || follows) => {
-                Want::Search(rank)
+                Want::Search(self.calls.rank())
             }
             Some(health) if !health.in_majority || self.progress.is_stalled() => {
                 Want::Search(Rank::Spare)

@@ -216,7 +216,7 @@ impl Grantors {
             let dialing = self.all.iter().filter(|it| it.dial.is_some()).count();
             let has_first = self.all.iter().any(|it| matches!(it.dial, Some((Rank::Device, _))));
             let rank = match want {
-                Want::Search(rank) if !has_first => rank,
+                Want::Search(rank) if !has_first || rank == Rank::Command => rank,
                 Want::All if !self.is_idle => Rank::Peer,
                 _ => Rank::Spare,
             };
@@ -263,7 +263,9 @@ impl Grantors {
                 _ if self.is_idle => (failed + idle).max(next_dial),
                 Want::All if self.is_needed(grantor) => failed + delay / URGENCY,
                 Want::All => failed + delay,
-                Want::Search(Rank::Device) => (failed + delay / URGENCY).max(next_dial),
+                Want::Search(Rank::Command | Rank::Device) => {
+                    (failed + delay / URGENCY).max(next_dial)
+                }
                 _ => (failed + delay).max(next_dial),
             };
             let is_spared = want != Want::All && self.is_spared(grantor);

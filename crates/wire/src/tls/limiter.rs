@@ -118,7 +118,7 @@ pub fn alpn_name(rank: Rank) -> Option<&'static [u8]> {
     match rank {
         Rank::Grantor => Some(b"rank/member"),
         Rank::Peer => Some(b"rank/peer"),
-        Rank::Device => None,
+        Rank::Command | Rank::Device => None,
         Rank::Spare => Some(b"rank/spare"),
     }
 }
