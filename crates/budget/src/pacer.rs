@@ -25,6 +25,9 @@ const MAX_STREAMS: u32 = 8;
 /// that it can often share a packet with the next request.
 const ROUND_TRIPS_HELD: u32 = 4;
 
+/// A path has grown when this many answers in a row take far longer than it explains.
+const SLOW_ANSWERS: u32 = 32;
+
 /// How soon the leader should hear of a line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
@@ -50,8 +53,10 @@ pub struct Pacer {
     /// When the last silence ended. The other batches that sat it out say nothing of the path, and
     /// each would double the time that the next silence takes to notice.
     silence_ended: Time,
-    /// The quickest round trip on this connection. A queue that lasts does not raise it.
+    /// The quickest round trip on this connection, since the path last grew.
     path: Option<Duration>,
+    /// How many answers in a row were far slower than that, and the quickest of them.
+    slow_answers: Option<(u32, Duration)>,
     /// How much longer than that the last answer took.
     delay: Duration,
     pace: Pace,
@@ -74,6 +79,7 @@ impl Pacer {
             commit_time: RoundTrip::new(commit, MIN_ANSWER_WAIT),
             silence_ended: Time::ZERO,
             path: None,
+            slow_answers: None,
             delay: Duration::ZERO,
             pace: Pace::default(),
             last_sent: Time::ZERO,
@@ -151,7 +157,7 @@ impl Pacer {
 
     /// What was in flight may be lost. `path` is the new connection's quickest round trip.
     pub fn on_new_connection(&mut self, path: Option<Duration>) {
-        self.path = path;
+        (self.path, self.slow_answers) = (path, None);
         self.start_over();
     }
 
@@ -187,6 +193,7 @@ impl Pacer {
             let took = now.saturating_sub(sent);
             if sent >= self.silence_ended {
                 self.answer_time.sample(took);
+                self.judge_distance(took);
             }
             let path = self.path.map_or(took, |path| path.min(took));
             (self.path, self.delay) = (Some(path), took - path);
@@ -210,8 +217,58 @@ impl Pacer {
         }
     }
 
+    /// A laptop can move while its connection lives on in a VPN. A queue at the leader must not count
+    /// as distance, but that delays most runs, and the leader then names a gap or a merger.
+    fn judge_distance(&mut self, took: Duration) {
+        let is_own = self.pace == Pace::Direct { gap_us: 0 };
+        let is_slow = is_own && self.path.is_some_and(|path| took > 2 * path + 4 * NEAR);
+        let (count, quickest) = self.slow_answers.unwrap_or((0, took));
+        self.slow_answers = is_slow.then_some((count + 1, quickest.min(took)));
+        if let Some((_, quickest)) = self.slow_answers.take_if(|(count, _)| *count == SLOW_ANSWERS)
+        {
+            self.path = Some(quickest);
+        }
+    }
+
     /// How long a commit may take before something counts as wrong.
     fn patience(&self) -> Duration {
         self.commit_time.silent_after().max(self.answer_time.silent_after()) + self.pace.gap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Whether a near run is near, and whether it is distant, after answers that take these times.
+    fn judged(pace: Pace, answers: impl IntoIterator<Item = u32>) -> (bool, bool) {
+        let (mut pacer, mut now) = (Pacer::new(MS), Time::ZERO);
+        pacer.on_new_connection(Some(MS));
+        pacer.set_pace(pace);
+        for (sequence, took) in (1..).zip(answers) {
+            pacer.on_send(now, sequence);
+            now += took * MS;
+            pacer.on_answer(now, Some(sequence), false);
+        }
+        (pacer.is_near(), pacer.path().distant)
+    }
+
+    #[test]
+    fn a_run_that_moves_away_and_back_on_one_connection_judges_its_distance_again() {
+        let calm = Pace::Direct { gap_us: 0 };
+        assert_eq!(judged(calm, [30; 32]), (false, false));
+        assert_eq!(judged(calm, [150; 32]), (false, true));
+        assert_eq!(judged(calm, [150; 32].into_iter().chain([1])), (true, false));
+    }
+
+    #[test]
+    fn neither_a_crowded_leader_nor_late_answers_among_quick_ones_make_a_run_distant() {
+        for crowded in [Pace::Direct { gap_us: 2_000 }, Pace::Merged] {
+            assert_eq!(judged(crowded, [150; 100]), (true, false));
+        }
+        let uneven = (0..300).map(|answer| if answer % 30 == 0 { 10 } else { 150 });
+        assert_eq!(judged(Pace::Direct { gap_us: 0 }, uneven), (true, false));
     }
 }
