@@ -12,7 +12,8 @@ use crate::peers::{Fault, Peer, Phase, Standing};
 use crate::timing::{RELAYED_DISTANCE, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
-/// looks bad, and each one tried is another line in the ledger to slow them.
+/// looks bad, and each one tried is another line in the ledger to slow them. Those that
+/// are known to fail while others serve do not count.
 pub const FIRST_CANDIDATES: usize = 3;
 /// More peers would split a leaf's window too finely.
 const MAX_LANE_PEERS: usize = 4;
@@ -150,7 +151,7 @@ impl Failover<'_> {
                 stale = true;
                 continue;
             }
-            answering += 1;
+            answering += usize::from(!self.capability.pool().fails_alone(peer, standing));
             if answering > self.max_candidates {
                 break;
             }

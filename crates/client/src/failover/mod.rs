@@ -210,7 +210,7 @@ impl<'a> Failover<'a> {
             Event::Answered(Err(Refusal::Unavailable(_))) | Event::Lost | Event::Unsent
                 if attempt.withdrawn =>
             {
-                attempt.peer.avoid(Fault::Unable, Instant::now());
+                self.capability.pool().on_unable(&attempt.peer, Instant::now());
             }
             Event::Answered(Err(refusal)) => return self.on_refusal(&attempt.peer, refusal),
             Event::Stalled => self.current = Some(Attempt { stalled: true, ..attempt }),

@@ -80,7 +80,7 @@ impl Failover<'_> {
             | Refusal::NoPeer
             | Refusal::Unavailable(_)
             | Refusal::Superseded => {
-                peer.avoid(Fault::Unable, now);
+                self.capability.pool().on_unable(peer, now);
                 refusal
             }
             _ => return Err(refusal),

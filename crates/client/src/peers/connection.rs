@@ -21,7 +21,7 @@ use super::congestion::Congestion;
 use super::link::{Lateness, Link, Phase};
 use super::liveness::{Liveness, Verdict};
 use super::peer::{Fault, Peer};
-use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, RELAYED_DISTANCE};
+use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, PING_AFTER, RELAYED_DISTANCE};
 use crate::{Exchange, Observer, raw};
 
 /// What all of a client's connections share.
@@ -293,7 +293,7 @@ impl Driver<'_> {
             self.link.warn_late(Lateness::Overdue, OVERDUE, now).unwrap_or(now + OVERDUE);
         // A peer that the grantors answer waits for units, which a mirror would wait for too.
         if self.cut_off {
-            let limit = self.liveness.round_trip().silent_after();
+            let limit = self.liveness.round_trip().smoothed() + PING_AFTER;
             next = next.min(self.link.warn_late(Lateness::CutOff, limit, now).unwrap_or(next));
         }
         while !self.silent {

@@ -81,7 +81,7 @@ pub enum Event {
 /// How long a request has seen no progress.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lateness {
-    /// Longer than a silence, and the peer says that it is cut off from the grantors.
+    /// Long enough for a ping, and the peer says that it is cut off from the grantors.
     CutOff,
     /// Longer than a peer lets a read wait.
     Overdue,

@@ -52,6 +52,8 @@ pub(super) struct State {
     avoid_for: Backoff,
     /// The shortest round trip of its latest main connection.
     pub distance: Option<Duration>,
+    /// How many reads all peers had served when it was found unable.
+    pub unable_after: u64,
     /// When a waiting read last checked whether it can serve again.
     checked_at: Option<Instant>,
 }
@@ -65,6 +67,7 @@ impl Peer {
             avoid_until: None,
             avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
             distance: None,
+            unable_after: 0,
             checked_at: None,
         };
         Self { endpoint, state: Mutex::new(state), served: AtomicU64::new(0) }

@@ -132,6 +132,22 @@ impl Pool {
         }
     }
 
+    /// Records that `peer` could not serve a read.
+    pub fn on_unable(&self, peer: &Peer, now: Instant) {
+        let mut state = peer.state.lock();
+        if state.standing(now).is_serving() {
+            state.unable_after = self.served();
+        }
+        drop(state);
+        peer.avoid(Fault::Unable, now);
+    }
+
+    /// Whether other peers have served since `peer` was found unable, so that the fault is its own.
+    pub fn fails_alone(&self, peer: &Peer, standing: Standing) -> bool {
+        matches!(standing, Standing::Avoided(Fault::Unable, _))
+            && self.served() > peer.state.lock().unable_after
+    }
+
     /// How many reads all peers have served.
     pub fn served(&self) -> u64 {
         self.served.load(Relaxed)

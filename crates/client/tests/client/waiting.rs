@@ -44,6 +44,19 @@ async fn a_read_at_a_peer_in_trouble_goes_to_a_mirror_as_soon_as_that_restarts()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mirror_behind_many_that_are_cut_off_has_to_be_found_only_once() {
+    let world = World::new(6, &[("f", 10)]);
+    let (ranking, capability) = (world.ranking().await, world.capability());
+    ranking[..5].iter().for_each(|peer| world.set(*peer, Mood::Dark));
+    read(&capability).await.unwrap();
+    for _ in 0..10 {
+        let wait = read(&capability).await.unwrap();
+        assert!(wait < 10 * MS, "{wait:?}");
+        sleep(50 * MS).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn peers_that_hang_up_on_each_request_are_asked_only_a_few_times() {
     let (world, capability, first, second) = warm().await;
     [first, second].into_iter().for_each(|peer| world.set(peer, Mood::HangingUp));
