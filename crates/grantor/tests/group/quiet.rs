@@ -7,11 +7,12 @@ use std::time::Duration;
 use countdown_model::command::Command;
 use countdown_model::group::{Hello, Role, ToGrantor};
 use countdown_model::query::{Answer, Query};
+use countdown_model::refill::{Batch, RunStatus};
 use countdown_model::{CapId, DeviceId, SharePath};
-use countdown_wire::Group;
+use countdown_wire::{Group, RefillEvent};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 use crate::link::{MAX_STALL, Peer, bed, key};
@@ -80,7 +81,7 @@ async fn devices_that_know_the_leader_send_it_nothing() {
     let [leader, one, other] = counter.take(&bed);
     assert_eq!((leader, one.others + other.others), (Frames::default(), 0));
     assert_eq!((one.hellos + other.hellos, one.calls + other.calls), (DEVICES, 2 * DEVICES));
-    assert!(one.hellos.min(other.hellos) >= DEVICES / 4, "{one:?} against {other:?}");
+    assert!(one.hellos.min(other.hellos) >= DEVICES * 2 / 5, "{one:?} against {other:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,4 +154,39 @@ async fn a_device_that_reaches_only_the_leader_is_served_and_stays() {
         assert!(asked.elapsed() <= 10 * MS, "{:?}", asked.elapsed());
     }
     assert_eq!(bed.grantors[0].0.status().role, Role::Leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_peer_hears_of_its_removal_though_its_follower_loses_the_notice() {
+    const NOTICES: u32 = 8;
+    let (bed, port) = bed().await;
+    let (device, leader) = (DeviceId([10; 32]), key(&bed, 0));
+    let run = start_run(&bed.another_peer(device).await.1).await;
+    port.conditions.send_modify(|now| now.held = [leader].into());
+    let mut link = Group::new(Arc::new(port.of(device)), bed.group.roster()).refills();
+    let removed = tokio::spawn(async move {
+        let mut batch = Batch { run, confirm: true, ..Batch::default() };
+        loop {
+            batch.sequence += 1;
+            link.send(batch.clone());
+            while let RefillEvent::Notice(notice) = link.next().await {
+                if notice.status > RunStatus::Serving {
+                    return;
+                }
+                batch.epoch = notice.epoch;
+            }
+        }
+    });
+    sleep(60 * SECOND).await;
+
+    let is_notice = move |[from, _]: [DeviceId; 2], frame: &[u8]| {
+        from == leader && matches!(postcard::from_bytes(frame), Ok((1_u64.., NOTICES)))
+    };
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_notice)));
+    let remove = Command::RemoveDevice { name: name("peer-10"), destroyed: false, heir: None };
+    command(&bed.group, remove).await;
+    sleep(SECOND).await;
+    assert!(!removed.is_finished(), "the notice was not lost");
+    bed.admin.conditions.send_modify(|now| now.lost = None);
+    timeout(15 * SECOND, removed).await.expect("the peer is told").unwrap();
 }

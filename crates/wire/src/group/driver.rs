@@ -18,7 +18,7 @@ use super::calls::{Calls, Replier};
 use super::detour::Detour;
 use super::dial::{self, Welcomed};
 use super::grantors::{Event, Grantors, Want};
-use super::health::{Health, Progress};
+use super::health::{Health, Progress, WATCHERS_HEARTBEAT};
 use super::merger::Merger;
 use super::{RefillEvent, Shared};
 use crate::Rank;
@@ -54,6 +54,8 @@ pub struct Driver {
     refilling: bool,
     /// The latest batch, until it is answered.
     unanswered: Option<u64>,
+    /// When the last notice came.
+    noticed: Instant,
     /// The way to the current grantor, if as the leader it has seated this run at a merger.
     detour: Detour,
     /// The position at which the roster was last given.
@@ -81,6 +83,7 @@ impl Driver {
             subscriber: None,
             refilling: false,
             unanswered: None,
+            noticed: Instant::now(),
             detour: Detour::default(),
             roster_is_new: true,
             seen_kept: Instant::now(),
@@ -223,7 +226,8 @@ impl Driver {
 
     fn on_message(&mut self, at: usize, message: FromGrantor, now: Instant) {
         let grantor = &mut self.grantors.all[at];
-        let is_current = self.current == Some(grantor.endpoint.device);
+        let device = grantor.endpoint.device;
+        let is_current = self.current == Some(device);
         if !matches!(message, FromGrantor::Leader(_)) {
             grantor.on_answer();
         }
@@ -239,9 +243,13 @@ impl Driver {
                 health.on_pong(now, self.progress.waiting_since.filter(|_| is_current));
                 // The follower's word does not cover batches, and a peer moves without a handshake.
                 (health.in_majority, health.in_step) = (in_majority, in_step && !self.refilling);
+                let is_relayed = self.refilling && leader.is_some_and(|it| it.device != device);
                 self.on_leader(at, leader);
                 if is_current && self.unanswered.is_some() {
                     self.detour.suspect(now, &self.progress.waits);
+                } else if is_current && is_relayed && now >= self.noticed + WATCHERS_HEARTBEAT {
+                    // A follower may drop a notice, and only the next one shows that.
+                    self.report_again();
                 }
             }
             FromGrantor::Merge { run } if is_current => {
@@ -274,6 +282,7 @@ impl Driver {
                     self.progress.on_answer(now, health);
                 }
                 self.saw(position, now >= self.seen_kept + KEEP_SEEN_EVERY, now);
+                self.noticed = now;
                 self.tell(RefillEvent::Notice(notice));
             }
             // The rest comes from a grantor that was left, and the move has made up for it.

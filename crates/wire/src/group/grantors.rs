@@ -91,7 +91,7 @@ pub enum Want {
 
 impl Grantors {
     /// Keeps the connections to those that are still `members`. `random` picks whom to try first.
-    pub fn set(&mut self, members: &[Endpoint], random: u64) {
+    pub fn set(&mut self, members: &[Endpoint], mut random: u64) {
         let mut old = std::mem::take(&mut self.all);
         for member in members {
             let known = old.extract_if(.., |old| old.endpoint.device == member.device).next();
@@ -108,7 +108,12 @@ impl Grantors {
                 },
             });
         }
-        self.all.rotate_left(random as usize % members.len().max(1));
+        // Not a rotation, in which the follower after the leader would get the leader's share too.
+        for count in (1..=self.all.len()).rev() {
+            let scaled = u128::from(random) * count as u128;
+            self.all.swap(count - 1, (scaled >> 64) as usize);
+            random = scaled as u64;
+        }
     }
 
     pub fn open(&mut self, device: Option<DeviceId>) -> Option<&mut Open> {
