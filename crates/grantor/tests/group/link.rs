@@ -34,7 +34,7 @@ enum Fault {
 pub struct Peer {
     link: RefillLink,
     asker: Asker,
-    moves: u32,
+    pub moves: u32,
 }
 
 impl Peer {

@@ -190,3 +190,22 @@ async fn an_idle_peer_hears_of_its_removal_though_its_follower_loses_the_notice(
     bed.admin.conditions.send_modify(|now| now.lost = None);
     timeout(15 * SECOND, removed).await.expect("the peer is told").unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_neither_leaves_nor_dials_a_leader_whose_packets_queue() {
+    let (bed, port) = bed().await;
+    let (mut peer, leader) = (Peer::new(&bed, &port).await, key(&bed, 0));
+    let counter = Counter::on(&port);
+    // In steps, so that it stays in office. The peer has no work, and learns nothing of them.
+    for delay in (1..=8).map(|step| 25 * step * MS) {
+        for port in [&bed.admin, &port] {
+            port.conditions.send_modify(|now| now.slow = [(leader, delay)].into());
+        }
+        sleep(SECOND).await;
+    }
+    counter.take(&bed);
+    peer.longest_of(10).await;
+    let [leader, one, other] = counter.take(&bed);
+    assert_eq!((peer.moves, leader.hellos), (0, 0));
+    assert!((1..=3).contains(&one.calls) && one.calls == other.calls, "{one:?}, {other:?}");
+}

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::calls::{Calls, Replier};
 use super::detour::Detour;
 use super::dial::{self, Welcomed};
-use super::grantors::{Event, Grantors, Want};
+use super::grantors::{Event, Grantors, PROBE, Want};
 use super::health::{Health, Progress, WATCHERS_HEARTBEAT};
 use super::merger::Merger;
 use super::{RefillEvent, Shared};
@@ -264,6 +264,9 @@ impl Driver {
                 self.on_leader(at, leader);
             }
             FromGrantor::Welcome { roster, position, .. } => self.learn(roster, position),
+            FromGrantor::Reply { id: PROBE, result, .. } if result != Err(Refusal::NoMajority) => {
+                self.grantors.on_probed(now);
+            }
             FromGrantor::Reply { id, result: Err(Refusal::NoMajority), .. } if is_current => {
                 self.calls.retry(id, now + health.liveness.round_trip.silent_after());
             }
@@ -358,7 +361,9 @@ impl Driver {
         let current = self.grantors.open(self.current).map(|open| &open.health);
         let at_leader = current.is_some_and(|it| it.leads() && it.stalled_at.is_none());
         let wants_leader = self.is_peer() || at_leader && self.calls.has_command();
-        let best = self.grantors.best(self.current, wants_leader);
+        let stays = self.is_peer() && self.grantors.bears_with(self.current, now);
+        let best =
+            if stays { self.current } else { self.grantors.best(self.current, wants_leader) };
         if best != self.current {
             tracing::debug!(from = ?self.current, to = ?best, "moving to another grantor");
             if let Some(left) = self.grantors.open(self.current).filter(|_| self.refilling) {

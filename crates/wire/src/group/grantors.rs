@@ -5,7 +5,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_model::group::{Endpoint, FromGrantor, Leader, ToGrantor};
+use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, ToGrantor};
+use countdown_model::query::Query;
 use countdown_model::{Backoff, DeviceId};
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -27,6 +28,11 @@ const STAGGER: [Duration; 2] = [Duration::from_millis(150), Duration::from_milli
 /// How long a new device looks for a follower before it dials the leader too. A majority always has a
 /// follower in it, so this delays only a device that reaches no majority.
 const LAST_RESORT: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(4));
+/// How long a peer stays with a silent leader that no follower gets an answer from either. That may be
+/// only a queue of packets, which every move and dial would lengthen.
+const GRACE: Duration = Duration::from_millis(150);
+/// The id of the call that tells whether a follower gets answers from the leader.
+pub const PROBE: u64 = u64::MAX;
 
 /// The group's members, in the order in which this link tries them.
 #[derive(Default)]
@@ -38,6 +44,8 @@ pub struct Grantors {
     pub leader: Option<Leader>,
     /// When the present search may turn to the leader.
     last_resort: Option<Instant>,
+    /// The end of the [`GRACE`], while the leader is silent.
+    grace: Option<Instant>,
     /// The link has had no work lately, so it dials seldom, and goes last in a crowd.
     pub is_idle: bool,
 }
@@ -130,17 +138,37 @@ impl Grantors {
         self.next_dial.take_if(|_| was_idle);
     }
 
-    /// The best open connection. `current` wins a tie. A move costs the leader a batch, so an idle
-    /// peer does not leave it for mere silence.
+    /// The best open connection. `current` wins a tie.
     pub fn best(&self, current: Option<DeviceId>, wants_leader: bool) -> Option<DeviceId> {
         let merit = |open: &&Open| {
             (open.health.merit(wants_leader), Some(open.connection.remote) == current)
         };
-        let best = self.connections().max_by_key(merit)?;
-        let current = self.connections().find(|open| Some(open.connection.remote) == current);
-        let stays =
-            |it: &&Open| self.is_idle && it.health.leads() && it.health.leader == self.leader;
-        Some(current.filter(|it| wants_leader && stays(it)).unwrap_or(best).connection.remote)
+        self.connections().max_by_key(merit).map(|open| open.connection.remote)
+    }
+
+    /// Whether a peer should stay at `current` although that is silent. It does so at the latest
+    /// leader, while it is idle or for the [`GRACE`]. Meanwhile it asks each follower something that
+    /// needs the leader, which costs that one round for all who ask.
+    pub fn bears_with(&mut self, current: Option<DeviceId>, now: Instant) -> bool {
+        let latest = self.leader;
+        let health = self.open(current).map(|open| &open.health);
+        let is_silent =
+            health.is_some_and(|it| it.liveness.is_silent() && it.leads() && it.leader == latest);
+        if !is_silent || self.is_idle {
+            self.grace = None;
+            return is_silent;
+        }
+        if self.grace.is_none() {
+            let probe = ToGrantor::Call { id: PROBE, call: Call::Query(Query::Myself) };
+            let all = self.all.iter_mut().filter_map(|grantor| grantor.open.as_mut());
+            all.filter(|open| !open.health.leads()).for_each(|open| open.send(&probe));
+        }
+        now < *self.grace.get_or_insert(now + GRACE)
+    }
+
+    /// A follower has had an answer from the leader, so any silence is the fault of this link's path.
+    pub fn on_probed(&mut self, now: Instant) {
+        self.grace = self.grace.map(|_| now);
     }
 
     /// Whether some grantor answers, and has a majority.
@@ -275,6 +303,7 @@ impl Grantors {
             };
             let is_spared = want != Want::All && self.is_spared(grantor);
             let due = self.last_resort.filter(|_| is_spared).map_or(due, |last| due.max(last));
+            let due = self.grace.filter(|_| grantor.open.is_some()).map_or(due, |end| due.max(end));
             // A peer must hear of revocations, so it keeps some connection.
             let evicted = grantor.evicted.filter(|_| want != Want::All || self.any_works());
             let due = evicted.map_or(due, |evicted| due.max(evicted + AFTER_EVICTION));
