@@ -5,6 +5,7 @@
 
 mod bench;
 mod cast;
+mod forecast;
 mod host;
 mod net;
 mod run;
@@ -32,6 +33,7 @@ enum Command {
     Plan(verdict::Story),
     Reduce(verdict::ReduceArgs),
     Merge(verdict::MergeArgs),
+    Forecast(forecast::Args),
     /// Measure serving or refills
     #[command(subcommand)]
     Bench(Bench),
@@ -83,6 +85,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Merge(args) => return verdict::merge(&args),
         Command::Plan(story) => verdict::describe(&story)?,
         Command::Reduce(args) => verdict::reduce(&args)?,
+        Command::Forecast(args) => forecast::run(&args)?,
         Command::Bench(Bench::Serve(args)) => bench::serve::run(&args)?,
         Command::Bench(Bench::Refill(args)) => bench::refill::run(&args)?,
         Command::Part(args) => {

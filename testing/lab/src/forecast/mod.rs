@@ -1,0 +1,108 @@
+//! The waits that the refill protocol alone would cause, on machines with no noise.
+//!
+//! A scenario's reads meet the real budgets and the real allocator on a made-up clock. Links, disks,
+//! mergers and serving are only delays and queues. The scenario's faults and revocations are left out.
+
+mod leader;
+mod world;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use countdown_budget::{BudgetStats, Time};
+use countdown_check::{Histogram, Micros, Plan};
+
+use crate::verdict::Story;
+use world::World;
+
+/// Work out a scenario's waits from the refill protocol alone, on a made-up clock
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    story: Story,
+    /// Stop after this many seconds of the scenario
+    #[arg(long)]
+    seconds: Option<u64>,
+    /// Microseconds from one machine to another, at the least
+    #[arg(long, default_value_t = 600)]
+    one_way_us: u64,
+    /// The mean of a random extra on each message
+    #[arg(long, default_value_t = 150)]
+    jitter_us: u64,
+    /// Peers for each merger; with 0 they send to the leader
+    #[arg(long, default_value_t = 16)]
+    members: usize,
+    /// Nanoseconds that the leader spends on each report or update
+    #[arg(long, default_value_t = 500)]
+    report_ns: u64,
+    /// Microseconds that a peer spends on each read
+    #[arg(long, default_value_t = 15)]
+    read_us: u64,
+    /// How fast a peer sends, in MB a second
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
+    send_mb: u64,
+    /// Pause the leader for a second, from this second on
+    #[arg(long)]
+    pause_at: Option<u64>,
+}
+
+/// The waits of reads, from their arrival at a peer until their reply has left.
+#[derive(Default)]
+struct Waits {
+    ours: Histogram,
+    /// At the same peers, if they counted nothing.
+    plain: Histogram,
+    by_second: BTreeMap<u64, Histogram>,
+}
+
+impl Waits {
+    /// `waited` is `None` for a refusal.
+    fn add(&mut self, plan: &Plan, arrived: Time, waited: Option<Duration>) {
+        let second = self.by_second.entry(arrived.as_secs()).or_default();
+        let counts = micros(arrived) >= plan.warmup;
+        for histogram in [second].into_iter().chain(counts.then_some(&mut self.ours)) {
+            match waited.map(micros).filter(|waited| *waited < plan.give_up) {
+                Some(waited) => histogram.add(waited, 1),
+                None => histogram.add_misses(1),
+            }
+        }
+    }
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let plan = args.story.plan()?;
+    let end = args.seconds.map_or(Duration::MAX, Duration::from_secs);
+    let end = end.min(Duration::from_micros(plan.duration));
+    let mut world = World::new(&plan, args)?;
+    world.play_until(end);
+
+    let rate = |figure: fn(&BudgetStats) -> u64| {
+        world.stats().map(figure).sum::<u64>() as f64 / end.as_secs_f64()
+    };
+    let reads = rate(|it| it.served);
+    println!(
+        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills",
+        rate(|it| it.batches),
+        rate(|it| it.reports),
+        rate(|it| it.refills),
+    );
+    println!(
+        "reads that waited: {:.1}% for an advance, {:.2}% for the log",
+        100.0 * rate(|it| it.waited_for_advance) / reads,
+        100.0 * rate(|it| it.waited_for_log) / reads,
+    );
+    let Waits { ours, plain, by_second } = &world.waits;
+    let p99s = by_second.values().map(|waits| format!("{:.0}", waits.quantile_ms(0.99)));
+    println!("p99 in each second: {}", p99s.collect::<Vec<_>>().join(" "));
+    for (name, waits) in [("plain", plain), ("counted", ours)] {
+        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| waits.quantile_ms(share));
+        let missed = waits.misses();
+        println!("{name}: p50 {p50:.2} ms, p99 {p99:.2}, p99.9 {p999:.2}; {missed} missed");
+    }
+    Ok(())
+}
+
+fn micros(time: Duration) -> Micros {
+    time.as_micros() as Micros
+}

@@ -1,0 +1,355 @@
+//! Agents, peers, mergers and the leader, joined by one queue of events.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::iter::Peekable;
+use std::time::Duration;
+
+use anyhow::Result;
+use countdown_budget::{Budget, BudgetStats, Leaf, Taken, Time, Unit};
+use countdown_check::plan::{CapIndex, DeviceIndex, PlannedRead, Reads, ShotIndex};
+use countdown_check::{Plan, SECOND};
+use countdown_model::refill::{Batch, Notice, Pace};
+use countdown_model::{DeviceId, RunId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use slab::Slab;
+
+use super::leader::Leader;
+use super::{Args, Waits, micros};
+
+/// As a leader with mergers spaces its entries.
+const BETWEEN_ENTRIES: Duration = Duration::from_millis(1);
+const MAX_UNCOMMITTED: usize = 16;
+const ONE_SECOND: Duration = Duration::from_micros(SECOND);
+
+pub struct World<'a> {
+    pub waits: Waits,
+    plan: &'a Plan,
+    args: &'a Args,
+    now: Time,
+    /// Each event's time, its number in the order of making, and its place in `events`.
+    queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    events: Slab<Event>,
+    made: u64,
+    random: StdRng,
+    agents: Vec<Agent<'a>>,
+    leaves: HashMap<CapIndex, Leaf>,
+    /// Where each capability reads each shot.
+    choices: HashMap<(CapIndex, ShotIndex), usize>,
+    peers: Vec<Peer>,
+    by_device: HashMap<DeviceIndex, usize>,
+    by_run: HashMap<RunId, usize>,
+    mergers: Vec<Merger>,
+    leader: Leader,
+    leader_free_at: Time,
+    uncommitted: usize,
+    last_commit: Time,
+}
+
+enum Event {
+    Reads(usize),
+    Sent(usize, Read, Unit),
+    Timer(usize),
+    AtMerger(usize, Batch),
+    /// With the merger that awaits the answer.
+    AtLeader(Vec<(usize, Batch)>, Option<usize>),
+    Answered(usize),
+    AtPeer(usize, Notice),
+    EntryDue,
+    Committed,
+    IdleDue,
+}
+
+struct Agent<'a> {
+    reads: Peekable<Reads<'a>>,
+    last_visit: Option<(usize, Leaf)>,
+}
+
+#[derive(Clone, Copy)]
+struct Read {
+    arrived: Time,
+    work: Duration,
+}
+
+struct Peer {
+    device: DeviceId,
+    budget: Budget<Read>,
+    timer: Option<Time>,
+    /// When it has sent all that it has a unit for, and when a plain server would have sent all.
+    free_at: Time,
+    plain_free_at: Time,
+    link: Link,
+}
+
+#[derive(Default)]
+struct Merger {
+    waiting: Vec<(usize, Batch)>,
+    awaits_answer: bool,
+    link: Link,
+}
+
+/// When the last message arrives in each direction, since none overtakes another.
+#[derive(Default)]
+struct Link {
+    up: Time,
+    down: Time,
+}
+
+impl<'a> World<'a> {
+    pub fn new(plan: &'a Plan, args: &'a Args) -> Result<Self> {
+        let mut leader =
+            Leader::new(Duration::from_secs_f64(plan.scenario.grantors.fsync_ms / 1e3))?;
+        let (mut peers, mut by_device, mut by_run) = (Vec::new(), HashMap::new(), HashMap::new());
+        let round_trip = Duration::from_micros(2 * args.one_way_us);
+        for (index, _) in (0..).zip(&plan.devices).filter(|(_, it)| !it.shots.is_empty()) {
+            let (device, run) = leader.add_peer(peers.len())?;
+            let mut budget = Budget::new(run, 4 * round_trip);
+            budget.resynchronise(Time::ZERO, Some(round_trip));
+            by_device.insert(index, peers.len());
+            by_run.insert(run, peers.len());
+            let (timer, free_at, plain_free_at, link) = Default::default();
+            peers.push(Peer { device, budget, timer, free_at, plain_free_at, link });
+        }
+        let caps = plan.agents.iter().flat_map(|agent| &agent.caps);
+        let leaves = caps.map(|cap| Ok((*cap, leader.grant()?))).collect::<Result<_>>()?;
+        let agent = |index| Agent { reads: plan.reads(index).peekable(), last_visit: None };
+        let mergers = if args.members > 0 { peers.len().div_ceil(args.members) } else { 0 };
+        let mut world = Self {
+            waits: Waits::default(),
+            plan,
+            args,
+            now: Time::ZERO,
+            queue: BinaryHeap::new(),
+            events: Slab::new(),
+            made: 0,
+            random: StdRng::seed_from_u64(plan.scenario.seed),
+            agents: (0..plan.agents.len() as u32).map(agent).collect(),
+            leaves,
+            choices: HashMap::new(),
+            peers,
+            by_device,
+            by_run,
+            mergers: std::iter::repeat_with(Merger::default).take(mergers).collect(),
+            leader,
+            leader_free_at: Time::ZERO,
+            uncommitted: 0,
+            last_commit: Time::ZERO,
+        };
+        (0..world.peers.len()).for_each(|peer| world.poll_peer(peer));
+        (0..world.agents.len()).for_each(|agent| world.send_reads(agent));
+        world.at(Time::ZERO, Event::EntryDue);
+        world.at(Time::ZERO, Event::IdleDue);
+        Ok(world)
+    }
+
+    /// Plays the reads that are due before `end`, and gives them their time to finish.
+    pub fn play_until(&mut self, end: Time) {
+        let last = end + Duration::from_micros(self.plan.give_up);
+        while let Some(Reverse((now, _, key))) = self.queue.pop().filter(|next| next.0.0 < last) {
+            self.now = now;
+            match self.events.remove(key) {
+                Event::Reads(_) if now >= end => {}
+                event => self.handle(event),
+            }
+        }
+        let ended = self.waits.ours.count();
+        self.waits.ours.add_misses(self.waits.plain.count() - ended);
+    }
+
+    pub fn stats(&self) -> impl Iterator<Item = &BudgetStats> {
+        self.peers.iter().map(|peer| peer.budget.stats())
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now = self.now;
+        let pause = self.args.pause_at.map(|at| Duration::from_secs(at)..Duration::from_secs(at + 1));
+        if let Some(pause) = pause.filter(|pause| pause.contains(&now))
+            && matches!(event, Event::AtLeader(..) | Event::EntryDue | Event::Committed)
+        {
+            return self.at(pause.end, event);
+        }
+        match event {
+            Event::Reads(agent) => self.send_reads(agent),
+            Event::Sent(peer, read, unit) => {
+                self.waits.add(self.plan, read.arrived, Some(now - read.arrived));
+                self.peers[peer].budget.spend(now, unit);
+                self.poll_peer(peer);
+            }
+            Event::Timer(peer) => {
+                if self.peers[peer].timer.take_if(|at| *at <= now).is_some() {
+                    self.poll_peer(peer);
+                }
+            }
+            Event::AtMerger(peer, batch) => {
+                let merger = peer % self.mergers.len();
+                self.mergers[merger].waiting.push((peer, batch));
+                self.start_round(merger);
+            }
+            Event::AtLeader(batches, merger) => self.decide(&batches, merger),
+            Event::Answered(merger) => {
+                self.mergers[merger].awaits_answer = false;
+                self.start_round(merger);
+            }
+            Event::AtPeer(peer, notice) => {
+                self.peers[peer].budget.handle_notice(now, notice);
+                self.poll_peer(peer);
+            }
+            Event::EntryDue => self.send_entry(),
+            Event::Committed => {
+                self.uncommitted -= 1;
+                self.leader.allocator.on_commit(&mut self.leader.out);
+                self.send_notices(0, None);
+            }
+            Event::IdleDue => {
+                self.leader.allocator.release_idle(&mut self.leader.out);
+                self.send_notices(0, None);
+                self.at(now + ONE_SECOND, Event::IdleDue);
+            }
+        }
+    }
+
+    /// Makes the agent's reads that are due. Like a client, it releases the peer that it leaves.
+    fn send_reads(&mut self, agent: usize) {
+        let (now, mut touched) = (self.now, Vec::new());
+        while let Some(planned) = self.agents[agent].reads.next_if(|it| it.at <= micros(now)) {
+            let (index, leaf) = (self.choose_peer(&planned), self.leaves[&planned.cap]);
+            let last_visit = self.agents[agent].last_visit.replace((index, leaf));
+            if let Some((left, leaf)) = last_visit.filter(|last| *last != (index, leaf)) {
+                self.peers[left].budget.release(now, leaf);
+                touched.push(left);
+            }
+            let sending = u64::from(planned.length) / self.args.send_mb;
+            let work = Duration::from_micros(self.args.read_us + sending);
+            let (read, peer) = (Read { arrived: now, work }, &mut self.peers[index]);
+            peer.plain_free_at = peer.plain_free_at.max(now) + work;
+            if micros(now) >= self.plan.warmup {
+                self.waits.plain.add(micros(peer.plain_free_at - now), 1);
+            }
+            if let Some(taken) = peer.budget.take(now, leaf, || read) {
+                self.serve(index, read, taken);
+            }
+            touched.push(index);
+        }
+        touched.dedup();
+        touched.into_iter().for_each(|peer| self.poll_peer(peer));
+        if let Some(next) = self.agents[agent].reads.peek().map(|next| next.at) {
+            self.at(Duration::from_micros(next), Event::Reads(agent));
+        }
+    }
+
+    /// Each capability ranks the peers in an order of its own, as a client does.
+    fn choose_peer(&mut self, read: &PlannedRead) -> usize {
+        let shot = self.plan.files[read.file as usize].shot;
+        *self.choices.entry((read.cap, shot)).or_insert_with(|| {
+            let rank = |device: &&DeviceIndex| -> [u8; 32] {
+                blake3::hash([read.cap, **device].map(u32::to_le_bytes).as_flattened()).into()
+            };
+            let best = self.plan.shots[shot as usize].holders.iter().max_by_key(rank);
+            self.by_device[best.expect("every shot has a holder")]
+        })
+    }
+
+    fn serve(&mut self, index: usize, read: Read, taken: Taken) {
+        let Ok(unit) = taken else { return self.waits.add(self.plan, read.arrived, None) };
+        let sent = self.peers[index].free_at.max(self.now) + read.work;
+        self.peers[index].free_at = sent;
+        self.at(sent, Event::Sent(index, read, unit));
+    }
+
+    fn poll_peer(&mut self, index: usize) {
+        while let Some(batch) = self.peers[index].budget.poll_batch(self.now) {
+            let arrival = self.now + self.one_way();
+            let arrival = in_order(&mut self.peers[index].link.up, arrival);
+            match self.mergers.is_empty() {
+                true => self.at(arrival, Event::AtLeader(vec![(index, batch)], None)),
+                false => self.at(arrival, Event::AtMerger(index, batch)),
+            }
+        }
+        while let Some((read, taken)) = self.peers[index].budget.poll_woken() {
+            self.serve(index, read, taken);
+        }
+        let peer = &mut self.peers[index];
+        if let Some(at) = peer.budget.poll_timeout()
+            && peer.timer.is_none_or(|set| at < set)
+        {
+            peer.timer = Some(at);
+            self.at(at, Event::Timer(index));
+        }
+    }
+
+    fn start_round(&mut self, index: usize) {
+        let merger = &mut self.mergers[index];
+        if !merger.awaits_answer && !merger.waiting.is_empty() {
+            merger.awaits_answer = true;
+            let round = Event::AtLeader(std::mem::take(&mut merger.waiting), Some(index));
+            let arrival = self.now + self.one_way();
+            self.at(arrival, round);
+        }
+    }
+
+    fn decide(&mut self, batches: &[(usize, Batch)], merger: Option<usize>) {
+        for (peer, batch) in batches {
+            self.leader.allocator.refill(self.peers[*peer].device, batch, &mut self.leader.out);
+        }
+        self.send_notices(batches.iter().map(|(_, batch)| batch.reports.len()).sum(), merger);
+    }
+
+    /// Sends the leader's notices once it has had the time for them, and for so many `reports`.
+    fn send_notices(&mut self, reports: usize, answered: Option<usize>) {
+        let notices = std::mem::take(&mut self.leader.out);
+        let work = reports + notices.iter().map(|(_, it)| 1 + it.updates.len()).sum::<usize>();
+        let work = Duration::from_nanos(self.args.report_ns * work as u64);
+        self.leader_free_at = self.leader_free_at.max(self.now) + work;
+        let leaves_at = self.leader_free_at;
+        // One packet has all that goes through one merger.
+        let mut at_mergers = HashMap::new();
+        let mut at_merger = |world: &mut Self, merger: usize| {
+            *at_mergers.entry(merger).or_insert_with(|| {
+                let arrival = leaves_at + world.one_way();
+                in_order(&mut world.mergers[merger].link.down, arrival)
+            })
+        };
+        for (_, mut notice) in notices {
+            let (peer, mut from) = (self.by_run[&notice.run], leaves_at);
+            if let Some(merger) = peer.checked_rem(self.mergers.len()) {
+                (from, notice.pace) = (at_merger(self, merger), Pace::Merged);
+            }
+            let arrival = from + self.one_way();
+            let arrival = in_order(&mut self.peers[peer].link.down, arrival);
+            self.at(arrival, Event::AtPeer(peer, notice));
+        }
+        if let Some(merger) = answered {
+            let arrival = at_merger(self, merger);
+            self.at(arrival, Event::Answered(merger));
+        }
+    }
+
+    fn send_entry(&mut self) {
+        let leaves_at = self.leader_free_at.max(self.now);
+        if self.uncommitted < MAX_UNCOMMITTED && self.leader.allocator.take_entry().is_some() {
+            self.uncommitted += 1;
+            let arrival = leaves_at + self.one_way();
+            let acknowledged = self.leader.synced_at(arrival) + self.one_way();
+            let acknowledged = in_order(&mut self.last_commit, acknowledged);
+            self.at(acknowledged, Event::Committed);
+        }
+        self.at(self.now + BETWEEN_ENTRIES, Event::EntryDue);
+    }
+
+    fn one_way(&mut self) -> Duration {
+        let jitter = -(1.0 - self.random.random::<f64>()).ln() * self.args.jitter_us as f64;
+        Duration::from_micros(self.args.one_way_us + jitter as u64)
+    }
+
+    fn at(&mut self, time: Time, event: Event) {
+        self.made += 1;
+        self.queue.push(Reverse((time.max(self.now), self.made, self.events.insert(event))));
+    }
+}
+
+/// Holds a message back until the `last` one has arrived.
+fn in_order(last: &mut Time, arrival: Time) -> Time {
+    *last = arrival.max(*last);
+    *last
+}
