@@ -216,9 +216,11 @@ impl<W> Budget<W> {
         }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
         let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
+        let mut heard_all = countdown_model::knob!("K_HEARD", 0) > 0;
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;
+            heard_all &= !line.is_in_doubt();
             line.report(id, sequence, path, renounces)
         };
         let reports: Vec<_> = ids.map(report).collect();
@@ -229,7 +231,7 @@ impl<W> Budget<W> {
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
         let batch = self.exchange.send(now, reports, confirm, renounces);
-        Some(Batch { closed: self.closed.is_some(), ..batch })
+        Some(Batch { closed: self.closed.is_some(), heard_all, ..batch })
     }
 
     /// The next read whose wait is over.

@@ -69,6 +69,7 @@ impl Exchange {
             near: self.pacer.is_near() && takes_advances,
             delay_us: self.pacer.delay().as_micros().try_into().unwrap_or(u32::MAX),
             closed: false,
+            heard_all: false,
             renounces,
             confirm: confirm || self.pacer.awaits_recovery() || !takes_advances,
             claims,

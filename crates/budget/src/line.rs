@@ -155,6 +155,10 @@ impl<W> Line<W> {
         self.told.in_doubt = true;
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.told.in_doubt
+    }
+
     /// Whether the ledger is known to have no record of the line, and the leader no request.
     pub fn is_settled(&self, logged: u64) -> bool {
         let Told { sequence, in_doubt, refused, settled, need, .. } = self.told;
@@ -193,7 +197,12 @@ impl<W> Line<W> {
         let expected = if unreported < MIN_REPORT { self.told.want } else { 0 };
         let low_mark = need + (want - need).div_ceil(2);
         let runs_low = self.refused.is_none() && low_mark > expected.max(totals.granted);
-        if may_ask && !repeats && need > self.told.need.max(totals.granted) {
+        let k = countdown_model::knob!("K_PARK", 0);
+        if k > 0 && self.parked && asked && !self.told.in_doubt && !withdraws && unreported == 0 {
+            let told = self.told.need - totals.granted;
+            let grew = told < countdown_model::knob!("K_ENOUGH", 48) && need - totals.granted >= k * told;
+            if grew { if countdown_model::knob!("K_NOW", 0) > 0 { Urgency::Now } else { Urgency::Along } } else { Urgency::None }
+        } else if may_ask && !repeats && need > self.told.need.max(totals.granted) {
             Urgency::Now
         } else if self.told.in_doubt || withdraws || (runs_low && unreported == 0) {
             Urgency::Soon

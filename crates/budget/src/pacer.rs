@@ -127,10 +127,11 @@ impl Pacer {
         let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         let wait = match self.unanswered.len() as u32 {
             _ if urgency < Urgency::Routine => return None,
-            0 if urgency == Urgency::Routine && path <= NEAR => ROUND_TRIPS_HELD * path,
+            0 if urgency == Urgency::Routine && path <= NEAR => countdown_model::knob!("K_HELD", ROUND_TRIPS_HELD as u64) as u32 * path,
             0 => Duration::ZERO,
             count if count < streams => path / streams,
             count if count == streams && urgency == Urgency::Now => Duration::ZERO,
+            count if urgency == Urgency::Now && self.pace == Pace::Merged && (count as u64) < countdown_model::knob!("K_FLY", 2) => self.answer_time.smoothed() / countdown_model::knob!("K_DIV", 7) as u32,
             _ => return None,
         };
         Some(self.last_sent + wait.max(gap))

@@ -85,7 +85,7 @@ impl Demand {
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
-        let earned = self.served_in_stay.saturating_sub(1).min(2 * self.spent[0] + BURST);
+        let earned = (self.served_in_stay.saturating_sub(1) * countdown_model::knob!("K_MUL", 1)).max(if self.staying { countdown_model::knob!("K_FIRST", 0) } else { 0 }).min(2 * self.spent[0] + BURST);
         earned.max(self.announced.into()).min(self.room(path, 0))
     }
 

@@ -40,6 +40,9 @@ pub struct Batch {
     pub renounces: bool,
     /// The run wants to hear when this batch is logged, even if there is nothing else to tell.
     pub confirm: bool,
+    /// The run has no reason to think that these lines have missed a grant. One that their reports
+    /// lack is still on its way, and need not be told again.
+    pub heard_all: bool,
     /// Every advance of an earlier epoch that the run took and has not seen logged.
     pub claims: Vec<Advance>,
     pub reports: Vec<Report>,

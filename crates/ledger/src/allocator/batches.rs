@@ -28,6 +28,7 @@ struct Reporter {
     run: Slot,
     id: RunId,
     near: bool,
+    heard_all: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
     /// The share last asked about, and whether the run may serve it.
@@ -96,6 +97,7 @@ impl Allocator {
             run,
             id,
             near: batch.near && !leaves,
+            heard_all: batch.heard_all,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
             at_once: Vec::new(),
@@ -192,7 +194,7 @@ impl Allocator {
             let update = Update { terms: terms.clone(), ..bare(Verdict::Open) };
             reporter.deferred.entry(part).or_default().push(update);
         }
-        let unheard = before.granted > reported.granted;
+        let unheard = !reporter.heard_all && before.granted > reported.granted;
         let needs_commit = units > advanced.at_once || verdict == Verdict::Exhausted;
         if needs_commit || unheard || terms.is_some() {
             self.hold(reporter, Update { terms, ..self.update(line, verdict) });

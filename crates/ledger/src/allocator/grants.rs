@@ -81,6 +81,21 @@ impl Allocator {
             }
         }
         let mut leftover = false;
+        if countdown_model::knob!("K_FIFO", 0) > 0 {
+            let (mut after, last) = (0, self.parking.last_ticket());
+            while let Some((ticket, demand)) = self.parking.next_for(Awaited::Window(slot), after)
+                && ticket <= last
+            {
+                let Ask { window, held, need, .. } = self.ask(&demand);
+                if need == 0 || policy::room(window, held, need, leftover) > 0 {
+                    leftover |= self.serve_parked(Demand { leftover, ..demand });
+                } else if held == 0 {
+                    break;
+                }
+                after = ticket;
+            }
+            return leftover;
+        }
         for demand in self.parking.waiting_for(Awaited::Window(slot)).collect::<Vec<_>>() {
             let Ask { window, held, need, .. } = self.ask(&demand);
             if need == 0 || policy::room(window, held, need, leftover) > 0 {

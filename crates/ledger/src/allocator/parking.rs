@@ -88,6 +88,16 @@ impl Parking {
         queued.map(|(_, line)| self.lines[line].demand)
     }
 
+    /// The first line that waits for `awaited` with a ticket later than `after`, and that ticket.
+    pub fn next_for(&self, awaited: Awaited, after: u64) -> Option<(u64, Demand)> {
+        let ((_, ticket), line) = self.queue.range((awaited, after + 1)..=(awaited, u64::MAX)).next()?;
+        Some((*ticket, self.lines[line].demand))
+    }
+
+    pub fn last_ticket(&self) -> u64 {
+        self.last_ticket
+    }
+
     pub fn is_awaited(&self, awaited: Awaited) -> bool {
         self.waiting_for(awaited).next().is_some()
     }

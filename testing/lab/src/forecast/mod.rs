@@ -82,10 +82,11 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let reads = rate(|it| it.served);
     println!(
-        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills",
+        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} rounds",
         rate(|it| it.batches),
         rate(|it| it.reports),
         rate(|it| it.refills),
+        world.rounds as f64 / end.as_secs_f64(),
     );
     println!(
         "reads that waited: {:.1}% for an advance, {:.2}% for the log",
