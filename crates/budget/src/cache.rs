@@ -216,7 +216,7 @@ impl<W> Budget<W> {
         }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
         let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
-        let mut heard_all = countdown_model::knob!("K_HEARD", 0) > 0;
+        let mut heard_all = true;
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use countdown_model::RunId;
-use countdown_model::refill::{Advance, Batch, Epoch, Notice, Report};
+use countdown_model::refill::{Advance, Batch, Epoch, Notice, Pace, Report};
 
 use crate::Time;
 use crate::claims::Claims;
@@ -29,13 +29,14 @@ pub struct Exchange {
     /// The last batch sent, and the last notice heard.
     sequence: u64,
     serial: u64,
+    was_merged: bool,
 }
 
 impl Exchange {
     /// `commit` is how long the run took to register.
     pub fn new(run: RunId, commit: Duration) -> Self {
         let (pacer, claims) = (Pacer::new(commit), Claims::default());
-        Self { pacer, claims, run, epoch: 0, sequence: 0, serial: 0 }
+        Self { pacer, claims, run, epoch: 0, sequence: 0, serial: 0, was_merged: false }
     }
 
     pub fn next_sequence(&self) -> u64 {
@@ -67,6 +68,7 @@ impl Exchange {
             epoch: self.epoch,
             sequence: self.sequence,
             near: self.pacer.is_near() && takes_advances,
+            was_merged: self.was_merged,
             delay_us: self.pacer.delay().as_micros().try_into().unwrap_or(u32::MAX),
             closed: false,
             heard_all: false,
@@ -86,8 +88,10 @@ impl Exchange {
         let is_new_leader = notice.epoch > self.epoch;
         let mut gap = is_new_leader || notice.serial > self.serial + 1;
         (self.epoch, self.serial) = (notice.epoch, notice.serial);
-        self.pacer.set_pace(notice.pace);
+        let last_pace = self.pacer.replace_pace(notice.pace);
+        self.was_merged &= notice.answers.is_none();
         if is_new_leader {
+            self.was_merged |= last_pace == Pace::Merged;
             self.pacer.start_over();
         }
         if is_new_leader || notice.answers.is_some() {

@@ -25,6 +25,9 @@ const KEEP_TERMS: Duration = Duration::from_secs(20);
 /// A line that has settled this many units reports them with any batch that leaves. A report costs
 /// the leader far less than a packet.
 const MIN_REPORT: u64 = 8;
+/// A parked line asks again only when its need has grown by this factor. Otherwise a backlog would
+/// cost the leader a report for every burst, just when it is behind.
+const PARKED_GROWTH: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -196,13 +199,14 @@ impl<W> Line<W> {
         // settled units make it worth asking again.
         let expected = if unreported < MIN_REPORT { self.told.want } else { 0 };
         let low_mark = need + (want - need).div_ceil(2);
-        let runs_low = self.refused.is_none() && low_mark > expected.max(totals.granted);
-        let k = countdown_model::knob!("K_PARK", 0);
-        if k > 0 && self.parked && asked && !self.told.in_doubt && !withdraws && unreported == 0 {
-            let told = self.told.need - totals.granted;
-            let grew = told < countdown_model::knob!("K_ENOUGH", 48) && need - totals.granted >= k * told;
-            if grew { if countdown_model::knob!("K_NOW", 0) > 0 { Urgency::Now } else { Urgency::Along } } else { Urgency::None }
-        } else if may_ask && !repeats && need > self.told.need.max(totals.granted) {
+        let is_waiting_turn = self.parked && asked && unreported == 0;
+        let runs_low =
+            self.refused.is_none() && !is_waiting_turn && low_mark > expected.max(totals.granted);
+        let is_news = match is_waiting_turn {
+            true => need >= totals.granted + PARKED_GROWTH * (self.told.need - totals.granted),
+            false => need > self.told.need.max(totals.granted),
+        };
+        if may_ask && !repeats && is_news {
             Urgency::Now
         } else if self.told.in_doubt || withdraws || (runs_low && unreported == 0) {
             Urgency::Soon

@@ -21,6 +21,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// for each this much of it, and one of twenty times as much is distant.
 const NEAR: Duration = Duration::from_millis(5);
 const MAX_STREAMS: u32 = 8;
+/// Through a merger an answer takes over two round trips, and a batch costs the leader no packet. So
+/// a read waits at most one part in this many of that time for its batch to leave.
+const MERGED_PARTS: u32 = 4;
 /// On a near path, a routine batch leaves this many round trips after the last, so
 /// that it can often share a packet with the next request.
 const ROUND_TRIPS_HELD: u32 = 4;
@@ -127,11 +130,13 @@ impl Pacer {
         let streams = (path.div_duration_f32(NEAR) as u32).clamp(1, MAX_STREAMS);
         let wait = match self.unanswered.len() as u32 {
             _ if urgency < Urgency::Routine => return None,
-            0 if urgency == Urgency::Routine && path <= NEAR => countdown_model::knob!("K_HELD", ROUND_TRIPS_HELD as u64) as u32 * path,
+            0 if urgency == Urgency::Routine && path <= NEAR => ROUND_TRIPS_HELD * path,
             0 => Duration::ZERO,
             count if count < streams => path / streams,
             count if count == streams && urgency == Urgency::Now => Duration::ZERO,
-            count if urgency == Urgency::Now && self.pace == Pace::Merged && (count as u64) < countdown_model::knob!("K_FLY", 2) => self.answer_time.smoothed() / countdown_model::knob!("K_DIV", 7) as u32,
+            ..MAX_STREAMS if urgency == Urgency::Now && self.pace == Pace::Merged => {
+                self.answer_time.smoothed() / MERGED_PARTS
+            }
             _ => return None,
         };
         Some(self.last_sent + wait.max(gap))
@@ -176,8 +181,8 @@ impl Pacer {
         self.unanswered_since.get_or_insert(now);
     }
 
-    pub fn set_pace(&mut self, pace: Pace) {
-        self.pace = pace;
+    pub fn replace_pace(&mut self, pace: Pace) -> Pace {
+        std::mem::replace(&mut self.pace, pace)
     }
 
     /// The leader has answered the batch `answered`, or has said that it is new. With `follows` it

@@ -2,8 +2,8 @@
 //!
 //! A leaf has 64 units for all its peers. Spare units on one peer are missing at the next, and are
 //! stuck if that peer falls silent. So a line keeps what it spends in two refills plus one burst,
-//! but no more than it has served during the reader's present stay. A stay ends when the reader
-//! leaves or pauses, or when the leader recalls the units.
+//! but no more than two units for each read of the reader's present stay, after its first. A stay
+//! ends when the reader leaves or pauses, or when the leader recalls the units.
 
 use std::time::Duration;
 
@@ -31,7 +31,8 @@ pub struct Path {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     staying: bool,
-    served_in_stay: u64,
+    /// Those that were not announced.
+    reads_in_stay: u64,
     /// Announced reads that have yet to come.
     announced: u8,
     /// The latest read, reply or announcement.
@@ -43,6 +44,7 @@ pub struct Demand {
 
 impl Demand {
     pub fn on_read(&mut self, now: Time) {
+        self.reads_in_stay += u64::from(self.announced == 0);
         self.announced = self.announced.saturating_sub(1);
         (self.staying, self.latest) = (true, now);
     }
@@ -53,13 +55,12 @@ impl Demand {
     }
 
     pub fn on_served(&mut self, now: Time) {
-        self.served_in_stay += u64::from(self.staying);
         self.spent[1] += 1;
         self.latest = now;
     }
 
     pub fn end_stay(&mut self) {
-        (self.staying, self.served_in_stay, self.announced) = (false, 0, 0);
+        (self.staying, self.reads_in_stay, self.announced) = (false, 0, 0);
     }
 
     /// Brings the figures up to `now`. A reader whose reads wait has not paused.
@@ -85,7 +86,7 @@ impl Demand {
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
-        let earned = (self.served_in_stay.saturating_sub(1) * countdown_model::knob!("K_MUL", 1)).max(if self.staying { countdown_model::knob!("K_FIRST", 0) } else { 0 }).min(2 * self.spent[0] + BURST);
+        let earned = (2 * self.reads_in_stay.saturating_sub(1)).min(2 * self.spent[0] + BURST);
         earned.max(self.announced.into()).min(self.room(path, 0))
     }
 

@@ -295,7 +295,8 @@ impl<'a> Session<'a> {
             }
             FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
                 // Units that come in mid-gap can be served, and reported, by the next batch.
-                self.hold.before_notice(notice, notice.pace.gap() / 2, writer);
+                let longest = notice.pace.gap() / 2 + self.replica.core.office.hold();
+                self.hold.before_notice(notice, longest, writer);
             }
             _ => self.hold.release(),
         }

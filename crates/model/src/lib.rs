@@ -31,5 +31,3 @@ pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
 pub use round_trip::{MIN_SILENCE, RoundTrip};
 pub use scope::{Frames, Scope};
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).ok().map_or($d, |v| v.parse().unwrap())) }}; }

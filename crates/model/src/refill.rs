@@ -31,6 +31,8 @@ pub struct Batch {
     pub sequence: u64,
     /// The run is close enough to the leader to gain from advances.
     pub near: bool,
+    /// The last leader had the run send through a merger, and this one has yet to answer it.
+    pub was_merged: bool,
     /// How much longer the last answer took than the run's path explains.
     pub delay_us: u32,
     /// The run has stopped serving, and needs its enrolment no more.

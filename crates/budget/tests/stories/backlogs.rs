@@ -80,3 +80,14 @@ fn replies_that_are_stuck_at_a_distant_peer_do_not_stop_its_other_reads() {
         assert_eq!(cluster.runs[0].taken.len(), unsent);
     }
 }
+
+#[test]
+fn a_parked_line_does_not_report_every_further_read() {
+    let mut world = nearby(5, 100_000);
+    (1..5).for_each(|peer| world.pin(peer, 64));
+    let before = world.peers[0].budget.stats().reports;
+    world.stream(0, 500, 200);
+    assert_eq!(world.served(), 0);
+    // Twice before it has heard that it is parked, and then at 8, 32 and 128 reads.
+    assert_eq!(world.peers[0].budget.stats().reports - before, 5);
+}

@@ -223,7 +223,7 @@ fn announced_reads_do_not_wait_and_leave_nothing_behind() {
     world.pass(20 * MS);
     assert_eq!(world.results, vec![Ok(std::time::Duration::ZERO); 12]);
     let batches = world.peers[0].budget.stats().batches - before;
-    assert!(batches == 3 && world.on_peers() < 12, "{batches} {}", world.on_peers());
+    assert_eq!((batches, world.on_peers()), (2, 0));
     world.peers[0].budget.release(world.now, world.leaf);
     world.pass(2 * MS);
     assert_eq!((world.on_peers(), world.units().served), (0, 12));

@@ -76,6 +76,7 @@ fn a_renunciation_shows_a_later_leader_the_claims_and_frees_the_old_credit() {
     cluster.read(0, 0, 5);
     cluster.exchange();
     cluster.reply(0);
+    cluster.runs[0].budget.release(cluster.now, cluster.leaves[0].leaf);
     cluster.grantor.elect();
     cluster.lagging = false;
     cut_off(&mut cluster, 0);

@@ -19,6 +19,8 @@ const HARMLESS: Duration = Duration::from_millis(1);
 /// A unit takes a gap or two to come back into the window. With a wider gap a fast reader would
 /// fall ever further behind, and its waiting reads would keep the leader crowded.
 const MAX_GAP: Duration = Duration::from_millis(20);
+/// It leaves most of a refill's promised 200 ms to the queue itself.
+const MAX_HOLD: Duration = Duration::from_millis(80);
 /// A gap of this much costs a read more than a merger would.
 const COSTLY: Duration = Duration::from_millis(2);
 /// More rounds with a queue than one stall causes.
@@ -42,6 +44,12 @@ impl Gap {
     /// While a queue stands, the gap is wider by enough to drain it.
     pub fn get(&self) -> Duration {
         (self.base + self.queue / 2).min(MAX_GAP)
+    }
+
+    /// How much longer than usual a notice that answers nothing waits for the next answer's packet.
+    /// In a backlog each batch brings notices for many runs, and those alone would keep up a queue.
+    pub fn hold(&self) -> Duration {
+        (2 * self.queue).min(MAX_HOLD)
     }
 
     /// Whether the leader has for some time had more batches than it can take.

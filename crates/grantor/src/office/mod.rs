@@ -62,6 +62,8 @@ pub struct Office {
     progress: Notify,
     /// What batches have uncommitted. Written under the lock, and read without it.
     batch_bytes: AtomicUsize,
+    /// See [`Self::hold`]. Written and read in the same way.
+    hold_us: AtomicUsize,
     intake: Intake,
     clock: fn() -> u64,
     network: Arc<dyn Network>,
@@ -125,6 +127,7 @@ impl Office {
             due,
             progress,
             batch_bytes,
+            hold_us: AtomicUsize::new(0),
             intake: Intake::default(),
             clock,
             network,
@@ -293,6 +296,11 @@ impl Office {
         (term.traffic.mergers(), term.traffic.gap())
     }
 
+    /// How much longer than usual a notice that answers no batch waits for the next packet.
+    pub fn hold(&self) -> Duration {
+        Duration::from_micros(self.hold_us.load(Relaxed) as u64)
+    }
+
     fn has_room(&self) -> bool {
         self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES
     }
@@ -344,6 +352,7 @@ impl Office {
         term.out = out;
         term.traffic.review(now, term.allocator.ledger(), &self.attached, &mut wakeups);
         self.batch_bytes.store(term.batch_bytes(), Relaxed);
+        self.hold_us.store(term.traffic.hold().as_micros() as usize, Relaxed);
         // Timers are coarse, so an arrival also sends what has fallen due.
         let due_at = term.due_at(now);
         drop(holder);
@@ -374,6 +383,7 @@ impl Office {
         let mut current = self.holder.lock();
         let last = std::mem::replace(&mut *current, holder);
         self.batch_bytes.store(0, Relaxed);
+        self.hold_us.store(0, Relaxed);
         drop(current);
         self.due.notify_one();
         self.progress.notify_waiters();

@@ -69,6 +69,8 @@ pub struct Arrival {
     pub from: Peer,
     pub is_near: bool,
     pub is_merged: bool,
+    /// Under the last leader.
+    pub was_merged: bool,
     pub delay: Duration,
     pub reports: usize,
 }
@@ -78,6 +80,8 @@ pub struct Seating {
     /// Since when batches have been counted, and how many. `None` while nobody merges.
     merging: Option<(Instant, u32)>,
     few_batches: f64,
+    /// Runs that came from the last leader's mergers, since merging last began for that reason.
+    inherited: usize,
     /// When merging last ended, and at how many batches a second.
     ended: Option<(Instant, f64)>,
     runs: BTreeMap<RunId, Run>,
@@ -133,7 +137,8 @@ struct Table {
 impl Seating {
     pub fn new(mode: Merging) -> Self {
         let (runs, mergers, failed) = Default::default();
-        Self { mode, merging: None, few_batches: FEW_BATCHES, ended: None, runs, mergers, failed }
+        let (merging, few_batches, ended) = (None, FEW_BATCHES, None);
+        Self { mode, merging, few_batches, inherited: 0, ended, runs, mergers, failed }
     }
 
     pub fn merger_of(&self, run: RunId) -> Option<RunId> {
@@ -142,15 +147,20 @@ impl Seating {
 
     /// Returns whether the run is busy.
     pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
-        let Arrival { from, is_near, is_merged, delay, reports } = arrival;
+        let Arrival { from, is_near, is_merged, was_merged, delay, reports } = arrival;
+        let inherits = was_merged && !self.runs.contains_key(&from.run);
+        self.inherited += usize::from(inherits);
         let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
         let follows = now < run.heard + IDLE + 2 * delay;
         (run.heard, run.streak) = (now, if follows { run.streak.saturating_add(1) } else { 1 });
+        if inherits {
+            run.streak = BUSY_BATCHES;
+        }
         run.delay = (7 * run.delay + delay) / 8;
         run.batches = run.batches.saturating_add(PARTS);
         run.reports = run.reports.saturating_add(PARTS * reports as u32);
         let is_busy = run.streak >= BUSY_BATCHES;
-        if (is_near || is_merged) && (is_busy || self.mode == Merging::Always) {
+        if (is_near || is_merged || inherits) && (is_busy || self.mode == Merging::Always) {
             run.eligible_at = Some(now);
         }
         if let Some(seat) = &mut run.seat {
@@ -190,8 +200,10 @@ impl Seating {
     }
 
     fn decide_whether_to_merge(&mut self, now: Instant, is_crowded: bool) {
+        let inherits_crowd = self.inherited >= MEMBERS;
+        self.inherited %= MEMBERS;
         let is_needed = match self.mode {
-            Merging::WhenCrowded => is_crowded,
+            Merging::WhenCrowded => is_crowded || inherits_crowd,
             mode => mode == Merging::Always,
         };
         match self.merging {

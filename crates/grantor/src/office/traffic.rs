@@ -71,6 +71,10 @@ impl Traffic {
         self.gap.get()
     }
 
+    pub fn hold(&self) -> Duration {
+        self.gap.hold()
+    }
+
     pub fn mergers(&self) -> Vec<DeviceId> {
         self.mergers.values().map(|link| link.1).collect()
     }
@@ -119,7 +123,8 @@ impl Traffic {
         }
         let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
         let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
-        let arrival = Arrival { from, is_near: batch.near, is_merged, delay, reports };
+        let (is_near, was_merged) = (batch.near, batch.was_merged);
+        let arrival = Arrival { from, is_near, is_merged, was_merged, delay, reports };
         if self.seating.on_batch(now, arrival) && !is_merged {
             self.gap.sample(batch.run, delay);
         }

@@ -230,10 +230,9 @@ async fn mergers_come_even_if_a_sudden_surge_leaves_each_peer_few_answers() {
         let mut card = crowd.card.lock();
         (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, 32);
     }
-    // The load is over ten times the card's, so seats take seconds to arrange, and reads are refused.
-    for _ in 0..4 {
-        assert_eq!(crowd.count().await.elections, 0);
-    }
+    // The load is over ten times the card's.
+    let onset = crowd.count().await;
+    assert_eq!((onset.reads.refused, onset.elections), (0, 0), "{onset:?}");
     let counts = crowd.surge(32).await;
     assert!(counts.merged_batches > counts.batches * 9 / 10, "{counts:?}");
     assert!(counts.reads.served >= counts.reads.asked * 99 / 100, "{counts:?}");

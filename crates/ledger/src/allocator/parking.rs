@@ -4,6 +4,7 @@
 //! So a leaf whose window is on silent peers holds up no other leaf.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use countdown_model::RunId;
 use countdown_model::refill::LineTotals;
@@ -82,24 +83,25 @@ impl Parking {
         lines.take(self.count_of(run)).map(|parked| parked.demand.line).collect()
     }
 
-    /// The lines that wait for `awaited`, in the order of their turns.
-    pub fn waiting_for(&self, awaited: Awaited) -> impl Iterator<Item = Demand> {
-        let queued = self.queue.range((awaited, 0)..=(awaited, u64::MAX));
-        queued.map(|(_, line)| self.lines[line].demand)
+    /// All tickets so far. A line that goes to the back of its queue gets a later one.
+    pub fn tickets(&self) -> Range<u64> {
+        0..self.last_ticket + 1
     }
 
-    /// The first line that waits for `awaited` with a ticket later than `after`, and that ticket.
-    pub fn next_for(&self, awaited: Awaited, after: u64) -> Option<(u64, Demand)> {
-        let ((_, ticket), line) = self.queue.range((awaited, after + 1)..=(awaited, u64::MAX)).next()?;
-        Some((*ticket, self.lines[line].demand))
+    /// The first line that waits for `awaited` with one of `tickets`, which then begin after it.
+    pub fn next_for(&self, awaited: Awaited, tickets: &mut Range<u64>) -> Option<Demand> {
+        let mut queued = self.queue.range((awaited, tickets.start)..(awaited, tickets.end));
+        let ((_, ticket), line) = queued.next()?;
+        tickets.start = ticket + 1;
+        Some(self.lines[line].demand)
     }
 
-    pub fn last_ticket(&self) -> u64 {
-        self.last_ticket
+    pub fn first_for(&self, awaited: Awaited) -> Option<Demand> {
+        self.next_for(awaited, &mut self.tickets())
     }
 
     pub fn is_awaited(&self, awaited: Awaited) -> bool {
-        self.waiting_for(awaited).next().is_some()
+        self.first_for(awaited).is_some()
     }
 
     /// Whether the queue and the sums agree with the lines.

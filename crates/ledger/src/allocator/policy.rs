@@ -90,7 +90,7 @@ pub fn allow(ask: Ask) -> Allowance {
 
     // Spare units that wait for the log would hold up every advance to the line behind them.
     let advanceable =
-        ask.advanceable.map(|credit| credit.saturating_sub(needed + countdown_model::knob!("K_NEEDS", CREDIT_FOR_NEEDS)));
+        ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
     let most = max_held(0).min(WINDOW - ask.kept_for_log);

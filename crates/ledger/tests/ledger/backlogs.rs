@@ -1,5 +1,7 @@
 //! Leaves whose reads have piled up on several peers.
 
+use countdown_ledger::records_touched;
+use countdown_model::Scope;
 use countdown_model::refill::Verdict::*;
 
 use crate::world::*;
@@ -30,4 +32,22 @@ fn the_little_that_silent_peers_leave_still_goes_round() {
         third = world.refill("p3", report(cap, third, 0, 4)).0;
     }
     assert_eq!((second, third), (6, 4));
+}
+
+#[test]
+fn a_report_costs_no_more_behind_a_long_queue() {
+    let [short, long] = [4, 40].map(|queued| {
+        let mut world = World::new();
+        let cap = world.grant("ann", 1_000);
+        world.fill_window(cap);
+        for peer in (0..queued).map(|number| format!("q{number}")) {
+            world.add_peer(&peer, Scope::everything());
+            assert_eq!(world.refill(&peer, report(cap, 0, 0, 500)).1, Parked);
+        }
+        let batch = world.next_batch(world.runs["p0"], vec![report(cap, 48, 0, 48)]);
+        let before = records_touched();
+        world.leader.refill(key("p0"), &batch, &mut world.out);
+        records_touched() - before
+    });
+    assert!(long <= short + short / 4, "{long} against {short}");
 }

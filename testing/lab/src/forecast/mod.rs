@@ -33,7 +33,7 @@ pub struct Args {
     /// Peers for each merger; with 0 they send to the leader
     #[arg(long, default_value_t = 16)]
     members: usize,
-    /// Nanoseconds that the leader spends on each report or update
+    /// Nanoseconds that the leader spends on each report and each notice
     #[arg(long, default_value_t = 500)]
     report_ns: u64,
     /// Microseconds that a peer spends on each read
@@ -82,11 +82,11 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let reads = rate(|it| it.served);
     println!(
-        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} rounds",
+        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} notices",
         rate(|it| it.batches),
         rate(|it| it.reports),
         rate(|it| it.refills),
-        world.rounds as f64 / end.as_secs_f64(),
+        world.notices as f64 / end.as_secs_f64(),
     );
     println!(
         "reads that waited: {:.1}% for an advance, {:.2}% for the log",

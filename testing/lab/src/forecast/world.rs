@@ -25,8 +25,8 @@ const ONE_SECOND: Duration = Duration::from_micros(SECOND);
 
 pub struct World<'a> {
     pub waits: Waits,
-    pub rounds: u64,
-    t: [u64; 7], notices: u64, updates: u64, cpu: Duration, // TRACE
+    /// How many the leader has sent.
+    pub notices: u64,
     plan: &'a Plan,
     args: &'a Args,
     now: Time,
@@ -87,8 +87,7 @@ struct Peer {
 #[derive(Default)]
 struct Merger {
     waiting: Vec<(usize, Batch)>,
-    awaits_answer: u64,
-    last: Time,
+    awaits_answer: bool,
     link: Link,
 }
 
@@ -120,8 +119,7 @@ impl<'a> World<'a> {
         let mergers = if args.members > 0 { peers.len().div_ceil(args.members) } else { 0 };
         let mut world = Self {
             waits: Waits::default(),
-            rounds: 0,
- t: [0; 7], notices: 0, updates: 0, cpu: Duration::ZERO, // TRACE
+            notices: 0,
             plan,
             args,
             now: Time::ZERO,
@@ -168,7 +166,8 @@ impl<'a> World<'a> {
 
     fn handle(&mut self, event: Event) {
         let now = self.now;
-        let pause = self.args.pause_at.map(|at| Duration::from_secs(at)..Duration::from_secs(at + 1));
+        let pause =
+            self.args.pause_at.map(|at| Duration::from_secs(at)..Duration::from_secs(at + 1));
         if let Some(pause) = pause.filter(|pause| pause.contains(&now))
             && matches!(event, Event::AtLeader(..) | Event::EntryDue | Event::Committed)
         {
@@ -193,7 +192,7 @@ impl<'a> World<'a> {
             }
             Event::AtLeader(batches, merger) => self.decide(&batches, merger),
             Event::Answered(merger) => {
-                self.mergers[merger].awaits_answer -= 1;
+                self.mergers[merger].awaits_answer = false;
                 self.start_round(merger);
             }
             Event::AtPeer(peer, notice) => {
@@ -207,11 +206,6 @@ impl<'a> World<'a> {
                 self.send_notices(0, None);
             }
             Event::IdleDue => {
-                if countdown_model::knob!("K_TRACE", 0) > 0 { // TRACE
-                    let f = |g: fn(&BudgetStats) -> u64| self.stats().map(g).sum::<u64>(); // TRACE
-                    let t = [f(|s| s.served), f(|s| s.batches), f(|s| s.reports), f(|s| s.refills), self.updates, self.notices, self.cpu.as_millis() as u64]; // TRACE
-                    println!("T {:?} {:?} parked {}", now, std::array::from_fn::<u64, 7, _>(|i| t[i] - self.t[i]), self.leader.allocator.parked()); self.t = t; // TRACE
-                } // TRACE
                 self.leader.allocator.release_idle(&mut self.leader.out);
                 self.send_notices(0, None);
                 self.at(now + ONE_SECOND, Event::IdleDue);
@@ -290,9 +284,8 @@ impl<'a> World<'a> {
 
     fn start_round(&mut self, index: usize) {
         let merger = &mut self.mergers[index];
-        let gap = Duration::from_micros(countdown_model::knob!("K_RGAP", 0));
-        if (merger.awaits_answer == 0 || merger.awaits_answer < countdown_model::knob!("K_ROUNDS", 1) && self.now >= merger.last + gap) && !merger.waiting.is_empty() {
-            merger.awaits_answer += 1; merger.last = self.now; self.rounds += 1;
+        if !merger.awaits_answer && !merger.waiting.is_empty() {
+            merger.awaits_answer = true;
             let round = Event::AtLeader(std::mem::take(&mut merger.waiting), Some(index));
             let arrival = self.now + self.one_way();
             self.at(arrival, round);
@@ -300,20 +293,17 @@ impl<'a> World<'a> {
     }
 
     fn decide(&mut self, batches: &[(usize, Batch)], merger: Option<usize>) {
-        let began = std::time::Instant::now(); // TRACE
         for (peer, batch) in batches {
             self.leader.allocator.refill(self.peers[*peer].device, batch, &mut self.leader.out);
         }
-        self.cpu += began.elapsed(); // TRACE
         self.send_notices(batches.iter().map(|(_, batch)| batch.reports.len()).sum(), merger);
     }
 
     /// Sends the leader's notices once it has had the time for them, and for so many `reports`.
     fn send_notices(&mut self, reports: usize, answered: Option<usize>) {
         let notices = std::mem::take(&mut self.leader.out);
-        self.updates += notices.iter().map(|(_, it)| it.updates.len() as u64).sum::<u64>(); // TRACE
-        let work = reports + notices.len(); self.notices += notices.len() as u64;
-        let work = Duration::from_nanos(self.args.report_ns * work as u64);
+        self.notices += notices.len() as u64;
+        let work = Duration::from_nanos(self.args.report_ns * (reports + notices.len()) as u64);
         self.leader_free_at = self.leader_free_at.max(self.now) + work;
         let leaves_at = self.leader_free_at;
         // One packet has all that goes through one merger.

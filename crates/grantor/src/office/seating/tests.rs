@@ -28,6 +28,8 @@ struct Fleet {
     /// Runs that report a delay wherever they sit, and that leave every seat.
     grumblers: BTreeSet<RunId>,
     leavers: BTreeSet<RunId>,
+    /// Runs that sent through the last leader's mergers.
+    inherited: BTreeSet<RunId>,
     orders: Vec<Order>,
 }
 
@@ -55,6 +57,7 @@ impl Fleet {
             absent,
             grumblers,
             leavers,
+            inherited: BTreeSet::new(),
             orders,
         }
     }
@@ -89,6 +92,7 @@ impl Fleet {
                 merger.is_some_and(|it| self.slow.contains(it)) || self.grumblers.contains(&run);
             let delay = Duration::from_millis(if is_late { 40 } else { 1 });
             let arrival = Arrival {
+                was_merged: self.steps == 1 && self.inherited.contains(&run),
                 from: peer(run),
                 is_near: true,
                 is_merged: merger.is_some(),
@@ -245,4 +249,15 @@ fn idle_runs_that_greet_a_new_leader_get_neither_seats_nor_posts() {
     fleet.busy.retain(|run, _| *run < 100);
     orders.extend(fleet.play(SECOND));
     assert_eq!(orders, []);
+}
+
+#[test]
+fn a_new_leader_seats_the_last_ones_crowd_at_once_but_not_a_few_who_say_so() {
+    let [mut crowd, mut few] = [40, MEMBERS as u64 - 1].map(|inherited| Fleet {
+        inherited: (0..inherited).collect(),
+        ..Fleet::new(Merging::WhenCrowded, 40)
+    });
+    crowd.play(2 * STEP);
+    crowd.assert_all_seated();
+    assert_eq!(few.play(SECOND), []);
 }

@@ -1,0 +1,37 @@
+//! The refill protocol under the model's load, on a made-up clock.
+
+use std::process::Command;
+
+/// The forecast for agents that hop among 56 peers, which send through mergers.
+fn forecast(options: &[&str]) -> String {
+    let scenario =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/machines/hopping-sixth.toml");
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_countdown-lab"));
+    lab.args(["forecast", scenario, "--size=full", "--fsync-ms=2", "--jitter-us=400"]);
+    let output = lab.args(options).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The numbers on the line that starts with `label`.
+fn figures(forecast: &str, label: &str) -> Vec<f64> {
+    let line = forecast.lines().find_map(|line| line.strip_prefix(label)).unwrap();
+    line.split(' ').filter_map(|word| word.parse().ok()).collect()
+}
+
+#[test]
+fn a_read_waits_under_five_round_trips_and_a_batch_costs_one_notice() {
+    let forecast = forecast(&["--seconds=3"]);
+    let p99s = figures(&forecast, "p99 in each second:");
+    assert!(p99s.len() == 3 && p99s[1..].iter().all(|ms| *ms <= 10.0), "{forecast}");
+    let [_, batches, _, _, notices] = figures(&forecast, "each second:")[..] else { panic!() };
+    assert!(notices < 1.1 * batches, "{forecast}");
+}
+
+#[test]
+fn a_busy_leader_works_off_the_backlog_of_a_pause() {
+    let forecast = forecast(&["--seconds=5", "--pause-at=1", "--report-ns=11000"]);
+    let p99s = figures(&forecast, "p99 in each second:");
+    assert!(p99s[1] > 500.0 && p99s[1].is_finite(), "{forecast}");
+    assert!(p99s[3..].iter().all(|ms| *ms < 20.0), "{forecast}");
+}
