@@ -252,7 +252,7 @@ mod tests {
     fn judged(pace: Pace, answers: impl IntoIterator<Item = u32>) -> (bool, bool) {
         let (mut pacer, mut now) = (Pacer::new(MS), Time::ZERO);
         pacer.on_new_connection(Some(MS));
-        pacer.set_pace(pace);
+        pacer.replace_pace(pace);
         for (sequence, took) in (1..).zip(answers) {
             pacer.on_send(now, sequence);
             now += took * MS;
