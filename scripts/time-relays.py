@@ -251,8 +251,8 @@ def core(world: World) -> None:
 
 
 def crowd(world: World) -> None:
-    """30,000 devices stand by at three relays on loopback, and then one of those is killed."""
-    nodes, each = world.up("127.0.0.1", 3), 3_750
+    """30,000 devices stand by at four relays on loopback. One relay is killed, and one paused."""
+    nodes, each = world.up("127.0.0.1", 4), 3_750
     relays = [pid for name, pid in nodes.items() if name.startswith("relay")]
     admit = [*world.studio.enter, world.example, "crowd", str(world.folder / "admin"), str(each)]
     crowds = [start([*admit, f"127.0.1.{number}"]) for number in range(1, 9)]
@@ -275,7 +275,13 @@ def crowd(world: World) -> None:
     began = time.time()
     os.kill(relays[0], signal.SIGKILL)
     await_all(began)
-    print(f"all stand by again after {time.time() - began:.1f} s")
+    print(f"killed: all stand by again after {time.time() - began:.1f} s")
+    time.sleep(10)
+    began = time.time()
+    os.kill(relays[1], signal.SIGSTOP)
+    while sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in relays[2:]) < 30_000:
+        time.sleep(0.05)
+    print(f"paused: the others have 30,000 sockets after {time.time() - began:.1f} s")
 
 
 SUITES = {suite.__name__: suite for suite in (pairs, uplink, roaming, idle, core, crowd)}

@@ -289,3 +289,25 @@ fn a_laptop_serves_on_after_roaming_a_silent_change_of_address_and_sleep() {
 
     assert_eq!((reader.settled(&cap)["forfeited"].take(), run()), (0.into(), first_run));
 }
+
+#[test]
+fn a_download_carries_on_while_its_laptop_changes_network_and_strands_no_unit() {
+    let world = World::new(2, 1);
+    let [(laptop, home), (other, _site)] = [(); 2].map(|()| world.internet.host(Router::Home));
+    let (artist, reader) = (world.artist(1, &laptop), world.cluster.agent(2).inside(&other));
+    let (cap, hotspot) = (artist.grant(2), world.internet.site(Router::Symmetric));
+    artist.await_relays(1);
+    // The home's uplink dies in the middle of the file, with replies waiting in the laptop.
+    home.router.nft(
+        "table ip dying { chain thru { type filter hook forward priority -1;
+           iifname lan quota over 1500 kbytes counter drop; }; }",
+    );
+    let mut get = Process::spawn(&mut reader.command(&format!("get {cap} copy")));
+    let is_dead = || !home.router.sh("nft list table ip dying").contains("packets 0 ");
+    eventually("the uplink dies", || is_dead().then_some(()));
+    hotspot.plug_in(&laptop);
+
+    assert_eq!(eventually("the download ends", || get.exit_code()), 0);
+    assert_same_folders(&world.cluster.path("work-1"), &world.cluster.path("copy"));
+    assert_eq!(reader.settled(&cap)["forfeited"], 0);
+}

@@ -32,16 +32,17 @@ pub struct Connection {
     pub remote: DeviceId,
     pub reader: FrameReader,
     pub writer: FrameWriter,
-    pub(crate) relayed: Option<Relayed>,
+    pub(crate) call: Call,
 }
 
-/// One end of a connection that goes through a relay.
-pub(crate) enum Relayed {
-    /// It may yet get a direct connection.
-    Caller(Option<oneshot::Receiver<Connection>>),
-    Called {
-        _in_use: Arc<()>,
-    },
+/// What a connection has if it came of a call through a relay.
+#[derive(Default)]
+pub(crate) struct Call {
+    pub is_relayed: bool,
+    /// At the caller: the direct connection that may yet come.
+    pub shortcut: Option<oneshot::Receiver<Connection>>,
+    /// At the called device, which counts the copies of this.
+    pub _in_use: Option<Arc<()>>,
 }
 
 /// The receiving half of a [`Connection`]. Every method is cancel-safe.
@@ -71,22 +72,19 @@ impl Connection {
             remote,
             reader: FrameReader::new(read),
             writer: FrameWriter::new(write),
-            relayed: None,
+            call: Call::default(),
         }
     }
 
     /// Whether its bytes go through a relay.
     pub fn is_relayed(&self) -> bool {
-        self.relayed.is_some()
+        self.call.is_relayed
     }
 
     /// A direct connection to the same device, if this one was dialled through a relay and the two
     /// meet within a few seconds. Only the first call can give one.
     pub fn shortcut(&mut self) -> impl Future<Output = Option<Connection>> + use<> {
-        let found = match &mut self.relayed {
-            Some(Relayed::Caller(found)) => found.take(),
-            _ => None,
-        };
+        let found = self.call.shortcut.take();
         async { found?.await.ok() }
     }
 }

@@ -17,7 +17,6 @@ use tokio::time::sleep;
 
 use super::meeting::Meeting;
 use super::race;
-use crate::frame::Relayed;
 use crate::{Connection, Rank, Tls};
 
 /// How long a device's own addresses have to take a socket before a relay is called.
@@ -110,7 +109,7 @@ async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Conne
         },
     };
     let (mut found, shortcut) = oneshot::channel();
-    connection.relayed = Some(Relayed::Caller(Some(shortcut)));
+    (connection.call.is_relayed, connection.call.shortcut) = (true, Some(shortcut));
     tokio::spawn(async move {
         tokio::select! {
             biased;

@@ -14,7 +14,7 @@ use countdown_model::query::{Answer, Query};
 use countdown_model::relay::{ANSWER_LIMIT, FromRelay, HEARTBEAT, Reason, ToRelay, Whereabouts};
 use countdown_model::ways::own_relays;
 use countdown_model::{Backoff, DeviceId};
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Line;
 use super::interfaces::{self, Changes};
 use super::meeting::Meeting;
-use crate::frame::Relayed;
+use crate::frame::Call;
 use crate::tls::HANDSHAKE_LIMIT;
 use crate::{Connection, Group, Network, Tls};
 
@@ -32,6 +32,9 @@ const REDIAL: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_
 const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
 /// How long a device counts as in use after a call.
 const IN_USE: Duration = Duration::from_secs(60);
+/// The time between pings while it has readers. They give up seconds after a router has silently
+/// changed its address, and only a ping finds that out.
+const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Most lines that are opened together for a crowd of callers.
 const MAX_LINES: usize = 32;
 
@@ -45,7 +48,7 @@ struct Shared {
     standing: AtomicUsize,
     rung: Notify,
     network_changed: Notify,
-    /// Each relayed connection holds a copy.
+    /// Each caller's connection holds a copy.
     in_use: Arc<()>,
 }
 
@@ -127,8 +130,7 @@ impl Standby {
                     }
                 }
                 Some(()) = until(used_until) => {
-                    let is_read = Arc::strong_count(&shared.in_use) > 1;
-                    used_until = is_read.then(|| Instant::now() + IN_USE);
+                    used_until = shared.is_read().then(|| Instant::now() + IN_USE);
                 }
                 Some(()) = until(ask_at) => {
                     ask_at = None;
@@ -177,6 +179,12 @@ fn ask(group: &Group) -> BoxFuture<'_, Option<Vec<Endpoint>>> {
         Some(own_relays(group.network().device(), &all))
     }
     .boxed()
+}
+
+impl Shared {
+    fn is_read(&self) -> bool {
+        Arc::strong_count(&self.in_use) > 1
+    }
 }
 
 impl Post {
@@ -253,11 +261,17 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
     let Shared { tls, network_changed, .. } = &*presence.shared;
     let mut line = timeout(HANDSHAKE_LIMIT, tls.dial_line(relay)).await??;
     line.send(&ToRelay::StandBy(tls.local(&line)?)).await?;
-    let mut is_owed = true;
+    let (mut is_owed, mut is_new) = (true, true);
     loop {
+        let limit = match is_owed {
+            true => ANSWER_LIMIT,
+            // The line may be here before the connection of the call that used up the last one.
+            false if std::mem::take(&mut is_new) || presence.shared.is_read() => BUSY_HEARTBEAT,
+            false => HEARTBEAT,
+        };
         let heard = tokio::select! {
             biased;
-            heard = line.message(if is_owed { ANSWER_LIMIT } else { HEARTBEAT }) => heard,
+            heard = line.message(limit) => heard,
             () = network_changed.notified(), if !is_owed => Err(io::ErrorKind::TimedOut.into()),
         };
         match heard {
@@ -293,14 +307,13 @@ async fn answer(ring: Ring, shared: Arc<Shared>) -> io::Result<()> {
         let tls = tls.clone();
         async move { tls.accept_over(tcp).await }
     };
-    let relayed = handshake(line.into_socket()).map(|connection| {
-        let relayed = Some(Relayed::Called { _in_use: shared.in_use.clone() });
-        stream::iter(connection.map(|connection| Connection { relayed, ..connection }))
-    });
-    let direct = meeting.connections(&at, handshake);
-    let mut connections = stream::select(direct, relayed.flatten_stream().boxed());
-    while let Some(connection) = connections.next().await {
+    let relayed = stream::once(handshake(line.into_socket())).filter_map(|it| ready(it.ok()));
+    let direct = meeting.connections(&at, handshake).map(|connection| (connection, false));
+    let mut all = stream::select(direct, relayed.map(|connection| (connection, true)).boxed());
+    while let Some((mut connection, is_relayed)) = all.next().await {
         if connection.remote == caller {
+            let _in_use = Some(shared.in_use.clone());
+            connection.call = Call { is_relayed, shortcut: None, _in_use };
             let _ = shared.calls.send(connection).await;
         }
     }
