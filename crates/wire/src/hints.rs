@@ -11,6 +11,7 @@ use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 
 use crate::{Connection, Home, Listener, Network, Rank};
 
@@ -61,6 +62,10 @@ impl Network for Hinted {
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
         self.network.listen(address).await
+    }
+
+    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
+        self.network.listen_with(address, refills).await
     }
 
     fn random(&self) -> u64 {
