@@ -188,7 +188,9 @@ def uplink(world: World) -> None:
             began = time.monotonic()
             world.run(reader, "agent-6", f"get {cap} {world.folder}/{path}-{turn}")
             mbit_s = (96 << 20) * 8e-6 / (time.monotonic() - began)
-            print(f"{path}: {mbit_s:.1f} Mbit/s of the file, {mbit_s * 2:.0f}% of the link")
+            time.sleep(0.5)
+            served = json.loads(world.run(reader, "agent-6", f"show {cap} --json"))["served"]
+            print(f"{path}: {mbit_s:.1f} Mbit/s, {mbit_s * 2:.0f}% of the link; {served} units")
 
 
 def roaming(world: World) -> None:
