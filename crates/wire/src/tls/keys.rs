@@ -29,7 +29,13 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     } else {
         aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256
     };
-    Arc::new(CryptoProvider { cipher_suites: vec![suite], ..aws_lc_rs::default_provider() })
+    // With the default list, every dial would also make a P-384 key that no listener picks.
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![suite],
+        kx_groups,
+        ..aws_lc_rs::default_provider()
+    })
 });
 
 /// What `identity` shows in a handshake, and signs with.
