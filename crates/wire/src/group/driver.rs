@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use countdown_model::group::{Call, FromGrantor, Leader, Roster, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Leader, ToGrantor};
 use countdown_model::refill::Batch;
-use countdown_model::{DeviceId, Outcome, Position, Refusal};
+use countdown_model::{DeviceId, Outcome, Refusal};
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -19,11 +19,11 @@ use super::detour::Detour;
 use super::dial::{self, Welcomed};
 use super::grantors::{Event, Grantors, PROBE, Want};
 use super::health::{Health, Progress, WATCHERS_HEARTBEAT};
+use super::memory::Memory;
 use super::merger::Merger;
 use super::{RefillEvent, Shared};
 use crate::Rank;
 
-const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
 /// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
 const IDLE: Duration = Duration::from_secs(15);
 
@@ -58,12 +58,7 @@ pub struct Driver {
     noticed: Instant,
     /// The way to the current grantor, if as the leader it has seated this run at a merger.
     detour: Detour,
-    /// The position at which the roster was last given.
-    roster_at: Position,
-    /// The roster has changed since `grantors` was set from it.
-    roster_is_new: bool,
-    seen: Position,
-    seen_kept: Instant,
+    memory: Memory,
     last_work: Instant,
 }
 
@@ -72,8 +67,7 @@ impl Driver {
         let mut grantors = Grantors::default();
         grantors.leader = shared.leader.lock().map(|device| Leader { device, term: 0 });
         Self {
-            roster_at: shared.seen_at_start,
-            seen: shared.seen_at_start,
+            memory: Memory::new(shared.clone()),
             shared,
             grantors,
             current: None,
@@ -85,8 +79,6 @@ impl Driver {
             unanswered: None,
             noticed: Instant::now(),
             detour: Detour::default(),
-            roster_is_new: true,
-            seen_kept: Instant::now(),
             last_work: Instant::now(),
         }
     }
@@ -194,7 +186,7 @@ impl Driver {
                 self.grantors.on_welcome(at, connection, health);
                 self.on_leader(at, leader);
                 self.turned_away = None;
-                return self.learn(roster, position);
+                return self.memory.learn(roster, position);
             }
             Event::Dialed(Ok(Err(refusal))) | Event::Message(FromGrantor::Closing(refusal)) => {
                 (Some(refusal), None)
@@ -214,7 +206,7 @@ impl Driver {
         self.grantors.on_failure(at, now, error, self.shared.network.random());
         if self.grantors.open(self.current).is_none() {
             self.current = None;
-            self.add_kept_members();
+            self.memory.add_kept_members();
             match refusal {
                 Some(refusal) if refusal.outcome() != Outcome::Unavailable => {
                     self.calls.refuse_all(&refusal);
@@ -236,7 +228,7 @@ impl Driver {
             FromGrantor::Named { cap, named, position, leader } => {
                 self.on_leader(at, leader);
                 // Kept first, so that no later process in this home starts at an earlier version.
-                self.saw(position, true, now);
+                self.memory.saw(position, true, now);
                 self.shared.followed.on_named(cap, named);
             }
             FromGrantor::Pong { in_majority, in_step, leader } => {
@@ -263,7 +255,7 @@ impl Driver {
                 health.in_majority |= leader.is_some();
                 self.on_leader(at, leader);
             }
-            FromGrantor::Welcome { roster, position, .. } => self.learn(roster, position),
+            FromGrantor::Welcome { roster, position, .. } => self.memory.learn(roster, position),
             FromGrantor::Reply { id: PROBE, result, .. } if result != Err(Refusal::NoMajority) => {
                 self.grantors.on_probed(now);
             }
@@ -276,7 +268,7 @@ impl Driver {
                     self.progress.on_answer(now, health);
                 }
                 // Kept before the caller hears, since it may exit at once.
-                self.saw(position, true, now);
+                self.memory.saw(position, true, now);
                 self.calls.on_reply(id, result, now);
             }
             FromGrantor::Notice { position, notice } if is_current => {
@@ -284,7 +276,7 @@ impl Driver {
                     self.unanswered.take_if(|latest| Some(*latest) == notice.answers);
                     self.progress.on_answer(now, health);
                 }
-                self.saw(position, now >= self.seen_kept + KEEP_SEEN_EVERY, now);
+                self.memory.saw(position, false, now);
                 self.noticed = now;
                 self.tell(RefillEvent::Notice(notice));
             }
@@ -295,18 +287,13 @@ impl Driver {
 
     fn on_leader(&mut self, at: usize, leader: Option<Leader>) {
         self.grantors.on_leader(at, leader);
-        let Some(Leader { device, .. }) = self.grantors.leader else { return };
-        if self.shared.leader.lock().replace(device) != Some(device)
-            && let Some(Err(error)) = self.shared.store.as_ref().map(|it| it.keep_leader(device))
-        {
-            tracing::debug!(%error, "cannot store who leads");
-        }
+        self.grantors.leader.inspect(|leader| self.memory.on_leader(leader.device));
     }
 
     /// Does whatever is due, and returns when to look again.
     fn tend(&mut self, now: Instant) -> Option<Instant> {
         let Shared { network, roster, cut_off, .. } = &*self.shared;
-        if std::mem::take(&mut self.roster_is_new) {
+        if std::mem::take(&mut self.memory.roster_is_new) {
             self.grantors.set(&roster.lock().members, network.random());
         }
         self.calls.expire(now, || self.turned_away.clone().unwrap_or(Refusal::NoMajority));
@@ -327,14 +314,14 @@ impl Driver {
         if let Some(open) = self.grantors.open(self.current)
             && self.calls.send_due(
                 now,
-                self.seen,
+                self.memory.seen,
                 &*self.shared.network,
                 &mut open.connection.writer,
             )
         {
             self.progress.on_request(now);
         }
-        let (want, shared, seen) = (self.want(), &self.shared, self.seen);
+        let (want, shared, seen) = (self.want(), &self.shared, self.memory.seen);
         let random = || shared.network.random();
         let next_dial = self.grantors.provide(now, want, random, |member, rank| {
             dial::dial(shared.network.clone(), member, rank, shared.roster.lock().group, seen)
@@ -410,44 +397,6 @@ impl Driver {
             }
             Some(health) if health.leads() && stays => Want::Search(Rank::Spare),
             Some(_) => Want::Only(self.current),
-        }
-    }
-
-    fn learn(&mut self, roster: Roster, position: Position) {
-        let mut known = self.shared.roster.lock();
-        if position >= self.roster_at && roster.group == known.group && !roster.members.is_empty() {
-            self.roster_at = position;
-            if roster != *known {
-                let kept = self.shared.store.as_ref().map(|store| store.keep_roster(&roster));
-                if let Some(Err(error)) = kept {
-                    tracing::warn!(%error, "cannot store the group's new members");
-                }
-                (*known, self.roster_is_new) = (roster, true);
-            }
-        }
-        self.seen = self.seen.max(position);
-    }
-
-    /// Another process in this home may know of grantors that this one never heard of.
-    fn add_kept_members(&mut self) {
-        let mut known = self.shared.roster.lock();
-        let kept = self.shared.store.as_ref().and_then(|store| store.kept_roster());
-        for member in
-            kept.filter(|kept| kept.group == known.group).into_iter().flat_map(|it| it.members)
-        {
-            if known.members.iter().all(|known| known.device != member.device) {
-                known.members.push(member);
-                self.roster_is_new = true;
-            }
-        }
-    }
-
-    fn saw(&mut self, position: Position, keep: bool, now: Instant) {
-        self.seen = self.seen.max(position);
-        let Some(store) = self.shared.store.as_ref().filter(|_| keep) else { return };
-        self.seen_kept = now;
-        if let Err(error) = store.keep_seen(self.shared.roster.lock().group, self.seen) {
-            tracing::debug!(%error, "cannot store the group's position");
         }
     }
 

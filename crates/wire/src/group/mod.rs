@@ -11,6 +11,7 @@ mod driver;
 mod following;
 mod grantors;
 mod health;
+mod memory;
 mod merger;
 
 use std::io;

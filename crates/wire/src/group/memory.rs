@@ -1,0 +1,79 @@
+//! What a link has learned of its group, and keeps for the next process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::group::Roster;
+use countdown_model::{DeviceId, Position};
+use tokio::time::Instant;
+
+use super::Shared;
+
+const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Memory {
+    shared: Arc<Shared>,
+    /// The position at which the roster was last given.
+    roster_at: Position,
+    /// The roster has changed since this was last cleared.
+    pub roster_is_new: bool,
+    /// The highest position that is known to be committed.
+    pub seen: Position,
+    seen_kept: Instant,
+}
+
+impl Memory {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let seen = shared.seen_at_start;
+        Self { shared, roster_at: seen, roster_is_new: true, seen, seen_kept: Instant::now() }
+    }
+
+    /// A grantor has given the roster as of `position`.
+    pub fn learn(&mut self, roster: Roster, position: Position) {
+        let mut known = self.shared.roster.lock();
+        if position >= self.roster_at && roster.group == known.group && !roster.members.is_empty() {
+            self.roster_at = position;
+            if roster != *known {
+                let kept = self.shared.store.as_ref().map(|store| store.keep_roster(&roster));
+                if let Some(Err(error)) = kept {
+                    tracing::warn!(%error, "cannot store the group's new members");
+                }
+                (*known, self.roster_is_new) = (roster, true);
+            }
+        }
+        self.seen = self.seen.max(position);
+    }
+
+    /// Another process in this home may know of grantors that this one never heard of.
+    pub fn add_kept_members(&mut self) {
+        let mut known = self.shared.roster.lock();
+        let kept = self.shared.store.as_ref().and_then(|store| store.kept_roster());
+        for member in
+            kept.filter(|kept| kept.group == known.group).into_iter().flat_map(|it| it.members)
+        {
+            if known.members.iter().all(|known| known.device != member.device) {
+                known.members.push(member);
+                self.roster_is_new = true;
+            }
+        }
+    }
+
+    /// The log is committed up to `position`. That is stored if it `must_keep`, and else now and then.
+    pub fn saw(&mut self, position: Position, must_keep: bool, now: Instant) {
+        self.seen = self.seen.max(position);
+        let keep = must_keep || now >= self.seen_kept + KEEP_SEEN_EVERY;
+        let Some(store) = self.shared.store.as_ref().filter(|_| keep) else { return };
+        self.seen_kept = now;
+        if let Err(error) = store.keep_seen(self.shared.roster.lock().group, self.seen) {
+            tracing::debug!(%error, "cannot store the group's position");
+        }
+    }
+
+    pub fn on_leader(&self, leader: DeviceId) {
+        if self.shared.leader.lock().replace(leader) != Some(leader)
+            && let Some(Err(error)) = self.shared.store.as_ref().map(|it| it.keep_leader(leader))
+        {
+            tracing::debug!(%error, "cannot store who leads");
+        }
+    }
+}
