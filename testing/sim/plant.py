@@ -192,6 +192,42 @@ BUGS = {
             "fn report_everything(&mut self, now: Time) { if BUG { return; }",
         )
     ],
+    "follow after a revocation": [
+        ("ledger/src/revoke.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
+        (
+            "ledger/src/check.rs",
+            "ensure!(self.followers_are_sound(),",
+            "ensure!(BUG || self.followers_are_sound(),",
+        ),
+    ],
+    "serve versions from before the grant": [
+        (
+            "ledger/src/following.rs",
+            "(replaced_at > self.caps[slot].audit_row)",
+            "(BUG || replaced_at > self.caps[slot].audit_row)",
+        )
+    ],
+    "take an older version from a grantor that lags": [
+        (
+            "wire/src/group/following.rs",
+            "it.number > before.newest.number",
+            "BUG || it.number > before.newest.number",
+        )
+    ],
+    "move a fixed handle": [
+        (
+            "client/src/following.rs",
+            "Ok(self.fixed_now().into_owned())",
+            "Ok(if BUG { self.clone() } else { self.fixed_now().into_owned() })",
+        )
+    ],
+    "follow only on the first connection": [
+        (
+            "wire/src/group/driver.rs",
+            "self.shared.followed.requests().iter()",
+            "self.shared.followed.requests().iter().filter(|_| !BUG)",
+        )
+    ],
     "deliver unverified bytes": [
         (
             "content/src/verify.rs",

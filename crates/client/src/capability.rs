@@ -41,6 +41,8 @@ pub struct Capability {
     /// Shared by clones, except that each lane of a download has its own.
     trail: Arc<Mutex<Trail>>,
     tag: u64,
+    /// When the caller asked, for the first request of a call that has started over in this version.
+    pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
 }
 
 struct Shared {
@@ -51,8 +53,8 @@ struct Shared {
     cache_dir: Option<PathBuf>,
     status_cache: StatusCache,
     visits: Visits,
-    /// Set once routes show that the capability follows.
-    follower: OnceLock<Follower>,
+    /// Set by the first routes. `None` if the capability is pinned.
+    follower: OnceLock<Option<Follower>>,
 }
 
 /// What is remembered of one version.
@@ -94,7 +96,14 @@ impl Capability {
             visits: Visits::new(id),
         });
         let view = View::new(id, None, cache_dir);
-        Self { shared, view, preference: Preference::Rank(0), trail: Arc::default(), tag: 0 }
+        Self {
+            shared,
+            view,
+            preference: Preference::Rank(0),
+            trail: Arc::default(),
+            tag: 0,
+            began: None,
+        }
     }
 
     /// The capability's public id.
@@ -149,7 +158,8 @@ impl Capability {
         operation: Operation,
         verify: impl Fn(&Terms, Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
-        let started = Instant::now();
+        let began = self.began.as_ref().and_then(|began| began.lock().take());
+        let started = began.unwrap_or_else(Instant::now);
         let route = match known.route.filter(|route| !route.table.is_replaced()) {
             Some(route) => route,
             None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
@@ -207,7 +217,12 @@ impl Capability {
     }
 
     pub(crate) fn follower(&self) -> Option<&Follower> {
-        self.shared.follower.get()
+        self.shared.follower.get()?.as_ref()
+    }
+
+    /// False also while that is not known.
+    pub(crate) fn is_pinned(&self) -> bool {
+        matches!(self.shared.follower.get(), Some(None))
     }
 
     pub(crate) fn new_view(&self, named: Named) -> Arc<View> {
@@ -226,8 +241,14 @@ impl Capability {
         self.update(path, |known| known.entry = Some(entry));
     }
 
-    pub(crate) fn remember_carried(&self, path: &SharePath, entry: FileEntry, version: u64) {
-        self.update(path, |known| (known.entry, known.carried_to) = (Some(entry), Some(version)));
+    pub(crate) fn remember_carried(
+        &self,
+        path: &SharePath,
+        entry: FileEntry,
+        to: Option<u64>,
+    ) -> Known {
+        self.update(path, |known| (known.entry, known.carried_to) = (Some(entry), to));
+        self.known(path)
     }
 
     pub(crate) fn remember_link(&self, path: &SharePath, link: &SharePath) {
@@ -260,9 +281,9 @@ impl Capability {
             (Some(named), Some(follower)) => follower.versions.learn(named),
             (Some(named), None) => {
                 let versions = self.shared.group.follow(self.id(), named)?;
-                self.shared.follower.get_or_init(|| Follower::new(versions));
+                self.shared.follower.get_or_init(|| Some(Follower::new(versions)));
             }
-            (None, _) => {}
+            (None, _) => _ = self.shared.follower.get_or_init(|| None),
         }
         // Every read that waits comes here when its table is replaced, and a route is dear to make.
         if let Some(route) = self.known(path).route.filter(|it| Arc::ptr_eq(&it.table, &table)) {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Capability;
 use crate::capability::View;
 use crate::listing::EarlierListings;
-use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
+use crate::timing::{OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct Follower {
@@ -35,16 +35,16 @@ impl Follower {
 impl Capability {
     /// Whether the capability follows its share's new versions. Free, and cached.
     pub async fn follows(&self) -> Result<bool, Refusal> {
-        self.route(&SharePath::root()).await?;
+        if self.follower().is_none() && !self.is_pinned() {
+            self.route(&SharePath::root()).await?;
+        }
         Ok(self.follower().is_some())
     }
 
     /// A handle that stays in the version which the capability names now. Take one for whatever must
     /// not mix versions. It is never older than an earlier one. A fixed handle gives itself. Free.
     pub async fn fixed(&self) -> Result<Self, Refusal> {
-        if self.follower().is_none() {
-            self.follows().await?;
-        }
+        self.follows().await?;
         Ok(self.fixed_now().into_owned())
     }
 
@@ -84,25 +84,40 @@ impl Capability {
         &'a self,
         work: impl Fn(Cow<'a, Self>) -> F,
     ) -> Result<T, Refusal> {
-        if !self.is_moving() {
-            match work(Cow::Borrowed(self)).await {
-                // Its first routes have only now shown that it follows.
-                Err(_) if self.is_moving() => {}
-                result => return result,
-            }
-        }
-        let in_newest = async {
-            let (mut fixed, deadline) = (self.fixed_now(), Instant::now() + PROGRESS_LIMIT / 2);
+        let began = (self.named().is_none() && !self.is_pinned()).then(Instant::now);
+        let first = self.fixed_now();
+        let (refusal, began) = match (work(first.clone()).await, began) {
+            (Err(refusal), Some(began)) if self.is_moving() => (refusal, began),
+            (result, _) => return result,
+        };
+        let start_over = async {
+            // None was tried if the first routes have only now shown that the capability follows.
+            let (mut tried, mut refusal) = (first.version(), refusal);
             loop {
-                match work(fixed.clone()).await {
-                    Err(refusal) if Instant::now() < deadline => {
-                        fixed = Cow::Owned(fixed.successor(&refusal).await.ok_or(refusal)?);
-                    }
+                let fixed = match tried {
+                    Some(number) => self.after(number, &refusal, began).await.ok_or(refusal)?,
+                    None => self.fixed_now().into_owned(),
+                };
+                match fixed.as_if_begun(began, |fixed| work(Cow::Owned(fixed))).await {
+                    Err(next) => (tried, refusal) = (fixed.version(), next),
                     result => return result,
                 }
             }
         };
-        Box::pin(in_newest).await
+        Box::pin(start_over).await
+    }
+
+    /// Runs `work` on a handle whose first request has only the time that is left since `began`.
+    pub(crate) async fn as_if_begun<F: Future>(
+        &self,
+        began: Instant,
+        work: impl FnOnce(Self) -> F,
+    ) -> F::Output {
+        let (mut handle, began) = (self.clone(), Arc::new(Mutex::new(Some(began))));
+        handle.began = Some(began.clone());
+        let result = work(handle).await;
+        began.lock().take();
+        result
     }
 
     /// Like [`Self::fixed`], by what is known so far.
@@ -131,9 +146,8 @@ impl Capability {
         refusal: Refusal,
         started: Instant,
     ) -> Result<u64, Refusal> {
-        let Some(newer) = self.after(asked, &refusal).await else { return Err(refusal) };
-        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
-        match (timeout_at(deadline, newer.stat(path)).await, newer.version()) {
+        let Some(newer) = self.after(asked, &refusal, started).await else { return Err(refusal) };
+        match (timeout_at(started + PROGRESS_LIMIT, newer.stat(path)).await, newer.version()) {
             (Ok(Ok(Kind::File(file))), Some(number)) if file.content() == entry.content() => {
                 Ok(number)
             }
@@ -147,13 +161,10 @@ impl Capability {
         }
     }
 
-    async fn successor(&self, refusal: &Refusal) -> Option<Self> {
-        self.after(self.version()?, refusal).await
-    }
-
-    /// The newest version, if it is later than `number` and may not meet the same refusal.
-    async fn after(&self, number: u64, refusal: &Refusal) -> Option<Self> {
-        let follower = self.follower()?;
+    /// The newest version, if it is later than `number` and may not meet the same refusal, and a
+    /// call that `began` then has time to try it.
+    async fn after(&self, number: u64, refusal: &Refusal, began: Instant) -> Option<Self> {
+        let follower = self.follower().filter(|_| began.elapsed() < OVERDUE)?;
         if matches!(refusal, Refusal::Replaced(_)) {
             // The peer has seen the next version before this device.
             timeout(SECOND_OPINION, follower.versions.after(number)).await.ok();

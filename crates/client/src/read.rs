@@ -147,19 +147,19 @@ impl Capability {
         offset: u64,
         length: u32,
     ) -> Result<Verified, Refusal> {
-        let started = Instant::now();
-        loop {
-            let known = self.known(path);
-            let asked = known.carried_to.or(self.version());
-            let read = self.read_as_known(path, known, offset, length).await;
-            let (Err(refusal), Some(asked)) = (&read, asked) else { return read };
-            let Some(Ok(Kind::File(entry))) = self.cached_kind(path) else { return read };
-            let later = self.carry_over(path, entry, asked, refusal.clone(), started).await?;
-            self.remember_carried(path, entry, later);
-            if started.elapsed() > PROGRESS_LIMIT / 2 {
-                return read;
-            }
+        let (started, known) = (Instant::now(), self.known(path));
+        let mut asked = known.carried_to.or(self.version());
+        let mut read = self.read_as_known(path, known, offset, length).await;
+        while let (Err(refusal), Some(number)) = (&read, asked)
+            && let Some(Ok(Kind::File(entry))) = self.cached_kind(path)
+        {
+            asked = Some(self.carry_over(path, entry, number, refusal.clone(), started).await?);
+            let known = self.remember_carried(path, entry, asked);
+            let again =
+                |it: Self| async move { it.read_as_known(path, known, offset, length).await };
+            read = self.as_if_begun(started, again).await;
         }
+        read
     }
 
     async fn read_as_known(

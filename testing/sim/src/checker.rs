@@ -13,6 +13,7 @@ use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::advances::Advances;
 use crate::net::PeerRun;
+use crate::versions::{Names, Published};
 use crate::{Tally, Verdict, ensure};
 
 /// The most of a leaf that the manual lets a fallen leader cost.
@@ -36,6 +37,7 @@ pub struct Checker {
     /// The liar may then be handed units, and use them up without serving.
     pub liar_is_mirror: bool,
     pub advances: Advances,
+    pub published: Published,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,
     outages: u64,
@@ -49,6 +51,7 @@ pub struct Cap {
     pub replaces: Option<CapId>,
     pub holder: usize,
     pub pooled: bool,
+    pub names: Names,
     /// Its count by acknowledged commands.
     pub least: u64,
     /// Its count if every unanswered top-up happened too.
@@ -111,7 +114,9 @@ impl Checker {
     pub fn on_revoked(&mut self, id: CapId, outstanding: u64) {
         self.tally.count("revocations", 1);
         self.revocations.push((self.position, id));
-        let Cap { allowance, receipt, .. } = self.cap(id);
+        let last_sent = self.last_sent();
+        let Cap { allowance, receipt, names, .. } = self.cap(id);
+        names.last.get_or_insert(last_sent);
         *receipt = Some(outstanding);
         *allowance = Some(allowance.unwrap_or(u64::MAX).min(outstanding));
     }
@@ -130,6 +135,8 @@ impl Checker {
             Outcome::Denied if *refusal == Refusal::Revoked => {
                 ("refused: revoked", self.may_be_revoked(id))
             }
+            // The ledger may forget all but the last version of a revoked follower.
+            Outcome::Replaced => ("refused: replaced", self.may_be_revoked(id)),
             Outcome::Exhausted => ("refused: exhausted", true),
             Outcome::Unavailable => ("refused: unavailable", true),
             Outcome::Corrupt => {
@@ -195,6 +202,8 @@ impl Checker {
         for row in rows {
             check_sums(row, rows)?;
             let Some(cap) = self.caps.get(&row.id) else { continue };
+            self.check_root(row.id, row.terms.root)?;
+            ensure!(row.follows == cap.names.follows, "{row:?} was issued as {:?}", cap.names);
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
             ensure!(
                 unknown.count() as u64 <= cap.unanswered_children,

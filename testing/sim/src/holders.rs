@@ -10,8 +10,8 @@ use countdown_content::MemorySource;
 use countdown_model::command::Issue;
 use countdown_model::group::Endpoint;
 use countdown_model::query::CapView;
-use countdown_model::read::Operation;
-use countdown_model::{CapId, Name, Outcome, Refusal, Scope, SharePath};
+use countdown_model::read::{Operation, ToPeer};
+use countdown_model::{CapId, Name, Outcome, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Group;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use crate::Verdict;
 use crate::checker::{Cap, Checker};
 use crate::dice::Dice;
 use crate::net::{HostId, Net};
+use crate::versions::{Lagging, Published, take};
 
 const FILE_SIZES: [usize; 4] = [1, 300, 1024, 2500];
 /// Every read ends within this, served or refused.
@@ -37,10 +38,14 @@ pub struct Cast {
     /// It owns the share too.
     pub admin: HostId,
     pub source: Arc<MemorySource>,
+    /// Whether the share gets new versions, which most capabilities then follow.
+    pub publishes: bool,
+    pub lagging: Lagging,
 }
 
 pub struct Holders {
     pub cast: Cast,
+    pub share: ShareId,
     pub admin: Client,
     pub clients: Vec<Client>,
     /// Every peer serves these.
@@ -69,7 +74,8 @@ impl Holders {
         let files = Vec::from(FILE_SIZES.map(|size| file("shot", size)));
         let own_files: Vec<_> =
             cast.peers.iter().map(|&peer| file(name(peer).as_str(), 9)).collect();
-        let all_files = || files.iter().chain(&own_files).cloned();
+        let all_files =
+            || files.iter().chain(&own_files).cloned().chain(cast.publishes.then(|| take(1)));
         let set_up = async {
             let members = cast.grantors[..size].iter().map(|&host| net.endpoint(host)).collect();
             let roster =
@@ -83,7 +89,8 @@ impl Holders {
             let clients = try_join_all(cast.holders.iter().copied().map(admit)).await?;
             try_join_all(cast.peers.iter().copied().chain(cast.liar).map(admit)).await?;
             let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
-            cast.source.add(id, all_files())?;
+            let roots = vec![cast.source.add(id, all_files())?.root];
+            checker.lock().published = Published { roots, acknowledged: 1 };
             for &peer in &cast.peers {
                 let scope = Scope::parse(["shot", name(peer).as_str()]).expect("plain paths");
                 admin.appoint(share(), name(peer), scope).await?;
@@ -94,12 +101,12 @@ impl Holders {
                     .appoint(share(), name(liar), Scope::parse(["shot"]).expect("a plain path"))
                     .await?;
             }
-            Ok::<_, Refusal>((admin, clients))
+            Ok::<_, Refusal>((id, admin, clients))
         };
-        let (admin, clients) =
+        let (share, admin, clients) =
             set_up.await.map_err(|refusal| format!("set-up failed: {refusal}"))?;
         let calm = Default::default();
-        Ok(Self { cast, admin, clients, files, own_files, net, dice, checker, calm })
+        Ok(Self { cast, share, admin, clients, files, own_files, net, dice, checker, calm })
     }
 
     pub fn calm_down(&self) {
@@ -116,10 +123,24 @@ impl Holders {
         self.admin.remove_device(name(liar), true).await.map(drop)
     }
 
-    /// A read for those that speak to a peer without the client.
-    pub fn raw_read(&self) -> Operation {
+    /// A read for those that speak to a peer without the client. A follower's names any version.
+    pub fn raw_request(&self, id: u64, cap: CapId) -> ToPeer {
         let path = self.files[1].0.clone();
-        Operation::Read { path, offset: 0, length: 300, known_entry: false }
+        let operation = Operation::Read { path, offset: 0, length: 300, known_entry: false };
+        if !self.follows(cap) {
+            return ToPeer::Request { id, cap, operation };
+        }
+        let next = self.checker.lock().last_sent() + 1;
+        let version = next.saturating_sub(self.dice.scale(next) - 1);
+        ToPeer::RequestIn { id, cap, operation, version }
+    }
+
+    fn follows(&self, cap: CapId) -> bool {
+        self.checker.lock().caps.get(&cap).is_some_and(|cap| cap.names.follows)
+    }
+
+    fn acknowledged_version(&self) -> u64 {
+        self.checker.lock().published.acknowledged
     }
 
     pub fn client_of(&self, cap: CapId) -> &Client {
@@ -139,8 +160,11 @@ impl Holders {
     ) -> Result<(), Refusal> {
         let offset = self.dice.below(bytes.len());
         let length = self.dice.scale(2_000);
-        let (cap, asked) = (self.client_of(id).capability(id), Instant::now());
-        let stormy = !self.is_calm();
+        let (mut cap, stormy) = (self.client_of(id).capability(id), !self.is_calm());
+        if peer.is_some() && self.follows(id) {
+            cap = cap.fixed().await?;
+        }
+        let asked = Instant::now();
         let result = match peer {
             Some(peer) => cap.read_from(peer, path, offset as u64, length).await,
             None => cap.read(path, offset as u64, length).await,
@@ -163,23 +187,45 @@ impl Holders {
     }
 
     pub async fn grant(&self, holder: usize, reads: u64) -> Result<CapId, Refusal> {
-        let grant = self.admin.grant(share(), self.issue(&[holder], reads));
-        let id = self.command(None, grant).await?[0];
-        self.checker
-            .lock()
-            .on_issued(id, Cap { holder, least: reads, most: reads, ..Cap::default() });
+        self.grant_as(holder, reads, self.cast.publishes && !self.dice.one_in(4)).await
+    }
+
+    pub async fn grant_as(
+        &self,
+        holder: usize,
+        reads: u64,
+        follows: bool,
+    ) -> Result<CapId, Refusal> {
+        let (issue, first) = (self.issue(&[holder], reads), self.acknowledged_version());
+        let id = match follows {
+            true => self.command(None, self.admin.grant_following(share(), issue)).await?[0],
+            false => self.command(None, self.admin.grant(share(), issue)).await?[0],
+        };
+        let mut checker = self.checker.lock();
+        let names = checker.names_of_new(follows, first, None);
+        checker.on_issued(id, Cap { holder, names, least: reads, most: reads, ..Cap::default() });
         Ok(id)
     }
 
     pub async fn delegate(&self, parent: CapId, to: &[usize], reads: u64, pooled: bool) {
         self.checker.lock().cap(parent).unanswered_children += to.len() as u64;
-        let delegate = self.client_of(parent).delegate(parent, self.issue(to, reads), pooled);
+        let (by, issue) = (self.client_of(parent), self.issue(to, reads));
+        let (pin, first) =
+            (self.cast.publishes && self.dice.one_in(3), self.acknowledged_version());
+        let delegate = async {
+            match pin {
+                true => by.delegate_pinned(parent, issue, pooled).await,
+                false => by.delegate(parent, issue, pooled).await,
+            }
+        };
         let Some(ids) = answered(self.command(Some(parent), delegate).await) else { return };
         let mut checker = self.checker.lock();
         checker.cap(parent).unanswered_children -= to.len() as u64;
+        let names = checker.names_of_new(!pin, first, Some(parent));
         let (pooled, parent) = (pooled || checker.cap(parent).pooled, Some(parent));
         for (id, &holder) in ids.into_iter().flatten().zip(to) {
-            let cap = Cap { parent, holder, pooled, least: reads, most: reads, ..Cap::default() };
+            let cap =
+                Cap { parent, holder, pooled, names, least: reads, most: reads, ..Cap::default() };
             checker.on_issued(id, cap);
         }
     }
@@ -200,7 +246,7 @@ impl Holders {
     }
 
     pub async fn renew(&self, old: CapId) {
-        let parent = self.doom(old).parent;
+        let (parent, first) = (self.doom(old).parent, self.acknowledged_version());
         parent.inspect(|&parent| self.checker.lock().cap(parent).unanswered_children += 1);
         let renew = self.issuer_of(old).renew_and_revoke_delegated(old);
         let Some(result) = answered(self.command(Some(old), renew).await) else { return };
@@ -210,7 +256,9 @@ impl Holders {
         checker.on_revoked(old, receipt.outstanding);
         checker.tally.count("renewals", 1);
         let Cap { holder, pooled, most, .. } = *checker.cap(old);
-        let cap = Cap { parent, replaces: Some(old), holder, pooled, most, ..Cap::default() };
+        let names = checker.names_of_new(true, first, Some(old));
+        let cap =
+            Cap { parent, replaces: Some(old), holder, pooled, names, most, ..Cap::default() };
         checker.on_issued(new, cap);
     }
 
@@ -299,6 +347,6 @@ fn name(host: HostId) -> Name {
     format!("host-{host}").parse().expect("a plain name")
 }
 
-fn share() -> Name {
+pub fn share() -> Name {
     "reel".parse().expect("a plain name")
 }

@@ -26,6 +26,7 @@ mod roaming;
 mod stories;
 mod sweep;
 mod traffic;
+mod versions;
 mod world;
 
 use std::collections::BTreeMap;

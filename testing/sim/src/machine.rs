@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use countdown_content::MemorySource;
+use countdown_content::Source;
 use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
@@ -70,7 +70,7 @@ pub struct Backup {
 }
 
 pub struct PeerJob {
-    pub source: Arc<MemorySource>,
+    pub source: Arc<dyn Source>,
     /// The machine whose peer this one runs copies of. Such a machine starts nothing by itself.
     pub copy_of: Option<usize>,
     /// A copy's machine has the original's id and boot, but not its lock, as a container would.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::holders::Holders;
 use crate::machine::{Machine, Standing};
 use crate::world::World;
-use crate::{Verdict, ensure};
+use crate::{Verdict, ensure, versions};
 
 const POLL: Duration = Duration::from_millis(100);
 /// Promise 4's figure, which with no fault in play every refill must meet.
@@ -40,6 +40,9 @@ impl World {
             holders.cast.peers.iter().all(|&host| world.machine_at(host).is_serving())
         })?;
         self.perform("reads from every peer", probe(holders.clone()))?;
+        if holders.cast.publishes {
+            self.perform("followers to hear of versions", versions::probe(holders.clone()))?;
+        }
         self.perform("idle units to come back", settle(holders.clone()))?;
         self.perform("every unit to be spent", drain(holders.clone()))?;
         let lines = |grantor: &Grantor| grantor.ledger().map(|(_, ledger)| ledger.totals().lines);
@@ -185,7 +188,9 @@ async fn use_up(holders: &Holders, id: CapId, peer: Endpoint) -> Verdict {
 }
 
 /// Repeats a call for as long as it says "try later".
-async fn eventually<T, F: Future<Output = Result<T, Refusal>>>(call: impl Fn() -> F) -> Verdict<T> {
+pub async fn eventually<T, F: Future<Output = Result<T, Refusal>>>(
+    call: impl Fn() -> F,
+) -> Verdict<T> {
     loop {
         match call().await {
             Err(refusal) if refusal.outcome() == Outcome::Unavailable => sleep(POLL).await,

@@ -7,13 +7,12 @@ use std::time::Duration;
 use countdown_client::RawPeer;
 use countdown_model::CapId;
 use countdown_model::group::Endpoint;
-use countdown_model::read::ToPeer;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::checker::lineage;
 use crate::holders::Holders;
-use crate::{liar, roaming};
+use crate::{liar, roaming, versions};
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -35,6 +34,9 @@ pub async fn run(holders: Arc<Holders>, near: bool) {
     }
     for _ in 0..if near { 2 } else { holders.dice.below(2) } {
         tasks.spawn(roaming::roam(holders.clone()));
+    }
+    if holders.cast.publishes {
+        tasks.spawn(versions::run(holders.clone()));
     }
     if let Some(host) = holders.cast.liar {
         tasks.spawn(liar::run(holders, host));
@@ -77,9 +79,8 @@ async fn hoard(holders: Arc<Holders>) {
         let trick = async {
             let network = holders.client_of(cap).group().network();
             let mut peer = RawPeer::dial(&**network, &some_peer(&holders)).await?;
-            let operation = holders.raw_read();
             for id in 0..100 {
-                peer.0.writer.push(&ToPeer::Request { id, cap, operation: operation.clone() })?;
+                peer.0.writer.push(&holders.raw_request(id, cap))?;
             }
             peer.0.writer.flush().await?;
             sleep(dice.wait(500)).await;
@@ -123,7 +124,7 @@ async fn manage(holders: Arc<Holders>) {
 }
 
 /// Mostly one of the newest capabilities that work, so that reads and revocations meet; else any.
-fn some_cap(holders: &Holders) -> Option<CapId> {
+pub fn some_cap(holders: &Holders) -> Option<CapId> {
     let checker = holders.checker.lock();
     let newest = checker.issued.iter().rev().copied();
     if holders.dice.one_in(6) {

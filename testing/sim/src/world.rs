@@ -20,6 +20,7 @@ use crate::machine::{GrantorJob, Job, Machine, PeerJob, Standing};
 use crate::net::{HostId, Kind, Net};
 use crate::operator::Pending;
 use crate::process::{self, Process};
+use crate::versions::Mirror;
 use crate::{Verdict, ensure, traffic};
 
 const STORM_MS: u64 = 6_000;
@@ -72,6 +73,8 @@ impl World {
             liar: dice.one_in(3).then(|| net.add_host(Kind::Liar, key())),
             admin: net.add_host(Kind::Holder, key()),
             source: Arc::new(MemorySource::new()),
+            publishes: seed % 5 == 2,
+            lagging: Arc::default(),
         };
         let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
         let machines = build_machines(&cast, size, merging, &net, &dice);
@@ -244,7 +247,12 @@ fn build_machines(
         let copy = net.add_host(Kind::Peer, net.endpoint(host).device);
         let same_machine = dice.one_in(3);
         for (host, copy_of) in [(host, None), (copy, Some(machines.len()))] {
-            let job = PeerJob { source: cast.source.clone(), copy_of, same_machine };
+            let (source, lagging) = (cast.source.clone(), cast.lagging.clone());
+            let job = PeerJob {
+                source: Arc::new(Mirror { host, source, lagging }),
+                copy_of,
+                same_machine,
+            };
             machines.push(Machine::new(host, Job::Peer(job), net, dice));
         }
     }

@@ -60,6 +60,11 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "served with no majority",
         "top-ups",
         "units forfeited",
+        "versions: followed",
+        "versions: heard in time",
+        "versions: late at a mirror",
+        "versions: published",
+        "versions: served to followers",
     ] {
         assert!(sweep.tally.events.get(event).is_some_and(|&times| times > 0), "no {event}");
     }

@@ -59,8 +59,7 @@ impl Liar {
             let visit = async {
                 let mut peer = RawPeer::dial(&*self.holders.net.port(self.host), &peer).await?;
                 self.count("lies: another's capability read");
-                let operation = self.holders.raw_read();
-                peer.send(&ToPeer::Request { id: 0, cap, operation }).await?;
+                peer.send(&self.holders.raw_request(0, cap)).await?;
                 peer.next().await
             };
             drop(timeout(VISIT_LIMIT, visit).await);

@@ -24,7 +24,7 @@ impl Liar {
         let (dice, writer) = (&self.dice, &mut connection.writer);
         loop {
             let asked = match connection.reader.message().await? {
-                ToPeer::Request { id, .. } => id,
+                ToPeer::Request { id, .. } | ToPeer::RequestIn { id, .. } => id,
                 _ => dice.any(),
             };
             let id = dice.pick(&[asked, asked, asked, asked.wrapping_add(1), u64::MAX]);

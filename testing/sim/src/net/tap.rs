@@ -28,7 +28,8 @@ pub struct Overheard(pub [VecDeque<Vec<u8>>; 3]);
 
 enum Protocol {
     Reads {
-        asked: BTreeMap<u64, CapId>,
+        /// With the version, if the request named one.
+        asked: BTreeMap<u64, (CapId, Option<u64>)>,
         unflushed: Vec<CapId>,
     },
     /// A device has dialled a grantor, and not yet said why.
@@ -111,7 +112,11 @@ impl Wires {
             match &mut link.tap.protocol {
                 Protocol::Reads { asked, .. } if from == DIALER => match decode(message) {
                     Ok((ToPeer::Request { id, cap, .. }, _)) => {
-                        asked.insert(id, cap);
+                        asked.insert(id, (cap, None));
+                        checker.on_asked(cap, link.tap.run);
+                    }
+                    Ok((ToPeer::RequestIn { id, cap, version, .. }, _)) => {
+                        asked.insert(id, (cap, Some(version)));
                         checker.on_asked(cap, link.tap.run);
                     }
                     Ok((ToPeer::Announce { cap, .. }, _)) => checker.on_asked(cap, link.tap.run),
@@ -119,11 +124,13 @@ impl Wires {
                 },
                 Protocol::Reads { asked, unflushed } => {
                     let Ok((FromPeer::Served { id }, body)) = decode(message) else { continue };
-                    let cap = asked.remove(&id).expect("a peer serves a request at most once");
+                    let (cap, version) =
+                        asked.remove(&id).expect("a peer serves a request at most once");
                     if liar_dialled {
                         checker.record(Err(format!("{cap} was served to another than its holder")));
                     }
                     checker.on_reply_begun(cap);
+                    version.into_iter().for_each(|number| checker.on_served_in(cap, number));
                     unflushed.push(cap);
                     if suffers(Trouble::Lie(host)) {
                         sent[end - 1 - self.dice.below(body.len())] ^= 1 << self.dice.below(8);
