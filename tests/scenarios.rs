@@ -105,6 +105,11 @@ fn a_wide_revocation_outlives_every_grantor() {
 }
 
 #[test]
+fn followers_read_only_the_versions_that_they_have_named() {
+    play("living-show");
+}
+
+#[test]
 fn hostile_holders_and_peers_gain_nothing() {
     play("hostile");
 }

@@ -324,3 +324,60 @@ fn the_gateway_says_when_tools_would_send_its_url_to_a_proxy() {
         assert_eq!(notes.contains("add 127.0.0.1 to no_proxy"), is_said, "{exempt}: {notes}");
     }
 }
+
+/// A gateway for a follower of `reel`, which `peer-1` mirrors.
+fn following(cluster: &Cluster) -> Gateway<'_> {
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow");
+    Gateway { cluster, process: cluster.agent(1).start(&format!("gateway {cap}")), cap }
+}
+
+#[test]
+fn a_followers_gateway_moves_on_but_a_hash_keeps_a_reader_in_its_file() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("shot", 3 * MIB), ("gone", 9)]);
+    let gateway = following(&cluster);
+    let opened = |path| {
+        let tag = gateway.get(path, &["-I"]).header("etag").to_owned();
+        (format!("{path}?hash={}", tag.trim_matches('"')), format!("If-Match: {tag}"))
+    };
+    let ((shot, same_shot), (gone, _)) = (opened("shot"), opened("gone"));
+    write(cluster.path("reel/shot"), "take 2");
+    fs::remove_file(cluster.path("reel/gone")).unwrap();
+    cluster.admin().ok("share reel --name reel --wait --allow-shrink");
+    eventually("it has moved on", || (gateway.get("shot", &[]).body == b"take 2").then_some(()));
+
+    assert_eq!(gateway.get("gone", &[]).status, 404);
+    assert_eq!(gateway.get("shot", &["-H", &same_shot]).status, 412);
+    assert_eq!(gateway.get(&shot, &["-r", "2000000-"]).body, noise("shot", 3 * MIB)[2_000_000..]);
+    assert_eq!(gateway.get(&gone, &[]).body, noise("gone", 9));
+    let process = cluster.agent(1).start(&format!("gateway {}", gateway.cap));
+    let later = Gateway { cluster: &cluster, cap: gateway.cap.clone(), process };
+    for path in [&shot, &gone] {
+        assert_eq!(later.get(path, &[]).outcome(), (502, "replaced"));
+    }
+    assert_eq!(later.get("shot?hash=12", &[]).status, 400);
+}
+
+#[test]
+fn ffmpeg_seeks_in_the_movie_that_it_opened_although_another_is_published() {
+    let cluster = Cluster::with(1, 1);
+    share_movie(&cluster, 30);
+    let gateway = following(&cluster);
+    let line = |from| format!("ffmpeg -xerror -stream_loop 1 -i {from}clip.mov -f rawvideo -");
+    let expected = Ran::of(&mut gateway.tool(&line("reel/")), "").stdout;
+    let mut ffmpeg = gateway.tool(&line("URL")).stdout(Stdio::piped()).spawn().unwrap();
+    // It cannot run ahead of a pipe that nobody reads, and its second pass is a seek.
+    let mut frames = vec![0; MIB];
+    ffmpeg.stdout.as_mut().unwrap().read_exact(&mut frames).unwrap();
+    let size = fs::metadata(cluster.path("reel/clip.mov")).unwrap().len() as usize;
+    let other = noise("another cut", size);
+    write(cluster.path("reel/clip.mov"), &other);
+    cluster.admin().ok("share reel --name reel --wait");
+    let has_moved = || gateway.get("clip.mov", &["-r", "0-8"]).body == other[..9];
+    eventually("it has moved on", || has_moved().then_some(()));
+    let ended = ffmpeg.wait_with_output().unwrap();
+    frames.extend(ended.stdout);
+    assert!(ended.status.success());
+    assert!(frames == expected, "it got other frames");
+}

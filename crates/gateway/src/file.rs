@@ -88,10 +88,12 @@ async fn find_and_send(
     let follows = blocks.capability().version().is_some();
     let found = Found { blocks, path, entry };
     opened.keep(asked.path, &found);
-    // ffmpeg sends no validator when it seeks, but it keeps to where it was sent.
+    // ffmpeg sends no validator when it seeks. It does remember a redirect until it closes the file,
+    // unless that says `no-store`.
     if follows && asked.hash.is_none() && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
         let here = request.uri.path().trim_start_matches('/');
-        return Ok(Redirect::permanent(&format!("/{here}?hash={}", entry.hash)).into_response());
+        let there = Redirect::permanent(&format!("/{here}?hash={}", entry.hash));
+        return Ok(([(header::CACHE_CONTROL, "private")], there).into_response());
     }
     send(found, asked, permit).await
 }

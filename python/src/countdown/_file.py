@@ -24,22 +24,35 @@ class CountdownFile(io.BufferedReader):
     """A file of ``size`` bytes at ``path``. A read is short only at its end.
 
     A read that raises leaves the position where it was, so it can be repeated after a top-up.
+    All its bytes are those of one ``hash``, whatever is published while it is open.
     """
 
-    def __init__(self, device: Device, path: str, start: int = 0, end: int | None = BLOCK_BYTES):
-        """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size."""
-        raw = _Ranges(device, path, start, end)
+    def __init__(
+        self,
+        device: Device,
+        path: str,
+        start: int = 0,
+        end: int | None = BLOCK_BYTES,
+        content: str | None = None,
+    ):
+        """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size.
+
+        With ``content``, it opens only the file that has this hash.
+        """
+        raw = _Ranges(device, path, start, end, content)
         super().__init__(raw, BUFFER_BYTES)
         self._device = device
         self.path = path
         self.size = raw.size
+        self.hash = raw.hash
 
     def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
-        """The copy opens the file again, at this position and as the same device."""
+        """The copy opens the same bytes again, at this position and as the same device."""
         start = self.tell()
         # A range that starts past the end would be refused.
         first = min(start, max(self.size - 1, 0))
-        return type(self), (self._device, self.path, first, first + 1), {"position": start}
+        arguments = (self._device, self.path, first, first + 1, self.hash)
+        return type(self), arguments, {"position": start}
 
     def __setstate__(self, state: dict[str, int]) -> None:
         self.seek(state["position"])
@@ -72,7 +85,10 @@ class CountdownFile(io.BufferedReader):
 class _Ranges(io.RawIOBase):
     mode = "rb"
 
-    def __init__(self, device: Device, path: str, start: int, end: int | None) -> None:
+    def __init__(
+        self, device: Device, path: str, start: int, end: int | None, content: str | None
+    ) -> None:
+        self.hash = content
         self._device = device
         self.name = path
         self._position = self._run_start = start
@@ -83,6 +99,7 @@ class _Ranges(io.RawIOBase):
         if "etag" not in headers:
             self._hang_up()
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        self.hash = headers["etag"].strip('"')
 
     def readable(self) -> bool:
         return True
@@ -137,7 +154,8 @@ class _Ranges(io.RawIOBase):
     def _ask(self, end: int | None) -> Reply:
         self._hang_up()
         span = f"{self._position}-{'' if end is None else end - 1}"
-        self._reply = GATEWAYS.get(self._device, self.name, span=span)
+        query = f"?hash={self.hash}" if self.hash else ""
+        self._reply = GATEWAYS.get(self._device, self.name, query, span)
         self._owner = os.getpid()
         return self._reply
 

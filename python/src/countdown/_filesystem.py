@@ -16,6 +16,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from countdown._copying import Folders, Info, set_attributes, stays_inside
 from countdown._device import Device, StrPath
+from countdown._errors import ReplacedError
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 
@@ -100,11 +101,14 @@ class CountdownFileSystem(AbstractFileSystem):
     ) -> bytes:
         """The bytes ``[start:end]``, for a unit for each block that they touch."""
         path, start = self._strip_protocol(path), start or 0
+        content = None
         if start < 0 or (end is not None and end <= start):
-            start, end, _step = slice(start, end).indices(self.size(path))
+            info = self.info(path)
+            start, end, _step = slice(start, end).indices(info["size"])
+            content = info.get("hash")
             if end <= start:
                 return b""
-        with CountdownFile(self._device, path, start, end) as file:
+        with CountdownFile(self._device, path, start, end, content) as file:
             return file.read(-1 if end is None else end - start)
 
     def cat_ranges(
@@ -154,7 +158,8 @@ class CountdownFileSystem(AbstractFileSystem):
     ) -> None:
         """Copies one file, which gets its name only when it is complete."""
         if outfile is not None or hasattr(lpath, "write"):
-            return self._copy(rpath, outfile or lpath, callback)
+            self._copy(rpath, outfile or lpath, callback)
+            return
         rpath, target = self._strip_protocol(rpath), Path(lpath)
         found = folders.find(rpath) if folders else None
         if found:
@@ -171,8 +176,11 @@ class CountdownFileSystem(AbstractFileSystem):
                 set_attributes(partial, found[1])
             else:
                 with partial.open("xb") as file:
-                    self._copy(rpath, file, callback)
-                set_attributes(partial, self.info(rpath))
+                    copied = self._copy(rpath, file, callback)
+                info = self.info(rpath)
+                if info.get("hash") != copied:
+                    raise ReplacedError(errno.EIO, f"{rpath!r} changed meanwhile; get it again")
+                set_attributes(partial, info)
             partial.replace(target)
         except IsADirectoryError:
             if not self.isdir(rpath):
@@ -213,23 +221,40 @@ class CountdownFileSystem(AbstractFileSystem):
             self._refuse_to_write()
         if "cache_type" not in options:
             return CountdownFile(self._device, path)
-        # The caller wants one of fsspec's own caches, which read through `cat_file`.
+        # The caller wants one of fsspec's own caches.
         block_size = block_size or BLOCK_BYTES
-        return AbstractBufferedFile(
-            self, path, mode, block_size, cache_options=cache_options, **options
-        )
+        return _CachedFile(self, path, mode, block_size, cache_options=cache_options, **options)
 
-    def _copy(self, path: str, to: IO[bytes], callback: Callback) -> None:
+    def _copy(self, path: str, to: IO[bytes], callback: Callback) -> str | None:
+        """Returns the hash of what it copied."""
         with CountdownFile(self._device, self._strip_protocol(path), end=None) as file:
             callback.set_size(file.size)
             while chunk := file.read(BLOCK_BYTES):
                 to.write(chunk)
                 callback.relative_update(len(chunk))
+            return file.hash
 
     def _type_of(self, path: str) -> str | None:
         with suppress(FileNotFoundError):
             return str(self.info(path)["type"])
         return None
+
+
+class _CachedFile(AbstractBufferedFile):
+    """Reads the bytes that its path had when it was opened."""
+
+    def __init__(self, fs: CountdownFileSystem, path: str, *arguments: Any, **options: Any) -> None:
+        info = fs.info(path)
+        self._source = (fs._device, path, info.get("hash"))
+        super().__init__(fs, path, *arguments, **options | {"size": info["size"]})
+        self.details = info
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        device, path, content = self._source
+        if end <= start:
+            return b""
+        with CountdownFile(device, path, start, end, content) as file:
+            return file.read(end - start)
 
 
 def _info(path: str, entry: Info) -> Info:

@@ -20,6 +20,7 @@ def delegate(
     paths: str | Iterable[str] | None = None,
     leaves: int | None = None,
     pooled: bool = False,
+    pin: bool = False,
     wait: bool = False,
     home: StrPath | None = None,
     binary: StrPath | None = None,
@@ -40,6 +41,8 @@ def delegate(
         options += [f"--path={path}" for path in scope]
     if pooled:
         options.append("--pooled")
+    if pin:
+        options.append("--pin")
     child: str = device.run("delegate", f"--to={to}", *options, "--", cap)[0]["id"]
     try:
         yield child

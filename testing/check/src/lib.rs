@@ -14,6 +14,7 @@ mod fault_list;
 mod histogram;
 mod random;
 mod summary;
+mod versions;
 mod world;
 
 pub use histogram::Histogram;
@@ -22,6 +23,7 @@ pub use record::Record;
 pub use report::Report;
 pub use scenario::{Scenario, Size};
 pub use summary::Summary;
+pub use versions::Versions;
 
 /// Microseconds since the load began, or a span of them.
 pub type Micros = u64;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
 use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, NEVER};
+use crate::{Histogram, LATE, Micros, NEVER, Versions};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct Record {
     pub delegations: Vec<Delegation>,
     pub revocations: Vec<Revocation>,
     pub probes: Vec<Probe>,
+    pub versions: Versions,
     /// The faults that this machine applied, offline spells included.
     pub faults: Vec<Fault>,
     pub refills: Vec<RefillSample>,
@@ -237,6 +238,7 @@ impl Record {
         self.probes.append(&mut other.probes);
         self.faults.append(&mut other.faults);
         self.refills.append(&mut other.refills);
+        self.versions.absorb(&other.versions);
         self.gaps.append(&mut other.gaps);
         self.cpu += other.cpu;
         self.lateness.merge(&other.lateness);

@@ -361,18 +361,18 @@ fn at_full_size_grantors_are_alone_and_no_machine_holds_over_7_gib() {
 fn any_range_of_a_file_can_be_regenerated_and_one_flipped_bit_is_seen() {
     let plan = plan(&[], "");
     let mut whole = vec![0; 10_000];
-    plan.fill(3, 0, &mut whole);
+    plan.fill(3, 1, 0, &mut whole);
     for (offset, length) in [(0, 0), (1, 2), (7, 1), (7, 2), (8, 8), (13, 9_000)] {
         let range = &whole[offset..offset + length];
         assert_eq!(
-            plan.judge(3, offset as u64, range),
+            plan.judge(3, 1, offset as u64, range),
             Answer::Served { bytes: length as u32, intact: true }
         );
     }
     assert!(miniz_oxide::deflate::compress_to_vec(&whole, 9).len() >= whole.len());
-    assert_eq!(plan.judge(4, 0, &whole), Answer::Served { bytes: 10_000, intact: false });
+    assert_eq!(plan.judge(4, 1, 0, &whole), Answer::Served { bytes: 10_000, intact: false });
     whole[9_999] ^= 1;
-    assert_eq!(plan.judge(3, 0, &whole), Answer::Served { bytes: 10_000, intact: false });
+    assert_eq!(plan.judge(3, 1, 0, &whole), Answer::Served { bytes: 10_000, intact: false });
 }
 
 #[test]

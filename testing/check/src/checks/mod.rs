@@ -3,6 +3,7 @@
 mod budgets;
 mod revocations;
 mod service;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,6 +101,7 @@ impl<'a> Run<'a> {
             Check::NoReuse => self.no_reuse(),
             Check::RefuseWithoutMajority => self.refuse_without_majority(),
             Check::BytesMatch => self.bytes_match(),
+            Check::VersionsNamed => self.versions_named(),
             Check::ScopeHolds => self.scope_holds(),
             Check::RefillWait => self.refill_wait(),
             Check::EntitledServed => self.entitled_served(),
@@ -117,6 +119,7 @@ impl<'a> Run<'a> {
             Sight::ReadsWithoutMajority => {
                 leaves.any(|leaf| leaf.dark().values().any(|dark| dark.reached > WINDOW))
             }
+            Sight::NewVersions => self.versions_named().exercised,
             Sight::CorruptRangeAsked => self.totals.count(Count::CorruptAsked) > 0,
         }
     }

@@ -3,14 +3,33 @@
 use super::{Action, DeviceIndex, FileIndex, Node, Plan, Targets};
 use crate::random::{Random, word};
 use crate::record::{Answer, FaultKind};
+use crate::{Micros, micros};
 
 /// `corrupt` flips at most one bit in each stretch of this many bytes.
 pub(crate) const STRETCH_BYTES: u64 = 64 << 10;
 
 impl Plan {
-    /// Fills `out` with the bytes of `file` from `offset`.
-    pub fn fill(&self, file: FileIndex, offset: u64, out: &mut [u8]) {
-        let key = Random::new(self.scenario.seed, "bytes", file.into()).bits();
+    /// How many versions the share has. The first is there before the load.
+    pub fn versions(&self) -> u64 {
+        self.scenario
+            .publish_every_s
+            .map_or(1, |every| self.duration.div_ceil(micros(every).max(1)))
+    }
+
+    /// When a version is published.
+    pub fn version_due(&self, number: u64) -> Micros {
+        (number - 1) * self.scenario.publish_every_s.map_or(0, micros)
+    }
+
+    /// Whether each version has other bytes in `file`. The first of each shot does.
+    pub fn changes(&self, file: FileIndex) -> bool {
+        self.shot_of(file).files.start == file
+    }
+
+    /// Fills `out` with the bytes of `file` in `version`, from `offset`.
+    pub fn fill(&self, file: FileIndex, version: u64, offset: u64, out: &mut [u8]) {
+        let changes = if version > 1 && self.changes(file) { version - 1 } else { 0 };
+        let key = Random::new(self.scenario.seed, "bytes", changes << 32 | u64::from(file)).bits();
         let bytes = |index: u64| word(key, index).to_le_bytes();
         let skip = (offset % 8) as usize;
         let (head, rest) = out.split_at_mut(((8 - skip) % 8).min(out.len()));
@@ -24,12 +43,12 @@ impl Plan {
     }
 
     /// Compares delivered bytes with the regenerated ones. The checker judges their length.
-    pub fn judge(&self, file: FileIndex, offset: u64, delivered: &[u8]) -> Answer {
+    pub fn judge(&self, file: FileIndex, version: u64, offset: u64, delivered: &[u8]) -> Answer {
         let mut expected = [0; 4096];
         let offsets = (offset..).step_by(expected.len());
         let intact = delivered.chunks(expected.len()).zip(offsets).all(|(chunk, offset)| {
             let expected = &mut expected[..chunk.len()];
-            self.fill(file, offset, expected);
+            self.fill(file, version, offset, expected);
             chunk == expected
         });
         Answer::Served { bytes: delivered.len().try_into().unwrap_or(u32::MAX), intact }

@@ -20,13 +20,14 @@ use crate::record::Fault;
 use crate::scenario::{Check, Sight, Size};
 use crate::{Error, Plan, Summary};
 
-const SAFETY: [Check; 7] = [
+const SAFETY: [Check; 8] = [
     Check::RevocationStays,
     Check::LeakBound,
     Check::CountBound,
     Check::NoReuse,
     Check::RefuseWithoutMajority,
     Check::BytesMatch,
+    Check::VersionsNamed,
     Check::ScopeHolds,
 ];
 const TIMING: [Check; 4] =

@@ -38,6 +38,8 @@ pub struct Scenario {
     pub scale: f64,
     #[serde(default = "two_seconds")]
     pub give_up_ms: f64,
+    /// The share gets a version this often, and every capability follows.
+    pub publish_every_s: Option<f64>,
     pub sites: Vec<Site>,
     pub grantors: Grantors,
     pub devices: Vec<DeviceGroup>,
@@ -309,12 +311,12 @@ words! {
     /// A property that must hold.
     Check {
         RevocationStays, RevokeAcks, LeakBound, CountBound, NoReuse, RefuseWithoutMajority,
-        BytesMatch, ScopeHolds, RefillWait, EntitledServed, NotStranded, Targets,
+        BytesMatch, VersionsNamed, ScopeHolds, RefillWait, EntitledServed, NotStranded, Targets,
     }
 }
 words! {
     /// Something without which a run proved nothing.
-    Sight { ReadsAfterRevoke, Exhaustion, CrashAfterServing, ReadsWithoutMajority, CorruptRangeAsked }
+    Sight { ReadsAfterRevoke, Exhaustion, CrashAfterServing, ReadsWithoutMajority, CorruptRangeAsked, NewVersions }
 }
 words! {
     /// A figure with no pass mark.

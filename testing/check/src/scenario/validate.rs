@@ -10,6 +10,9 @@ use crate::Error;
 /// Most devices, files, capabilities or agents in a scenario, and most repeats of an event.
 const MAX_ITEMS: u64 = 20_000_000;
 
+/// Every peer stores each of them before the load.
+const MAX_VERSIONS: f64 = 1_000.0;
+
 /// A table of the file, for errors.
 struct Place(String);
 
@@ -71,6 +74,13 @@ impl Scenario {
         let members = Names(self.grantors.sites.clone());
         top.needs((1..=9).contains(&members.0.len()), "grantors.sites", "needs 1 to 9 members")?;
         top.names("grantors.sites", Some(&members), &known.sites)?;
+        if let Some(every) = self.publish_every_s {
+            let is_few = self.duration_s <= every * MAX_VERSIONS;
+            top.needs(is_few, "publish_every_s", &format!("may give {MAX_VERSIONS} versions"))?;
+            let is_plain = self.agents.iter().all(|group| group.tricks.is_empty())
+                && self.events.iter().all(|rule| rule.verb != Verb::Corrupt);
+            top.needs(is_plain, "publish_every_s", "does not go with `tricks` or `corrupt`")?;
+        }
         self.validate_stores(&known)?;
         self.validate_readers(&known)?;
         self.events

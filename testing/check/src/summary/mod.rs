@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::plan::CapIndex;
 use crate::record::{Cpu, Delegation, Probe, Revocation};
 use crate::world::World;
-use crate::{Error, Histogram, Micros, Plan, SECOND, random};
+use crate::{Error, Histogram, Micros, Plan, SECOND, Versions, random};
 
 /// Magic and format version.
 const HEADER: &[u8] = b"countdown-summary\x00\x03";
@@ -40,6 +40,7 @@ pub struct Summary {
     /// For each capability, the last probe that found it live once it was due to be revoked, and
     /// the first that found it revoked.
     pub(crate) probes: Vec<Probe>,
+    pub(crate) versions: Versions,
     pub(crate) totals: Totals,
     pub(crate) gaps: Vec<String>,
 }

@@ -74,6 +74,7 @@ impl Summary {
             delegations: record.delegations.clone(),
             revocations: record.revocations.clone(),
             probes: telling_probes(record, |cap| fate(cap).revoked_from),
+            versions: record.versions.clone(),
             totals: reducer.finish(),
             gaps: record.gaps.clone(),
         })
@@ -160,6 +161,7 @@ fn validate(plan: &Plan, record: &Record) -> Result<BTreeMap<CapIndex, CapIndex>
             record.delegations.iter().all(|d| known(d.cap) && d.parent.is_none_or(planned)),
         ),
         ("revocation", record.revocations.iter().all(|r| planned(r.cap) && device(r.by))),
+        ("version's reader", record.versions.delivered.keys().all(|cap| planned(*cap))),
         ("probe", record.probes.iter().all(|probe| planned(probe.cap))),
         ("refill sample", record.refills.iter().all(|sample| device(Some(sample.peer)))),
     ];

@@ -4,6 +4,7 @@
 mod perfect;
 mod reports;
 mod stalls;
+mod versions;
 
 use countdown_check::SECOND;
 use countdown_check::plan::Node::{Device, Grantor};

@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use countdown_check::plan::{CapIndex, DeviceIndex, ShotIndex};
 use countdown_client::Client;
 use countdown_model::command::{Command, Issue, Version};
+use countdown_model::following::NEWEST;
 use countdown_model::query::CapView;
 use countdown_model::{CapId, Hash, Name, Refusal, limits};
 use countdown_wire::Group;
@@ -135,6 +136,9 @@ impl Part {
         let issue = Issue { to, reads: count, scope, leaves: Some(leaves) };
         Ok(match self.parent_id(caps[0]) {
             Some(parent) => Command::Delegate { parent, issue, pooled },
+            None if self.plan.versions() > 1 => {
+                Command::GrantVersion { share: SHARE.parse()?, root: NEWEST, issue }
+            }
             None => Command::Grant { share: SHARE.parse()?, issue, for_mirror: false },
         })
     }

@@ -14,6 +14,7 @@ mod layout;
 mod line;
 mod part;
 pub mod plain;
+mod publish;
 mod reader;
 mod relays;
 mod revoke;

@@ -55,7 +55,7 @@ pub struct Part {
     pub cast: Cast,
     pub roster: Roster,
     pub admin: Group,
-    pub manifest: OnceLock<Manifest>,
+    pub manifests: OnceLock<Vec<Manifest>>,
     pub share: OnceLock<ShareId>,
     pub map: Arc<Map>,
     pub ids: Ids,
@@ -229,7 +229,7 @@ impl Part {
             stewards: super::revoke::stewards(&plan, &layout),
             kin: Kin::of(&plan),
             admin: cast.link(ADMIN, &roster),
-            manifest: OnceLock::new(),
+            manifests: OnceLock::new(),
             map: Arc::new(Map { fabric, nodes: numbers.collect(), behind_relay, alters }),
             ids: plan.caps.iter().map(|_| SetOnce::new()).collect(),
             revoked: plan.caps.iter().map(|_| AtomicBool::new(false)).collect(),
@@ -271,6 +271,9 @@ impl Part {
             self.play_events();
             self.start_gauges()?;
             self.start_agents()?;
+            if self.is_first() && self.plan.versions() > 1 {
+                self.spawn_open(self.publish_versions());
+            }
             self.spawn(self.report_progress());
         }
         let findings = self.load().await?;

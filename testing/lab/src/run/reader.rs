@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_check::plan::{CapIndex, DeviceIndex, PlannedRead};
 use countdown_check::record::{Answer, Read};
-use countdown_check::{Micros, Record};
+use countdown_check::{Micros, Record, Versions};
 use countdown_client::{Capability, Client, Exchange, Options};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::OPERATION_BYTES;
@@ -44,6 +44,7 @@ struct Log {
     /// Each is entered as unanswered before it is sent. Its position is its tag.
     reads: Vec<Read>,
     replies: Vec<Reply>,
+    versions: Versions,
     /// Since it was last taken.
     tally: Tally,
 }
@@ -89,20 +90,32 @@ impl Reader {
         let (path, length) = (&part.plan.files[read.file as usize].path, u64::from(read.length));
         // A client has no route to what is out of scope, but the peers must be seen to refuse it.
         let peer = read.peer.or_else(|| read.stray.then(|| part.plan.shot_of(read.file).keeper));
-        let result = match peer {
-            Some(peer) => {
-                read_pinned(&capability, &part.peer(peer), path, read.offset, length).await
-            }
-            None => capability.read(path, read.offset, length).await,
+        let follows = part.plan.versions() > 1 && lease.is_none();
+        let earlier = if follows { self.log.lock().versions.latest(read.cap) } else { 0 };
+        let result = async {
+            let capability =
+                if part.plan.versions() > 1 { capability.fixed().await? } else { capability };
+            let bytes = match peer {
+                Some(peer) => {
+                    read_pinned(&capability, &part.peer(peer), path, read.offset, length).await
+                }
+                None => capability.read(path, read.offset, length).await,
+            };
+            Ok::<_, Refusal>((bytes?, capability.version().unwrap_or(1)))
         };
-        let ended = part.now();
+        let (result, ended) = (result.await, part.now());
         let answer = match &result {
-            Ok(bytes) => part.plan.judge(read.file, read.offset, bytes),
+            Ok((bytes, version)) => part.plan.judge(read.file, *version, read.offset, bytes),
             Err(refusal) => refusal.into(),
         };
         // Any reply that the observer saw will set `reached`.
         let reached = matches!(answer, Answer::Unanswered | Answer::Served { .. });
         let (wait, mut log) = (ended.saturating_sub(read.at), self.log.lock());
+        if let (true, Ok((_, version))) = (follows, result) {
+            let sent = log.reads[tag].sent;
+            log.versions.on_delivered(read.cap, version, sent);
+            log.versions.went_back += u64::from(version < earlier);
+        }
         let entry = &mut log.reads[tag];
         (entry.ended, entry.answer, entry.reached) = (ended, answer, reached);
         match answer {
@@ -186,6 +199,7 @@ impl Reader {
     pub fn hand_over(&self, record: &mut Record) {
         let log = self.log.lock();
         record.reads.extend(reconcile(log.reads.clone(), &log.replies));
+        record.versions.absorb(&log.versions);
     }
 
     fn client(&self) -> Client {

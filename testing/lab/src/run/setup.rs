@@ -35,10 +35,10 @@ impl Part {
         let share: Name = SHARE.parse()?;
         // While the first part does the same, and not after it.
         let hashed = (!peers.is_empty() && !self.is_first())
-            .then(|| spawn_blocking(|| stock::manifest(self)));
+            .then(|| spawn_blocking(|| stock::manifests(self)));
         if self.is_first() {
             self.cast.found(&self.admin).await?;
-            let version = spawn_blocking(|| stock::manifest(self)).await??.version();
+            let version = spawn_blocking(|| stock::manifests(self)).await??[0].version();
             self.admin.command(Command::Publish { share: share.clone(), version }).await?;
         }
         self.find_share().await?;

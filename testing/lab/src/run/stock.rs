@@ -3,7 +3,7 @@
 //! A part writes each file once, and all its peers serve that copy. Only a peer whose files are to
 //! be damaged has its own. Peers inside the lab also share one library.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -23,22 +23,25 @@ use super::caps::SHARE;
 use super::layout::{self, Duty};
 use super::part::Part;
 
-/// The share's one version. Each part that needs it hashes every file, and gets the same root.
-pub fn manifest(part: &Part) -> Result<&Manifest> {
-    if let Some(manifest) = part.manifest.get() {
-        return Ok(manifest);
+/// The share's versions, in order. Each part that needs them hashes every file, and gets the same roots.
+pub fn manifests(part: &Part) -> Result<&[Manifest]> {
+    if let Some(manifests) = part.manifests.get() {
+        return Ok(manifests);
     }
-    let plan = &part.plan;
-    let row = |file: FileIndex| {
-        let mut hasher = blake3::Hasher::new();
-        generate(plan, file, &mut hasher)?;
-        let file = &plan.files[file as usize];
-        Ok((file.path.clone(), FileEntry::new(file.size, Hash(hasher.finalize().into()))))
-    };
-    let rows = (0..plan.files.len() as FileIndex).into_par_iter().map(row);
-    let rows = rows.collect::<Result<Vec<_>>>()?;
-    let manifest = Manifest::build(&part.cast.secret("share", SHARE), rows, [])?;
-    Ok(part.manifest.get_or_init(|| manifest))
+    let (plan, mut manifests, mut rows) = (&part.plan, Vec::new(), BTreeMap::new());
+    for version in 1..=plan.versions() {
+        let row = |file: FileIndex| {
+            let mut hasher = blake3::Hasher::new();
+            generate(plan, file, version, &mut hasher)?;
+            let file = &plan.files[file as usize];
+            Ok((file.path.clone(), FileEntry::new(file.size, Hash(hasher.finalize().into()))))
+        };
+        let files = (0..plan.files.len() as FileIndex).into_par_iter();
+        let new = files.filter(|file| version == 1 || plan.changes(*file)).map(row);
+        rows.extend(new.collect::<Result<Vec<_>>>()?);
+        manifests.push(Manifest::build(&part.cast.secret("share", SHARE), rows.clone(), [])?);
+    }
+    Ok(part.manifests.get_or_init(|| manifests))
 }
 
 /// Writes the files, homes and libraries of a part's peers, unless they are there already.
@@ -52,7 +55,7 @@ pub fn lay_in(part: &Part) -> Result<()> {
     if peers.is_empty() {
         return Ok(());
     }
-    manifest(part)?;
+    manifests(part)?;
     let shots = |device: DeviceIndex| part.plan.devices[device as usize].shots.iter().copied();
     let all: BTreeSet<ShotIndex> = peers.iter().flat_map(|(_, device)| shots(*device)).collect();
     write_shots(&part.plan, &common_folder(part), all.into_iter())?;
@@ -127,36 +130,52 @@ fn own_folder(part: &Part, device: DeviceIndex) -> PathBuf {
 
 fn adopt(part: &Part, library: &Library, scope: &Scope, folder: &Path) -> Result<()> {
     let share = *part.share.get().expect("the share is published first");
-    let adopted = library.adopt(&SHARE.parse()?, share, manifest(part)?, scope, folder, |_| {})?;
-    ensure!(adopted.files > 0, "a library adopted nothing from {}", folder.display());
+    for (version, manifest) in (1..).zip(manifests(part)?) {
+        let folder = in_version(folder, version);
+        let adopted = library.adopt(&SHARE.parse()?, share, manifest, scope, &folder, |_| {})?;
+        ensure!(adopted.files > 0, "a library adopted nothing from {}", folder.display());
+    }
     Ok(())
+}
+
+/// A later version's folder has only the files that have changed.
+fn in_version(folder: &Path, version: u64) -> PathBuf {
+    if version == 1 { folder.into() } else { folder.with_added_extension(format!("v{version}")) }
 }
 
 fn write_shots(plan: &Plan, folder: &Path, shots: impl Iterator<Item = ShotIndex>) -> Result<()> {
     let mut files = Vec::new();
     for shot in shots.map(|shot| &plan.shots[shot as usize]) {
-        fs::create_dir_all(folder.join(shot.path.as_str()))?;
-        files.extend(shot.files.clone());
+        for version in 1..=plan.versions() {
+            fs::create_dir_all(in_version(folder, version).join(shot.path.as_str()))?;
+            let new = shot.files.clone().filter(|file| version == 1 || plan.changes(*file));
+            files.extend(new.map(|file| (file, version)));
+        }
     }
-    files.into_par_iter().try_for_each(|index| {
-        let path = folder.join(plan.files[index as usize].path.as_str());
+    files.into_par_iter().try_for_each(|(index, version)| {
+        let path = in_version(folder, version).join(plan.files[index as usize].path.as_str());
         if path.exists() {
             return Ok(());
         }
         let mut file = File::create(&path)?;
         // Otherwise it would be written back during the load, in the way of the grantors' logs.
-        let written = generate(plan, index, &mut file).and_then(|()| file.sync_data());
+        let written = generate(plan, index, version, &mut file).and_then(|()| file.sync_data());
         written.with_context(|| format!("cannot write {}", path.display()))
     })
 }
 
-fn generate(plan: &Plan, file: FileIndex, out: &mut impl Write) -> std::io::Result<()> {
+fn generate(
+    plan: &Plan,
+    file: FileIndex,
+    version: u64,
+    out: &mut impl Write,
+) -> std::io::Result<()> {
     const PIECE_BYTES: u64 = 256 << 10;
     let size = plan.files[file as usize].size;
     let mut buffer = vec![0; size.min(PIECE_BYTES) as usize];
     for offset in (0..size).step_by(PIECE_BYTES as usize) {
         let piece = &mut buffer[..(size - offset).min(PIECE_BYTES) as usize];
-        plan.fill(file, offset, piece);
+        plan.fill(file, version, offset, piece);
         out.write_all(piece)?;
     }
     Ok(())

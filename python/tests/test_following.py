@@ -1,0 +1,78 @@
+"""Capabilities that follow their share."""
+
+import pickle
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import Cluster
+
+import countdown
+from countdown import CountdownFileSystem, ReplacedError
+
+SIZE = 3 << 20
+Publish = Callable[[bytes], None]
+
+
+@pytest.fixture
+def show(
+    cluster: Cluster, source: Path, fs: CountdownFileSystem, request: pytest.FixtureRequest
+) -> tuple[str, Publish]:
+    """A follower of a mirrored share, and a call that returns once `fs` sees a new `shot`."""
+    name = f"show-{abs(hash(request.node.name))}"
+    (source / "shot").write_bytes(b"1" * SIZE)
+    cluster.run("admin", "share", source, "--name", name)
+    cluster.run("admin", "mirror", "add", name, "--to", "peer-1")
+    cap = cluster.run("admin", "grant", name, "--to=agent-1", "--reads=999", "--follow")[0]["id"]
+
+    def publish(take: bytes) -> None:
+        (source / "shot").write_bytes(take * SIZE)
+        cluster.run("admin", "share", source, "--name", name, "--wait")
+
+        def has_arrived() -> None:
+            assert fs.cat_file(f"{cap}/shot", 0, 1) == take
+
+        cluster.eventually(has_arrived, AssertionError)
+
+    return cap, publish
+
+
+@pytest.mark.parametrize("options", [{}, {"cache_type": "readahead"}])
+def test_an_open_file_stays_in_its_version_and_a_new_one_follows(
+    show: tuple[str, Publish], fs: CountdownFileSystem, options: dict[str, str]
+) -> None:
+    cap, publish = show
+    with fs.open(f"{cap}/shot", **options) as old:
+        assert old.read(1) == b"1"
+        publish(b"2")
+        with fs.open(f"{cap}/shot", **options) as new:
+            assert new.read() == b"2" * SIZE
+        old.seek(SIZE - 9)
+        assert old.read() == b"1" * 9
+
+
+def test_a_file_whose_version_is_out_of_reach_raises_and_never_mixes(
+    show: tuple[str, Publish], fs: CountdownFileSystem
+) -> None:
+    cap, publish = show
+    with fs.open(f"{cap}/shot") as file:
+        pickled = pickle.dumps(file)
+        publish(b"2")
+        with pickle.loads(pickled) as copy:
+            assert copy.read(1) == b"1"
+        fs.close()
+        file.seek(SIZE - 9)
+        with pytest.raises(ReplacedError):
+            file.read()
+
+
+def test_a_pinned_job_stays_where_its_lender_was(
+    show: tuple[str, Publish], fs: CountdownFileSystem
+) -> None:
+    cap, publish = show
+    with (
+        countdown.delegate(cap, "agent-1", reads=9, pin=True) as pinned,
+        countdown.delegate(cap, "agent-1", reads=9) as following,
+    ):
+        publish(b"2")
+        assert [fs.cat_file(f"{job}/shot", 0, 1) for job in (pinned, following)] == [b"1", b"2"]
