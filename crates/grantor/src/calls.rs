@@ -126,7 +126,7 @@ impl Replica {
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
             && let Ok(Answer::Routes(routes)) = ask().await
-            // To name no peer is as good as to refuse, and a follower must start at the newest version.
+            // To name no peer is as good as to refuse, and a capability that follows must not start behind.
             && !((routes.mirrors.is_empty() || routes.named.is_some()) && self.in_majority())
         {
             return Ok(Answer::Routes(routes));

@@ -253,11 +253,11 @@ impl<'a> Session<'a> {
                 if let Err(refusal) = replica.while_in_majority(admitted).await {
                     return Ok(Err(refusal));
                 }
-                replica.followers.add(self.device, cap, &self.outbox);
+                replica.subscribers.add(self.device, cap, &self.outbox);
             }
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
-                replica.followers.remove(cap, &self.outbox);
+                replica.subscribers.remove(cap, &self.outbox);
             }
             Ok(ToGrantor::Detach) => {
                 // The peer reports every line again where it has gone.
@@ -371,7 +371,7 @@ impl<'a> Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        self.follows.iter().for_each(|cap| self.replica.followers.remove(*cap, &self.outbox));
+        self.follows.iter().for_each(|cap| self.replica.subscribers.remove(*cap, &self.outbox));
         self.detach();
     }
 }

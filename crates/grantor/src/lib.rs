@@ -29,7 +29,6 @@ mod digest;
 mod discard;
 mod election;
 mod entry;
-mod followers;
 mod format2;
 mod founding;
 mod hold;
@@ -48,6 +47,7 @@ mod removals;
 mod replica;
 mod state;
 mod stats;
+mod subscribers;
 mod tasks;
 
 use std::io;

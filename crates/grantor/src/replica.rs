@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
-use crate::followers::Followers;
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -24,6 +23,7 @@ use crate::raft::network::Dialer;
 use crate::raft::{self, Types};
 use crate::recovery::rule::Trust;
 use crate::stats::Counters;
+use crate::subscribers::Subscribers;
 
 const STALLED: &str = "it cannot commit, so it gives way to any grantor that can be elected; check \
                        the grantors' disks and the network between them";
@@ -34,7 +34,7 @@ pub struct Replica {
     pub core: Arc<Core>,
     pub members: Arc<Members>,
     pub queries: Queries,
-    pub followers: Followers,
+    pub subscribers: Subscribers,
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
@@ -96,7 +96,7 @@ impl Replica {
             core,
             members,
             queries: Queries::default(),
-            followers: Followers::default(),
+            subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
             leader: watch::Sender::new(None),

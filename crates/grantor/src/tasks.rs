@@ -39,7 +39,7 @@ impl Replica {
         let this = self.clone();
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &threads.queries);
         let this = self.clone();
-        tasks.spawn_on(async move { this.tell_followers().await }, &threads.queries);
+        tasks.spawn_on(async move { this.tell_subscribers().await }, &threads.queries);
         let core = self.core.clone();
         tasks.spawn_on(async move { core.office.work_off_queue().await }, &threads.batches);
         tokio::select! {

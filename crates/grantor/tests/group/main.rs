@@ -15,5 +15,6 @@ mod recovery;
 mod replaced;
 mod serving;
 mod stalls;
+mod subscribers;
 mod switch;
 mod timing;

@@ -28,12 +28,12 @@ type Key = (u64, CapId);
 
 /// What the connections to one replica follow. Each connection bounds its own.
 #[derive(Default)]
-pub struct Followers {
-    all: Mutex<BTreeMap<Key, Follower>>,
+pub struct Subscribers {
+    all: Mutex<BTreeMap<Key, Subscriber>>,
     added: Notify,
 }
 
-struct Follower {
+struct Subscriber {
     device: DeviceId,
     outbox: Arc<Outbox<FromGrantor>>,
     /// It has not been looked up yet.
@@ -42,11 +42,11 @@ struct Follower {
     told: Option<(ShareId, u64)>,
 }
 
-impl Followers {
+impl Subscribers {
     /// `outbox` gets the version that `cap` names, and then each change.
     pub fn add(&self, device: DeviceId, cap: CapId, outbox: &Arc<Outbox<FromGrantor>>) {
-        let follower = Follower { device, outbox: outbox.clone(), is_new: true, told: None };
-        self.all.lock().insert((outbox.serial, cap), follower);
+        let subscriber = Subscriber { device, outbox: outbox.clone(), is_new: true, told: None };
+        self.all.lock().insert((outbox.serial, cap), subscriber);
         self.added.notify_one();
     }
 
@@ -57,10 +57,10 @@ impl Followers {
 
 impl Replica {
     /// Works for as long as the replica runs.
-    pub async fn tell_followers(&self) {
+    pub async fn tell_subscribers(&self) {
         for look in (0..LOOKS_PER_CHECK).cycle() {
-            if self.followers.all.lock().is_empty() {
-                self.followers.added.notified().await;
+            if self.subscribers.all.lock().is_empty() {
+                self.subscribers.added.notified().await;
             }
             for keys in self.due(look).chunks(CAPS_IN_A_VISIT) {
                 self.tell(keys);
@@ -76,31 +76,31 @@ impl Replica {
             let look_up = || self.core.state.read().ledger.newest_number(share);
             number < *newest.entry(share).or_insert_with(look_up)
         };
-        let all = self.followers.all.lock();
-        let due = all.iter().filter(|((serial, _), follower)| {
+        let all = self.subscribers.all.lock();
+        let due = all.iter().filter(|((serial, _), subscriber)| {
             serial % LOOKS_PER_CHECK == look
-                || follower.is_new
-                || follower.told.is_some_and(&mut is_behind)
+                || subscriber.is_new
+                || subscriber.told.is_some_and(&mut is_behind)
         });
         due.map(|(key, _)| *key).collect()
     }
 
     fn tell(&self, keys: &[Key]) {
         let (mut wakeups, leader) = (Wakeups::default(), *self.leader.borrow());
-        let mut all = self.followers.all.lock();
+        let mut all = self.subscribers.all.lock();
         let state = self.core.state.read();
         for key @ (_, cap) in keys {
-            let Some(follower) = all.get_mut(key) else { continue };
-            follower.is_new = false;
-            let named = match state.ledger.followed(follower.device, *cap) {
-                Ok(named) if follower.told < Some((named.share, named.number)) => Some(named),
+            let Some(subscriber) = all.get_mut(key) else { continue };
+            subscriber.is_new = false;
+            let named = match state.ledger.followed(subscriber.device, *cap) {
+                Ok(named) if subscriber.told < Some((named.share, named.number)) => Some(named),
                 Err(Refusal::Revoked | Refusal::Removed) => None,
                 // Nothing is new, or this replica has yet to apply the grant.
                 _ => continue,
             };
             let (cap, position) = (*cap, state.position());
-            follower.outbox.push(FromGrantor::Named { cap, named, position, leader }, &mut wakeups);
-            follower.told = named.map(|named| (named.share, named.number));
+            subscriber.outbox.push(FromGrantor::Named { cap, named, position, leader }, &mut wakeups);
+            subscriber.told = named.map(|named| (named.share, named.number));
             if named.is_none() {
                 all.remove(key);
             }
