@@ -99,7 +99,9 @@ impl Replica {
                 _ => continue,
             };
             let (cap, position) = (*cap, state.position());
-            subscriber.outbox.push(FromGrantor::Named { cap, named, position, leader }, &mut wakeups);
+            subscriber
+                .outbox
+                .push(FromGrantor::Named { cap, named, position, leader }, &mut wakeups);
             subscriber.told = named.map(|named| (named.share, named.number));
             if named.is_none() {
                 all.remove(key);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use countdown_model::query::{Answer, Query};
-use countdown_model::{CapId, Hash, Refusal, ShareId};
+use countdown_model::{CapId, Hash, MIN_SILENCE, Refusal, RoundTrip, ShareId};
 use countdown_wire::Group;
 use foldhash::fast::FixedState;
 use lru::LruCache;
@@ -25,7 +25,7 @@ const MAX_REST: Duration = Duration::from_millis(50);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
-type Reply = oneshot::Sender<Result<Option<Hash>, Refusal>>;
+type Reply = oneshot::Sender<Result<bool, Refusal>>;
 
 pub struct Followers {
     state: Mutex<State>,
@@ -38,13 +38,18 @@ struct State {
     readers: LruCache<CapId, ShareId, FixedState>,
     /// Each holds a unit, which bounds them.
     waiting: Vec<(Key, ShareId, Reply)>,
+    /// When the question that is out was sent.
+    asked_at: Option<Instant>,
+    answers: RoundTrip,
 }
 
 impl Followers {
     pub fn new() -> Self {
         let roots = LruCache::unbounded_with_hasher(FixedState::default());
         let readers = LruCache::unbounded_with_hasher(FixedState::default());
-        let state = Mutex::new(State { roots, readers, waiting: Vec::new() });
+        let answers = RoundTrip::new(Duration::ZERO, 2 * MIN_SILENCE);
+        let state =
+            Mutex::new(State { roots, readers, waiting: Vec::new(), asked_at: None, answers });
         Self { state, wanted: Notify::new() }
     }
 
@@ -55,8 +60,14 @@ impl Followers {
         state.roots.get(&key).copied()
     }
 
-    /// Asks the grantors. `None` unless the capability has named that version.
-    pub async fn root(&self, key: Key, share: ShareId) -> Result<Option<Hash>, Refusal> {
+    /// Whether the grantors have owed an answer for so long that a mirror may do better.
+    pub fn is_overdue(&self) -> bool {
+        let state = self.state.lock();
+        state.asked_at.is_some_and(|at| at.elapsed() >= state.answers.silent_after())
+    }
+
+    /// Asks the grantors whether the capability has named that version. If so, its root is then known.
+    pub async fn has_named(&self, key: Key, share: ShareId) -> Result<bool, Refusal> {
         let (reply, replied) = oneshot::channel();
         self.state.lock().waiting.push((key, share, reply));
         self.wanted.notify_one();
@@ -72,7 +83,7 @@ impl Followers {
                 self.wanted.notified().await;
                 continue;
             }
-            let started = Instant::now();
+            let started = *self.state.lock().asked_at.insert(Instant::now());
             let roots = match group.query(Query::NamedRoots(asked.clone())).await {
                 Ok(Answer::Roots(roots)) => {
                     let roots = asked.into_iter().zip(roots);
@@ -83,10 +94,17 @@ impl Followers {
                 // Any other refusal concerns this peer, and must not pass for the holder's own.
                 _ => Err(Refusal::NoMajority),
             };
-            roots.iter().for_each(|roots| self.state.lock().keep(roots));
+            {
+                let mut state = self.state.lock();
+                state.asked_at = None;
+                if let Ok(roots) = &roots {
+                    state.answers.sample(started.elapsed());
+                    state.keep(roots);
+                }
+            }
             for (key, reply) in waiting {
-                let root = roots.as_ref().map(|roots| roots.get(&key).copied());
-                let _ = reply.send(root.map_err(Refusal::clone));
+                let is_named = roots.as_ref().map(|roots| roots.contains_key(&key));
+                let _ = reply.send(is_named.map_err(Refusal::clone));
             }
             sleep(started.elapsed().min(MAX_REST)).await;
         }
@@ -98,8 +116,8 @@ impl State {
     fn next_question(&mut self) -> (Vec<Key>, Vec<(Key, Reply)>) {
         let (mut asked, mut versions, mut askers) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
         for (key @ (cap, number), share, reply) in std::mem::take(&mut self.waiting) {
-            if let Some(root) = self.roots.get(&key) {
-                let _ = reply.send(Ok(Some(*root)));
+            if self.roots.get(&key).is_some() {
+                let _ = reply.send(Ok(true));
             } else if asked.len() < MAX_ASKED {
                 self.readers.put(cap, share);
                 versions.entry(share).and_modify(|it| *it = number.max(*it)).or_insert(number);

@@ -44,7 +44,7 @@ pub struct Session {
     was_served: Arc<AtomicBool>,
     mailbox: mpsc::UnboundedSender<Mail>,
     mail: mpsc::UnboundedReceiver<Mail>,
-    /// Requests with no unit yet. A cancelled one keeps its slot until its wait ends.
+    /// Requests with no unit yet, or whose version is not confirmed. A cancelled one keeps its slot until its wait ends.
     waiting: Slab<Option<Request>>,
     ready: VecDeque<(Request, Taken)>,
     loading: usize,
@@ -190,7 +190,9 @@ impl Session {
                         self.wrong_guesses += u32::from(!known);
                     }
                     ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
-                        cut_off: budget.is_cut_off(now) || shared.group.is_cut_off(),
+                        cut_off: budget.is_cut_off(now)
+                            || shared.group.is_cut_off()
+                            || shared.followers.is_overdue(),
                     })?,
                     ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
                     ToPeer::Nudge => shared.nudge.notify_one(),
@@ -230,7 +232,7 @@ impl Session {
         let mut followed = None;
         if let Some(version) = request.version {
             let Some(root) = self.shared.followers.known_root(version) else {
-                self.load(request, unit, Unserved::WouldBlock);
+                self.confirm(request, unit, version);
                 return Ok(());
             };
             followed = Some(in_version(&unit, root));
@@ -239,7 +241,7 @@ impl Session {
         let body = |out: &mut _| source.answer(terms, &request.operation, Wait::No, out);
         match self.connection.writer.push_with(&FromPeer::Served { id }, body) {
             Ok(Err(first @ (Unserved::WouldBlock | Unserved::Loading))) => {
-                self.load(request, unit, first);
+                self.load(request, unit, followed, first);
                 Ok(())
             }
             queued => self.conclude(id, unit, queued.map(|inner| inner.map_err(refusal_of))),
@@ -263,18 +265,32 @@ impl Session {
         queued?.or_else(|refusal| self.refuse(id, refusal))
     }
 
-    /// Waits for the disk, or for the grantors' word on a version, in a task of its own, so that cached
-    /// reads do not queue behind it.
-    fn load(&mut self, request: Request, unit: Unit, first: Unserved) {
+    /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
+    fn load(&mut self, request: Request, unit: Unit, followed: Option<Terms>, first: Unserved) {
         self.loading += 1;
         self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
-            let (id, body) = (request.id, load(&shared, request, &unit, first).await);
-            let undelivered = mailbox.send(Mail::Loaded { id, unit, body }).err();
-            if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
-                shared.budget.with(|budget, now| budget.put_back(now, unit));
-            }
+            let (Request { id, operation, .. }, source) = (request, shared.source.clone());
+            let terms = followed.as_ref().unwrap_or(unit.terms());
+            let body = disk::answer(source, terms, operation, first).await.map_err(refusal_of);
+            deliver(&shared, &mailbox, Mail::Loaded { id, unit, body });
+        });
+    }
+
+    /// Has the request wait, as for a unit, until the grantors have confirmed its version.
+    fn confirm(&mut self, request: Request, unit: Unit, version: Key) {
+        let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
+        let (unnamed, slot) = (replaced(&request.operation), self.waiting.insert(Some(request)));
+        tokio::spawn(async move {
+            let taken = match shared.followers.has_named(version, unit.terms().share).await {
+                Ok(true) => Ok(unit),
+                answer => {
+                    shared.budget.with(|budget, now| budget.put_back(now, unit));
+                    Err(answer.err().unwrap_or(unnamed))
+                }
+            };
+            deliver(&shared, &mailbox, Mail::Taken { slot, taken });
         });
     }
 
@@ -327,24 +343,11 @@ impl Drop for Session {
     }
 }
 
-async fn load(
-    shared: &Shared,
-    Request { operation, version, .. }: Request,
-    unit: &Unit,
-    mut first: Unserved,
-) -> Result<Vec<u8>, Refusal> {
-    let mut followed = None;
-    if let Some(version) = version {
-        let mut root = shared.followers.known_root(version);
-        if root.is_none() {
-            root = shared.followers.root(version, unit.terms().share).await?;
-            // Nothing has been tried yet, and the bytes may be in the page cache.
-            first = Unserved::Loading;
-        }
-        followed = Some(in_version(unit, root.ok_or_else(|| replaced(&operation))?));
+/// A unit whose session has ended goes back.
+fn deliver(shared: &Shared, mailbox: &mpsc::UnboundedSender<Mail>, mail: Mail) {
+    if let Some(unit) = mailbox.send(mail).err().and_then(|mail| mail.0.into_unit()) {
+        shared.budget.with(|budget, now| budget.put_back(now, unit));
     }
-    let terms = followed.as_ref().unwrap_or(unit.terms());
-    disk::answer(shared.source.clone(), terms, operation, first).await.map_err(refusal_of)
 }
 
 /// A follower's terms for one version. Only the root differs, so no version widens the scope.

@@ -4,13 +4,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::CapId;
+use countdown_model::{CapId, Refusal};
 use countdown_storage::Image;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::Verdict;
 use crate::holders::Holders;
 use crate::machine::{Backup, Machine};
+use crate::net::Trouble;
 use crate::operator::Change;
+use crate::versions::{self, take};
 use crate::world::World;
 
 fn founded(seed: u64) -> (World, Arc<Holders>) {
@@ -141,5 +145,35 @@ fn the_checker_notices_an_undone_revocation_and_a_second_group() {
         world.machines.iter_mut().zip(backups).for_each(|(it, backup)| reboot_from(it, backup));
         let failure = try_to_pass(&mut world, 10_000).unwrap_err();
         assert!(failure.starts_with("promise 1") && failure.contains(expected), "{failure}");
+    }
+}
+
+#[test]
+fn a_read_leaves_a_peer_that_has_units_but_cannot_ask_about_a_new_version() {
+    let publishing = (2..).step_by(5).map(|seed| (seed, founded(seed)));
+    for (seed, (mut world, holders)) in publishing.filter(|it| it.1.1.cast.liar.is_none()).take(5) {
+        pass(&mut world, 1_000);
+        let story = async move {
+            let id = holders.grant_as(0, 1_000, true).await?;
+            let (path, _) = take(1);
+            let old = holders.client_of(id).capability(id).fixed().await?;
+            versions::publish(&holders, &mut JoinSet::new()).await?;
+            let new = old.newer().await?;
+            holders.cast.lagging.lock().clear();
+            // A reader that stays earns its peer spare units.
+            for _ in 0..100 {
+                old.read(&path, 0, 8).await?;
+            }
+            let first = old.mirrors(&path).await?.remove(0).endpoint;
+            let peer = holders.cast.peers.iter().find(|it| holders.net.endpoint(**it) == first);
+            for &grantor in &holders.cast.grantors {
+                holders.net.begin(Trouble::Cut(*peer.unwrap(), grantor));
+            }
+            let asked = Instant::now();
+            assert_eq!(new.read(&path, 0, 8).await?, take(2).1[..8]);
+            Ok::<_, Refusal>(asked.elapsed())
+        };
+        let wait = world.perform("the read", async { story.await.map_err(|it| it.to_string()) });
+        assert!(wait.as_ref().is_ok_and(|it| it.as_millis() < 500), "seed {seed}: {wait:?}");
     }
 }

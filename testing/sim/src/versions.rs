@@ -186,7 +186,7 @@ pub async fn probe(holders: Arc<Holders>) -> Verdict {
     Ok(())
 }
 
-async fn publish(holders: &Holders, copying: &mut JoinSet<()>) -> Result<(), Refusal> {
+pub async fn publish(holders: &Holders, copying: &mut JoinSet<()>) -> Result<(), Refusal> {
     let Holders { cast, checker, dice, .. } = holders;
     let number = checker.lock().last_sent() + 1;
     let files = holders.files.iter().chain(&holders.own_files).cloned().chain([take(number)]);
