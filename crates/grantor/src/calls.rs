@@ -131,6 +131,13 @@ impl Replica {
         {
             return Ok(Answer::Routes(routes));
         }
+        // A capability that has named a version has done so for good.
+        if matches!(query, Query::NamedRoots(_))
+            && let Ok(Answer::Roots(roots)) = ask().await
+            && roots.iter().all(Option::is_some)
+        {
+            return Ok(Answer::Roots(roots));
+        }
         self.catch_up().await;
         ask().await
     }

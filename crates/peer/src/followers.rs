@@ -25,7 +25,7 @@ const MAX_REST: Duration = Duration::from_millis(50);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
-type Reply = oneshot::Sender<Result<bool, Refusal>>;
+type Reply = oneshot::Sender<bool>;
 
 pub struct Followers {
     state: Mutex<State>,
@@ -35,9 +35,12 @@ pub struct Followers {
 struct State {
     /// What the grantors have confirmed.
     roots: LruCache<Key, Hash, FixedState>,
+    /// The capabilities that have lately had a unit here.
     readers: LruCache<CapId, ShareId, FixedState>,
     /// Each holds a unit, which bounds them.
-    waiting: Vec<(Key, ShareId, Reply)>,
+    waiting: Vec<(Key, Reply)>,
+    /// What reads will need once they have a unit.
+    expected: BTreeSet<Key>,
     /// When the question that is out was sent.
     asked_at: Option<Instant>,
     answers: RoundTrip,
@@ -48,16 +51,34 @@ impl Followers {
         let roots = LruCache::unbounded_with_hasher(FixedState::default());
         let readers = LruCache::unbounded_with_hasher(FixedState::default());
         let answers = RoundTrip::new(Duration::ZERO, 2 * MIN_SILENCE);
-        let state =
-            Mutex::new(State { roots, readers, waiting: Vec::new(), asked_at: None, answers });
+        let state = Mutex::new(State {
+            roots,
+            readers,
+            waiting: Vec::new(),
+            expected: BTreeSet::new(),
+            asked_at: None,
+            answers,
+        });
         Self { state, wanted: Notify::new() }
     }
 
     /// The version's root, if the capability is known to have named it.
-    pub fn known_root(&self, key: Key) -> Option<Hash> {
+    pub fn known_root(&self, key: Key, share: ShareId) -> Option<Hash> {
         let state = &mut *self.state.lock();
-        state.readers.promote(&key.0);
+        state.readers.put(key.0, share);
+        if state.readers.len() > MAX_ASKED {
+            state.readers.pop_lru();
+        }
         state.roots.get(&key).copied()
+    }
+
+    /// Asks while a read waits for its unit, so that it does not wait twice.
+    pub fn expect(&self, key: Key) {
+        let state = &mut *self.state.lock();
+        if !state.roots.contains(&key) && state.expected.len() < MAX_ASKED {
+            state.expected.insert(key);
+            self.wanted.notify_one();
+        }
     }
 
     /// Whether the grantors have owed an answer for so long that a mirror may do better.
@@ -67,44 +88,32 @@ impl Followers {
     }
 
     /// Asks the grantors whether the capability has named that version. If so, its root is then known.
-    pub async fn has_named(&self, key: Key, share: ShareId) -> Result<bool, Refusal> {
+    pub async fn has_named(&self, key: Key) -> Result<bool, Refusal> {
         let (reply, replied) = oneshot::channel();
-        self.state.lock().waiting.push((key, share, reply));
+        self.state.lock().waiting.push((key, reply));
         self.wanted.notify_one();
         let answer = timeout(WAIT_LIMIT, replied).await;
-        answer.ok().and_then(Result::ok).unwrap_or(Err(Refusal::NoMajority))
+        answer.ok().and_then(Result::ok).ok_or(Refusal::NoMajority)
     }
 
     /// Sends the questions, for as long as the peer runs.
     pub async fn ask(&self, group: &Group) {
         loop {
-            let (asked, waiting) = self.state.lock().next_question();
+            let (asked, askers) = self.state.lock().next_question();
             if asked.is_empty() {
                 self.wanted.notified().await;
                 continue;
             }
             let started = *self.state.lock().asked_at.insert(Instant::now());
-            let roots = match group.query(Query::NamedRoots(asked.clone())).await {
-                Ok(Answer::Roots(roots)) => {
-                    let roots = asked.into_iter().zip(roots);
-                    Ok(roots
-                        .filter_map(|(key, root)| Some((key, root?)))
-                        .collect::<BTreeMap<_, _>>())
-                }
-                // Any other refusal concerns this peer, and must not pass for the holder's own.
-                _ => Err(Refusal::NoMajority),
-            };
+            let answer = group.query(Query::NamedRoots(asked.clone())).await;
             {
                 let mut state = self.state.lock();
                 state.asked_at = None;
-                if let Ok(roots) = &roots {
+                if let Ok(Answer::Roots(roots)) = answer {
                     state.answers.sample(started.elapsed());
-                    state.keep(roots);
+                    state.on_answer(asked.into_iter().zip(roots), askers);
                 }
-            }
-            for (key, reply) in waiting {
-                let is_named = roots.as_ref().map(|roots| roots.contains_key(&key));
-                let _ = reply.send(is_named.map_err(Refusal::clone));
+                // Otherwise the askers are dropped, as a refusal of this peer is none of a holder.
             }
             sleep(started.elapsed().min(MAX_REST)).await;
         }
@@ -112,35 +121,49 @@ impl Followers {
 }
 
 impl State {
-    /// What to ask, and who waits for that. It answers those that the last question has covered.
+    /// What to ask, and who waits for that.
     fn next_question(&mut self) -> (Vec<Key>, Vec<(Key, Reply)>) {
-        let (mut asked, mut versions, mut askers) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
-        for (key @ (cap, number), share, reply) in std::mem::take(&mut self.waiting) {
-            if self.roots.get(&key).is_some() {
-                let _ = reply.send(Ok(true));
-            } else if asked.len() < MAX_ASKED {
-                self.readers.put(cap, share);
-                versions.entry(share).and_modify(|it| *it = number.max(*it)).or_insert(number);
-                asked.insert(key);
-                askers.push((key, reply));
-            } else if !reply.is_closed() {
-                self.waiting.push((key, share, reply));
-            }
+        self.wake();
+        let askers: Vec<_> = self.waiting.drain(..self.waiting.len().min(MAX_ASKED)).collect();
+        let needed = askers.iter().map(|(key, _)| *key).chain(std::mem::take(&mut self.expected));
+        let mut asked: BTreeSet<_> =
+            needed.filter(|key| !self.roots.contains(key)).take(MAX_ASKED).collect();
+        let mut newest = BTreeMap::<ShareId, u64>::new();
+        for (share, number) in
+            asked.iter().filter_map(|(cap, it)| Some((self.readers.peek(cap)?, *it)))
+        {
+            newest.entry(*share).and_modify(|it| *it = number.max(*it)).or_insert(number);
         }
-        while self.readers.len() > MAX_ASKED {
-            self.readers.pop_lru();
-        }
-        let others = self.readers.iter().filter_map(|(cap, it)| Some((*cap, *versions.get(it)?)));
+        let others = self.readers.iter().filter_map(|(cap, it)| Some((*cap, *newest.get(it)?)));
         let room = MAX_ASKED - asked.len();
         asked.extend(others.filter(|key| !self.roots.contains(key)).take(room));
         (asked.into_iter().collect(), askers)
     }
 
-    fn keep(&mut self, roots: &BTreeMap<Key, Hash>) {
-        roots.iter().for_each(|(key, root)| _ = self.roots.put(*key, *root));
+    fn on_answer(
+        &mut self,
+        roots: impl Iterator<Item = (Key, Option<Hash>)>,
+        askers: Vec<(Key, Reply)>,
+    ) {
+        for (key, root) in roots {
+            match root {
+                Some(root) => _ = self.roots.put(key, root),
+                // It is probably revoked, and each "no" costs the grantors a round among themselves.
+                None => _ = self.readers.pop(&key.0),
+            }
+        }
+        askers.into_iter().for_each(|(key, reply)| _ = reply.send(self.roots.contains(&key)));
+        self.wake();
         while self.roots.len() > MAX_ROOTS {
             self.roots.pop_lru();
         }
+    }
+
+    /// Ends the waits that have their root or were given up. A "no" may be older than they are.
+    fn wake(&mut self) {
+        let is_over =
+            |(key, reply): &mut (Key, Reply)| reply.is_closed() || self.roots.contains(key);
+        self.waiting.extract_if(.., is_over).for_each(|(_, reply)| _ = reply.send(true));
     }
 }
 
@@ -148,20 +171,24 @@ impl State {
 mod tests {
     use super::*;
 
-    fn question(state: &mut State, wanted: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
-        for &(cap, number, share) in wanted {
-            state.waiting.push(((CapId([cap; 8]), number), share, oneshot::channel().0));
+    /// Capability 9 is revoked.
+    fn question(followers: &Followers, reads: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
+        for &(cap, number, share) in reads {
+            followers.expect((CapId([cap; 8]), number));
+            followers.known_root((CapId([cap; 8]), number), share);
         }
-        let (asked, _) = state.next_question();
-        state.keep(&asked.iter().map(|key| (*key, Hash::default())).collect());
+        let state = &mut followers.state.lock();
+        let (asked, askers) = state.next_question();
+        let roots = asked.iter().map(|key| (*key, (key.0.0[0] != 9).then(Hash::default)));
+        state.on_answer(roots, askers);
         asked.into_iter().map(|(cap, number)| (cap.0[0], number)).collect()
     }
 
     #[test]
-    fn one_question_about_a_new_version_covers_the_other_followers_of_its_share() {
-        let state = &mut Followers::new().state.into_inner();
-        assert_eq!(question(state, &[(1, 5, 0), (2, 5, 0), (3, 9, 1)]), [(1, 5), (2, 5), (3, 9)]);
-        assert_eq!(question(state, &[(2, 6, 0)]), [(1, 6), (2, 6)]);
-        assert_eq!(question(state, &[(1, 6, 0)]), []);
+    fn one_question_about_a_new_version_covers_the_other_live_followers_of_its_share() {
+        let (followers, first) = (&Followers::new(), [(1, 5, 0), (2, 5, 0), (3, 8, 1), (9, 5, 0)]);
+        assert_eq!(question(followers, &first), [(1, 5), (2, 5), (3, 8), (9, 5)]);
+        assert_eq!(question(followers, &[(2, 6, 0)]), [(1, 6), (2, 6)]);
+        assert_eq!(question(followers, &[(1, 6, 0)]), []);
     }
 }

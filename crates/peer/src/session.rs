@@ -175,7 +175,10 @@ impl Session {
                             Some(taken) => {
                                 ready.push_back((Request { id, operation, version }, taken))
                             }
-                            None => drop(waiting.insert(Some(Request { id, operation, version }))),
+                            None => {
+                                version.into_iter().for_each(|it| shared.followers.expect(it));
+                                waiting.insert(Some(Request { id, operation, version }));
+                            }
                         }
                     }
                     ToPeer::Cancel { id } => {
@@ -231,7 +234,7 @@ impl Session {
         };
         let mut followed = None;
         if let Some(version) = request.version {
-            let Some(root) = self.shared.followers.known_root(version) else {
+            let Some(root) = self.shared.followers.known_root(version, unit.terms().share) else {
                 self.confirm(request, unit, version);
                 return Ok(());
             };
@@ -283,7 +286,7 @@ impl Session {
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         let (unnamed, slot) = (replaced(&request.operation), self.waiting.insert(Some(request)));
         tokio::spawn(async move {
-            let taken = match shared.followers.has_named(version, unit.terms().share).await {
+            let taken = match shared.followers.has_named(version).await {
                 Ok(true) => Ok(unit),
                 answer => {
                     shared.budget.with(|budget, now| budget.put_back(now, unit));
