@@ -34,7 +34,7 @@ enum Command {
     Reduce(verdict::ReduceArgs),
     Merge(verdict::MergeArgs),
     Forecast(forecast::Args),
-    /// Measure serving or refills
+    /// Measure serving, refills, or the processor time of a read
     #[command(subcommand)]
     Bench(Bench),
     #[command(hide = true)]
@@ -60,6 +60,7 @@ enum Command {
 enum Bench {
     Serve(bench::serve::Args),
     Refill(bench::refill::Args),
+    Hop(bench::hop::Args),
 }
 
 /// The whole program. It expects `countdown` in the same folder.
@@ -88,6 +89,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Forecast(args) => forecast::run(&args)?,
         Command::Bench(Bench::Serve(args)) => bench::serve::run(&args)?,
         Command::Bench(Bench::Refill(args)) => bench::refill::run(&args)?,
+        Command::Bench(Bench::Hop(args)) => bench::hop::run(&args)?,
         Command::Part(args) => {
             let runtime = tokio::runtime::Runtime::new()?;
             let outcome = runtime.block_on(run::run_part(args));

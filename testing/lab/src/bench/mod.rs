@@ -1,5 +1,6 @@
-//! The two benchmarks. Each prints its figure as the first word of its last line.
+//! The benchmarks. Each prints its figure as the first word of its last line.
 
+pub mod hop;
 pub mod refill;
 pub mod serve;
 
@@ -13,6 +14,8 @@ use countdown_model::group::Roster;
 use countdown_model::{Name, Scope, ShareId};
 use countdown_wire::Group;
 use hdrhistogram::Histogram;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 
 use crate::cast::{ADMIN, Cast, in_bulk};
 use crate::host::cores::Cores;
@@ -25,7 +28,7 @@ const SHARE: &str = "bench";
 /// More than any benchmark can spend.
 const PLENTY: u64 = 1 << 40;
 
-/// Options that both benchmarks take.
+/// Options that all benchmarks take.
 #[derive(Debug, clap::Args)]
 pub struct Common {
     /// Seconds to measure, after one of warm-up
@@ -152,6 +155,15 @@ impl Tally {
     fn percentiles(&self) -> String {
         let ms = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
         format!("p50_ms={:.2} p99_ms={:.2} p999_ms={:.2}", ms(0.5), ms(0.99), ms(0.999))
+    }
+}
+
+fn typical_length(random: &mut SmallRng) -> u32 {
+    match random.random_range(0..100) {
+        0..25 => random.random_range(1..=4 << 10),
+        25..90 => random.random_range(4 << 10..=32 << 10),
+        90..99 => random.random_range(32 << 10..=256 << 10),
+        _ => 1 << 20,
     }
 }
 

@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::sleep_until;
 
 use super::{FILE_BYTES, eviction};
-use crate::bench::{Span, Tally};
+use crate::bench::{Span, Tally, typical_length};
 
 const ALIGNMENT: u32 = 4096;
 const BURST: u32 = 4;
@@ -132,20 +132,11 @@ impl Reader {
             // Close to Zipf's law with an exponent of 1.
             let file = (self.paths.len() as f64).powf(self.random.random()) as usize - 1;
             for _ in 0..BURST {
-                let length = self.typical_length();
+                let length = typical_length(&mut self.random);
                 let offset = self.random.random_range(0..=FILE_BYTES - length);
                 self.ask(file, offset, length, due)?;
             }
             self.connection.writer.flush().await?;
-        }
-    }
-
-    fn typical_length(&mut self) -> u32 {
-        match self.random.random_range(0..100) {
-            0..25 => self.random.random_range(1..=4 << 10),
-            25..90 => self.random.random_range(4 << 10..=32 << 10),
-            90..99 => self.random.random_range(32 << 10..=256 << 10),
-            _ => 1 << 20,
         }
     }
 
