@@ -5,8 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::de::Error as _;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::{Refusal, limits};
@@ -34,9 +33,10 @@ impl SharePath {
     /// For a path that was stored or sent. No Unicode table takes part, so every build reads the
     /// same. A path that is not in NFC matches nothing in a manifest.
     pub(crate) fn in_any_form(text: &str) -> Result<Self, Refusal> {
+        let mut parts = text.as_bytes().split(|byte| *byte == b'/');
         let fault = if text.len() > limits::PATH_BYTES {
             return Err(Refusal::over_limit("bytes in a path", limits::PATH_BYTES));
-        } else if !text.is_empty() && text.split('/').any(|part| matches!(part, "" | "." | "..")) {
+        } else if !text.is_empty() && parts.any(|part| matches!(part, b"" | b"." | b"..")) {
             "has an empty, `.` or `..` part"
         } else if text.contains('\0') {
             "holds a NUL character"
@@ -47,6 +47,7 @@ impl SharePath {
     }
 
     /// The raw text. Use `Display` for anything that a person will see.
+    #[inline]
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -116,7 +117,22 @@ impl FromStr for SharePath {
 
 impl<'de> Deserialize<'de> for SharePath {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::in_any_form(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+        deserializer.deserialize_str(PathVisitor)
+    }
+}
+
+/// Copies the text once, where a `String` on the way would copy it twice.
+struct PathVisitor;
+
+impl de::Visitor<'_> for PathVisitor {
+    type Value = SharePath;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a path")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<SharePath, E> {
+        SharePath::in_any_form(text).map_err(E::custom)
     }
 }
 

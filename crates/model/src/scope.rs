@@ -1,6 +1,6 @@
 //! The paths that a capability or an appointment covers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -41,13 +41,17 @@ impl Scope {
         Self(Arc::new(Items { paths: [SharePath::root()].into(), frames: [].into() }))
     }
 
-    /// The union of `paths` and `frames`. Refused if empty or past the limits.
-    pub fn new(paths: Vec<SharePath>, mut frames: Vec<Frames>) -> Result<Self, Refusal> {
-        let all: BTreeSet<SharePath> = paths.into_iter().collect();
-        let listed = |path: &SharePath| path.lineage().filter(|up| all.contains(*up)).count();
-        let paths: Vec<SharePath> = all.iter().filter(|path| listed(path) == 1).cloned().collect();
+    /// The union of the `listed` paths and `frames`. Refused if empty or past the limits.
+    pub fn new(mut listed: Vec<SharePath>, mut frames: Vec<Frames>) -> Result<Self, Refusal> {
+        listed.sort_unstable();
+        let mut paths = Vec::with_capacity(listed.len());
+        for path in listed {
+            if !earlier_cover(&paths, &path) {
+                paths.push(path);
+            }
+        }
         frames.iter().try_for_each(Frames::check)?;
-        frames.retain(|range| listed(&range.folder) == 0);
+        frames.retain(|range| !any_covers(&paths, &range.folder));
         frames.sort();
         frames.dedup_by(|next, kept| {
             let touches = kept.same_sequence(next) && next.first <= kept.last.saturating_add(1);
@@ -129,19 +133,28 @@ impl Scope {
 
     /// Whether `path`, and everything below it, may be read.
     pub fn covers(&self, path: &SharePath) -> bool {
-        path.lineage().any(|up| self.names(up))
+        any_covers(self.paths(), path)
+            || (!self.frames().is_empty() && path.lineage().any(|up| self.has_frame(up)))
     }
 
     /// Whether `path` may be named: it is covered, or is a folder on the way to something covered.
     pub fn reveals(&self, path: &SharePath) -> bool {
-        if path.is_root() || self.covers(path) || self.frames_in(path.as_str()).next().is_some() {
-            return true;
-        }
-        let below = [path.as_str(), "/"].concat();
-        let next_path = self.paths().partition_point(|listed| listed.as_str() < below.as_str());
-        let next_range = self.frames().partition_point(|r| r.folder.as_str() < below.as_str());
-        self.paths().get(next_path).is_some_and(|listed| listed.is_within(path))
-            || self.frames().get(next_range).is_some_and(|range| range.folder.is_within(path))
+        self.covers(path) || self.leads_through(path)
+    }
+
+    /// Whether `folder` is the top one, or some item lies below it.
+    pub fn leads_through(&self, folder: &SharePath) -> bool {
+        // Whether `path` sorts before the folder's name and a slash.
+        let is_before = |path: &SharePath| match path.as_str().strip_prefix(folder.as_str()) {
+            Some(rest) => rest.as_bytes().first() < Some(&b'/'),
+            None => path < folder,
+        };
+        let next_path = self.paths().partition_point(is_before);
+        let next_range = self.frames().partition_point(|range| is_before(&range.folder));
+        folder.is_root()
+            || self.frames_in(folder.as_str()).next().is_some()
+            || self.paths().get(next_path).is_some_and(|listed| listed.is_within(folder))
+            || self.frames().get(next_range).is_some_and(|range| range.folder.is_within(folder))
     }
 
     /// The first item of `other` that this scope does not cover, if there is one.
@@ -184,9 +197,12 @@ impl Scope {
 
     /// Whether `path` itself is an item, or a frame of one.
     fn names(&self, path: &str) -> bool {
+        lists(self.paths(), path) || self.has_frame(path)
+    }
+
+    fn has_frame(&self, path: &str) -> bool {
         let (folder, name) = path.rsplit_once('/').unwrap_or((&path[..0], path));
-        self.paths().binary_search_by(|listed| listed.as_str().cmp(path)).is_ok()
-            || self.frames_in(folder).any(|range| range.number_of(name).is_some())
+        self.frames_in(folder).any(|range| range.number_of(name).is_some())
     }
 
     /// The ranges of one sequence are apart, so only the last that starts in time can hold `range`.
@@ -201,6 +217,30 @@ impl Scope {
         let rest = &self.frames()[start..];
         rest[..rest.partition_point(|range| range.folder.as_str() == folder)].iter()
     }
+}
+
+/// Whether `path` is or lies below one of `items`, which are sorted and of which none covers another.
+fn any_covers(items: &[SharePath], path: &SharePath) -> bool {
+    earlier_cover(&items[..items.partition_point(|item| item <= path)], path)
+}
+
+/// Like [`any_covers`], if no item sorts after `path`.
+///
+/// Only lookalikes sort between a folder and what is in it: `a`, `a.txt`, `a/b`. So the one item that
+/// could cover `path` is the text that it has in common with the last.
+fn earlier_cover(items: &[SharePath], path: &SharePath) -> bool {
+    let Some(last) = items.last() else { return false };
+    let (text, last_text) = (path.as_str(), last.as_str());
+    let common = text.bytes().zip(last_text.bytes()).take_while(|(a, b)| a == b).count();
+    match text.as_bytes().get(common) {
+        None | Some(b'/') if common == last_text.len() => true,
+        Some(b'/') => lists(items, &text[..common]),
+        _ => last.is_root(),
+    }
+}
+
+fn lists(sorted: &[SharePath], path: &str) -> bool {
+    sorted.binary_search_by(|item| item.as_str().cmp(path)).is_ok()
 }
 
 impl TryFrom<Items> for Scope {
@@ -285,6 +325,35 @@ mod tests {
         assert!(scope.covers(&path("reel/sh01/b/c")));
         assert!(!scope.covers(&path("reel/sh010")) && !scope.covers(&path("reel")));
         assert!(scope.reveals(&path("reel")) && !scope.reveals(&path("reel/sh02")));
+    }
+
+    /// The names are those that sort around a slash.
+    #[test]
+    fn every_small_scope_agrees_with_comparing_each_item() {
+        let names = ["a", "a.", "a0", "\u{e9}"];
+        let mut all = vec![SharePath::root()];
+        for depth in 0..3 {
+            let folders = all.iter().filter(|it| it.parts().count() == depth);
+            let names = &names[..4 - depth];
+            let below = folders.flat_map(|it| names.iter().map(|name| it.join(name).unwrap()));
+            all.extend(below.collect::<Vec<_>>());
+        }
+        for pick in 0..all.len().pow(3) {
+            let items = [0, 1, 2].map(|place| all[pick / all.len().pow(place) % all.len()].clone());
+            let scope = Scope::new(items.to_vec(), vec![]).unwrap();
+            for path in &all {
+                let above = items.iter().any(|item| item != path && path.is_within(item));
+                let covered = above || items.contains(path);
+                let revealed = covered || items.iter().any(|item| item.is_within(path));
+                let listed = scope.paths().iter().filter(|it| *it == path).count();
+                assert_eq!(
+                    (scope.covers(path), scope.reveals(path), listed),
+                    (covered, revealed, usize::from(covered && !above)),
+                    "{path} in {items:?}"
+                );
+            }
+            assert!(scope.paths().is_sorted());
+        }
     }
 
     #[test]
