@@ -68,7 +68,7 @@ async fn measure(args: &Args) -> Result<()> {
     let (mut random, share) = (SmallRng::seed_from_u64(1), SHARE.parse::<Name>()?);
     let shots = write_shots(&bed, args.typical)?;
     let library = Library::open(bed.cast.folder("library"))?;
-    let version = library.share(&share, &bed.cast.folder("files"), |_| {})?.version;
+    let version = library.share(&share, bed.cast.folder("files"), |_| {})?.version;
     library.bind(&share, version.root, bed.publish(version, &[]).await?)?;
     let thread = OwnThread::start("peers")?;
     let _peers = start_peers(&bed, &thread, Arc::new(library), &mut random).await?;
