@@ -35,6 +35,7 @@ mod invitation;
 mod links;
 mod listing;
 mod manifest;
+mod mirror_index;
 mod options;
 mod peers;
 mod queries;

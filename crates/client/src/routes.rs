@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
+use crate::mirror_index::MirrorIndex;
 use crate::peers::{Peer, Pool};
 use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
 use crate::unexpected;
@@ -38,6 +39,7 @@ pub(crate) struct Table {
     /// Best first.
     routes: Routes,
     peers: Vec<Arc<Peer>>,
+    index: MirrorIndex,
     old_at: Instant,
     replaced: AtomicBool,
 }
@@ -137,8 +139,9 @@ impl RouteCache {
         let table = routes.map(|mut routes| {
             routes.mirrors.sort_by_cached_key(|m| Reverse(affinity(self.cap, m.endpoint.device)));
             let peers = routes.mirrors.iter().map(|m| self.pool.peer(&m.endpoint)).collect();
+            let index = MirrorIndex::new(routes.mirrors.iter().map(|m| &m.scope));
             let (about, replaced) = (path.clone(), AtomicBool::new(false));
-            Arc::new(Table { about, routes, peers, old_at, replaced })
+            Arc::new(Table { about, routes, peers, index, old_at, replaced })
         });
         if let Some(slot) = self.slots.lock().get_mut(path) {
             (slot.asking, slot.answered_at) = (None, now);
@@ -186,12 +189,15 @@ impl Table {
     /// Peers that are appointed to `path` come first, then those appointed to something below it.
     /// Any peer can refuse a path outside the capability, and knows best why.
     pub fn route(self: Arc<Self>, path: &SharePath) -> Route {
-        let outside = !self.terms().scope.reveals(path);
+        if !self.terms().scope.reveals(path) {
+            return Route { peers: self.peers.clone(), table: self };
+        }
         let (mut peers, mut partial) = (Vec::new(), Vec::new());
-        for (mirror, peer) in self.routes.mirrors.iter().zip(&self.peers) {
-            if outside || mirror.scope.covers(path) {
+        for position in self.index.near(path) {
+            let (scope, peer) = (&self.routes.mirrors[position].scope, &self.peers[position]);
+            if scope.covers(path) {
                 peers.push(peer.clone());
-            } else if mirror.scope.reveals(path) {
+            } else if scope.leads_through(path) {
                 partial.push(peer.clone());
             }
         }
