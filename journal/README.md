@@ -12,6 +12,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) † |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md) †, [serving](serving.md), [its speed](serving-speed.md), [threading](threading.md), [block size](block-size.md) |
+| The network | [Reaching laptops](reaching-laptops.md) |
 | Access | [Access that outlived its end](access-ends.md) |
 | Content | [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [pruning](pruning.md), [following](following.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md) |
 | The client | [Leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md) |
