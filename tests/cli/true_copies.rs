@@ -253,11 +253,11 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     assert!(!cluster.path(TREE).join("unchanged/f").exists());
 
     // Nor after a version that could not be had.
-    cluster.signal("peer-1", Signal::STOP);
+    cluster.signal("admin", Signal::STOP);
     shell(&cluster, "echo third > reel/changed/f");
     cluster.admin().ok("share reel --name reel");
     shell(&cluster, "echo overwritten > reel/changed/f");
-    cluster.signal("peer-1", Signal::CONT);
+    cluster.signal("admin", Signal::CONT);
     let state = || cluster.admin().json("mirror list")[0]["state"].take();
     eventually("the mirror fails", || (state() == "failing").then_some(()));
     publish_lightly(&cluster, "true");
