@@ -44,10 +44,10 @@ On clusters made by `up`, at cbd1a14:
 | Command, `owners` and `restore` | Yes. Their folders really do lose over half of their bytes, so they take `--allow-shrink`, and `publishing` tests that guard. The order of owners is still exact |
 | Replaced files | Yes. Each expects one exact outcome, and the command's test is stricter |
 | `scenarios/faults`, and the mergers' overload | Stricter. The faults are closer together. The overload lasts 10 s for 4, with syncs of 80 ms for 120, and must still pass the fallback's wait |
-| Mount, tools that go by dates | **No**, because the product promises less. A mount shows the owner's times, so `cp -u` and `make` miss a change that is older than their copy, and `rsync` one of equal size within a second. The test has `rsync` compare nanoseconds |
+| Mount, tools that go by dates | **No**, because the product promises less. A mount shows the owner's times, so `cp -u` and `make` miss a change that is older than their copy, and `rsync` one of equal size within a second. The test had `rsync` compare nanoseconds. [Since then](living-copies.md#times-in-the-mount) `make` and `cp -u` are tested with `--arrival-dates`, and plain `rsync` with times that lie a year apart |
 | Python, a folder's `info`; command, an owner that becomes a mirror | **No.** The first ignored the size, and the second passed on an empty folder: both **restored** |
-| Formats, sharing again | **No.** Times change the root, so an equal root no longer shows that the old library's key was read. The old version's root and manifest are still checked |
-| Content, a file that grows while it is hashed | **No.** It checks that the file is not shared, but no longer that nothing is stored |
+| Formats, sharing again | **No.** Times change the root, so an equal root no longer shows that the old library's key was read. **Restored**: only a library with the stored key comes to the new root |
+| Content, a file that grows while it is hashed | **No.** It checks that the file is not shared, but no longer that nothing is stored: **restored**, in the product too |
 | Three hosts' summaries | Easier: the paths are warmed first. Its assertions are the same |
 | `scenarios/machines/cooperative.toml` | Not comparable with the files that it replaced. Waits are judged against the plain server, not 10 and 50 ms. It was later given 470 servers for 372 |
 | Budget, client, grantor, and the rest of the ledger | Yes. Two new tests of power cuts allow a command one more gap between dials |

@@ -72,3 +72,4 @@ Release builds on a busy machine, so the times are rough. The show is 1,000 fold
 | That mirror's peak memory | 125 MB | 227, 266 MB |
 
 A mirror of a whole share got slower: it looks at every file for each version, as before, and now at its tree too.
+That and the memory were [mended later](living-copies.md).
