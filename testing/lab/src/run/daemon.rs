@@ -26,6 +26,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
+use super::gaps;
 use super::layout::{self, Duty, listening_for};
 use super::part::Part;
 use super::samples::{Sampler, samples_in};
@@ -270,7 +271,9 @@ impl Part {
         let name = state.home_name(&place.name);
         let (mut launch, word, threads) = match self.layout.device_at(node) {
             None => {
-                let launch = self.cast.grantor(&name, listening_for(place.address));
+                let mut launch = self.cast.grantor(&name, listening_for(place.address));
+                let never = gaps::forbids_mergers(&self.plan, &self.layout);
+                launch.environment.extend(never.then(|| (gaps::MERGERS, "never".into())));
                 (launch, "listening", self.plan.scenario.grantors.cores.unwrap_or(2))
             }
             Some(device) => {

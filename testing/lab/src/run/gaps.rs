@@ -8,6 +8,8 @@ use countdown_check::record::FaultKind;
 
 use super::layout::{self, Duty, Layout};
 
+/// Tells a grantor when to appoint mergers.
+pub const MERGERS: &str = "COUNTDOWN_MERGERS";
 const KILLED: &str = "a crash is a kill: unsynced writes survive, so durability was not tested, \
                       and a process's connections are closed where a power loss leaves them silent";
 const HELD: &str = "a slowed write is held for its whole time, and then takes the real disk's too";
@@ -54,6 +56,10 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
             "no router is ever punched; tricks, `rotate` and the control run pass through none, \
              and a cut between a reader and a peer spares the way through a relay",
         ),
+        (
+            forbids_mergers(plan, layout),
+            "the leader appointed no mergers, since one would be a way around a cut",
+        ),
         (any_device(&|it| it.online_s.is_some()), NOT_FROZEN),
         (
             layout.places.iter().any(|place| place.duty == Duty::Inline),
@@ -72,6 +78,21 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
     let general = conditions.into_iter().filter_map(|(applies, gap)| applies.then_some(gap));
     let faults = layout::faults(plan).flat_map(|(kind, node)| of_fault(kind, node, layout));
     general.chain(faults).collect::<BTreeSet<_>>().into_iter().map(String::from).collect()
+}
+
+/// A peer that is cut off from the grantors still reaches them through a merger, and the checker
+/// would blame it for serving without a majority. One machine can do without mergers, unless asked.
+pub fn forbids_mergers(plan: &Plan, layout: &Layout) -> bool {
+    let cuts_peer = |(kind, node): (&FaultKind, Node)| {
+        let duty = layout.places[layout.number(node)].duty;
+        matches!(kind, FaultKind::Cut { .. }) && matches!(duty, Duty::Process | Duty::Inline)
+    };
+    let strikes_mergers =
+        |action: &Action| matches!(action, Action::Fault { targets: Targets::Mergers { .. }, .. });
+    layout.parts.len() == 1
+        && layout::faults(plan).any(cuts_peer)
+        && !plan.events.iter().any(|event| strikes_mergers(&event.action))
+        && std::env::var_os(MERGERS).is_none()
 }
 
 /// Whether the lab has no way to impose this fault.
