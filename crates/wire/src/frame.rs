@@ -1,11 +1,12 @@
 //! Frames on a byte stream: a little-endian `u32` length, a postcard message, then any raw bytes.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use countdown_model::{DeviceId, encode_into, limits};
@@ -24,6 +25,8 @@ thread_local! {
     /// Writers on one thread take turns with one buffer. It stays in the processor's cache, and a
     /// quiet connection holds none.
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    /// So do readers.
+    static SPARE_ROOM: Cell<BytesMut> = Cell::default();
 }
 
 /// An authenticated stream of frames.
@@ -113,7 +116,7 @@ impl FrameReader {
             if let Some(frame) = self.buffered()? {
                 return Ok(frame);
             }
-            self.fill().await?;
+            poll_fn(|context| self.poll_fill(context)).await?;
         }
     }
 
@@ -149,19 +152,26 @@ impl FrameReader {
         self.received = received;
     }
 
-    async fn fill(&mut self) -> io::Result<()> {
+    fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.buffer.capacity() == 0 {
+            self.buffer = SPARE_ROOM.take();
+        }
         let whole = HEADER_BYTES + self.next_length()?.unwrap_or(0);
         let missing = whole.saturating_sub(self.buffer.len());
         if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 2) {
             self.buffer.reserve(missing.max(self.read_ahead));
         }
-        let count = self.stream.read_buf(&mut self.buffer).await?;
+        let read = pin!(self.stream.read_buf(&mut self.buffer)).poll(context);
+        if read.is_pending() && self.buffer.is_empty() {
+            SPARE_ROOM.set(std::mem::take(&mut self.buffer));
+        }
+        let count = ready!(read)?;
         if count == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
         self.received.fetch_add(count as u64, Ordering::Relaxed);
         self.read_ahead = (4 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 
     fn next_length(&self) -> io::Result<Option<usize>> {
