@@ -151,32 +151,42 @@ impl Capability {
     }
 
     /// Gets one operation on `path` served and verified, by whichever peer can.
-    pub(crate) async fn fetch<T>(
+    ///
+    /// Its future is copied whenever a read is spawned, so what is rare is boxed. It is no `async fn`,
+    /// which would keep each argument twice.
+    pub(crate) fn fetch<T>(
         &self,
         path: &SharePath,
-        known: Known,
+        Known { route, carried_to, .. }: Known,
         operation: Operation,
-        verify: impl Fn(&Terms, Bytes) -> Option<T>,
-    ) -> Result<T, Refusal> {
-        let began = self.began.as_ref().and_then(|began| began.lock().take());
-        let started = began.unwrap_or_else(Instant::now);
-        let route = match known.route.filter(|route| !route.table.is_replaced()) {
-            Some(route) => route,
-            None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
-        };
-        self.require_fixed()?;
+        verify: &impl Fn(&Terms, Bytes) -> Option<T>,
+    ) -> impl Future<Output = Result<T, Refusal>> {
         let mut request = self.request(operation);
         if let Operation::Read { known_entry: true, .. } = request.operation {
-            request.version = known.carried_to.or(request.version);
+            request.version = carried_to.or(request.version);
         }
-        match Failover::new(self, path, request, route, started).run(verify).await {
-            Err(refusal @ (Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere)) => {
-                Err(Box::pin(self.explain(refusal)).await)
-            }
-            Err(refusal @ (Refusal::Corrupt(_) | Refusal::Replaced(_))) => {
-                Err(Box::pin(self.explain_no_copy(path, refusal, started)).await)
-            }
-            result => result,
+        async move {
+            let began = self.began.as_ref().and_then(|began| began.lock().take());
+            let started = began.unwrap_or_else(Instant::now);
+            let route = match route.filter(|route| !route.table.is_replaced()) {
+                Some(route) => route,
+                None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
+            };
+            self.require_fixed()?;
+            let refusal = match Failover::new(self, path, request, route, started).run(verify).await
+            {
+                Ok(verified) => return Ok(verified),
+                Err(refusal) => refusal,
+            };
+            Err(match refusal {
+                Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
+                    Box::pin(self.explain(refusal)).await
+                }
+                Refusal::Corrupt(_) | Refusal::Replaced(_) => {
+                    Box::pin(self.explain_no_copy(path, refusal, started)).await
+                }
+                _ => refusal,
+            })
         }
     }
 

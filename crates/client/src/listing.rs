@@ -241,7 +241,7 @@ impl Capability {
             return self.refuse_if_revoked(disk_cache).await.map(|()| page);
         }
         let operation = Operation::List { path: path.clone(), cursor };
-        let (page, body) = self.fetch(path, self.known(path), operation, verify).await?;
+        let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
         if let Some(disk_cache) = disk_cache {
             disk_cache.store(path, cursor, body).await;
         }

@@ -42,7 +42,7 @@ impl Capability {
     ) -> Result<Option<Manifest>, Refusal> {
         loop {
             let operation = Operation::Manifest { offset: copy.offset() };
-            let piece = self.fetch(top, self.known(top), operation, |_, body| Some(body)).await?;
+            let piece = self.fetch(top, self.known(top), operation, &|_, body| Some(body)).await?;
             let (is_full, added) =
                 (piece.len() == OPERATION_BYTES as usize, move || (copy.add(&piece), copy));
             let (result, rest) = spawn_blocking(added).await.map_err(interrupted)?;

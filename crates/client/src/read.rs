@@ -6,6 +6,7 @@ use bytes::Bytes;
 use countdown_content::{FileEntry, Kind, Verified, verify_read};
 use countdown_model::group::Endpoint;
 use countdown_model::read::Operation;
+use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath, limits};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -173,11 +174,11 @@ impl Capability {
             return Err(Refusal::IsLink(link));
         }
         let entry = known.entry;
-        let verified = self
-            .fetch(path, known, operation(path, offset, length, entry), |terms, body| {
-                verify_read(self.root(terms), path, offset, length, entry.as_ref(), body).ok()
-            })
-            .await?;
+        let verify = |terms: &Terms, body| {
+            verify_read(self.root(terms), path, offset, length, entry.as_ref(), body).ok()
+        };
+        let verified =
+            self.fetch(path, known, operation(path, offset, length, entry), &verify).await?;
         if entry.is_none() {
             self.remember_entry(path, verified.entry);
         }

@@ -95,8 +95,8 @@ impl<'a> Failover<'a> {
 
     /// Returns the first reply that `verify` accepts.
     pub async fn run<T>(
-        mut self,
-        verify: impl Fn(&Terms, Bytes) -> Option<T>,
+        &mut self,
+        verify: &impl Fn(&Terms, Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
         let (pool, mut now) = (self.capability.pool(), Instant::now());
         // The connection reports an overdue request in time only if the routes came quickly.
