@@ -12,7 +12,7 @@ use countdown_check::{Micros, Record, Versions};
 use countdown_client::{Capability, Client, Exchange, Options};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::OPERATION_BYTES;
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, DeviceId, Refusal, SharePath};
 use countdown_wire::Network;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -45,6 +45,8 @@ struct Log {
     reads: Vec<Read>,
     replies: Vec<Reply>,
     versions: Versions,
+    /// The sender of the last reply. Replies come in bursts, so this spares most searches.
+    last_peer: Option<(DeviceId, Option<DeviceIndex>)>,
     /// Since it was last taken.
     tally: Tally,
 }
@@ -92,12 +94,17 @@ impl Reader {
         let peer = read.peer.or_else(|| read.stray.then(|| part.plan.shot_of(read.file).keeper));
         let follows = part.plan.versions() > 1 && lease.is_none();
         let earlier = if follows { self.log.lock().versions.latest(read.cap) } else { 0 };
+        // What is rare is boxed, since each read's task holds this whole future.
         let result = async {
-            let capability =
-                if part.plan.versions() > 1 { capability.fixed().await? } else { capability };
+            let capability = if part.plan.versions() > 1 {
+                Box::pin(capability.fixed()).await?
+            } else {
+                capability
+            };
             let bytes = match peer {
                 Some(peer) => {
-                    read_pinned(&capability, &part.peer(peer), path, read.offset, length).await
+                    let peer = part.peer(peer);
+                    Box::pin(read_pinned(&capability, &peer, path, read.offset, length)).await
                 }
                 None => capability.read(path, read.offset, length).await,
             };
@@ -212,14 +219,18 @@ impl Reader {
     fn fresh_client(&self) -> Client {
         let (part, log) = (self.part, self.log.clone());
         let observer = move |exchange: &Exchange<'_>| {
+            let mut log = log.lock();
+            let find =
+                || part.map.nodes.get(&exchange.peer).and_then(|it| part.layout.device_at(*it));
+            log.last_peer.take_if(|(device, _)| *device != exchange.peer);
             let reply = Reply {
                 tag: exchange.tag as usize,
-                peer: part.map.nodes.get(&exchange.peer).and_then(|it| part.layout.device_at(*it)),
+                peer: log.last_peer.get_or_insert_with(|| (exchange.peer, find())).1,
                 sent: part.clock().at(exchange.sent_at.into_std()),
                 ended: part.now(),
                 answer: exchange.result.map_or_else(Answer::from, |_| Answer::Discarded),
             };
-            log.lock().replies.push(reply);
+            log.replies.push(reply);
         };
         let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
         Client::with(part.link_over(self.network.clone()), options)
