@@ -2,8 +2,10 @@
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits;
-use countdown_wire::{Connection, Home, Identity, Network, Tls, decode};
+use countdown_wire::{Connection, FrameReader, Home, Identity, Network, Tls, decode};
+use futures::FutureExt;
 use tokio::io::AsyncWriteExt;
+use tokio::task::unconstrained;
 
 #[tokio::test]
 async fn both_ends_prove_their_keys_and_frames_of_any_size_arrive_whole() {
@@ -51,4 +53,30 @@ fn a_home_keeps_its_key_and_refuses_a_newer_format() {
     assert_eq!(home.identity().unwrap().device(), home.identity().unwrap().device());
     std::fs::write(home.path().join("group.json"), r#"{"format": 2}"#).unwrap();
     assert!(home.roster().unwrap_err().to_string().contains("format 2"));
+}
+
+/// Readers pass one buffer around, also while they hold part of a frame or their frames live on.
+#[tokio::test]
+async fn readers_on_one_thread_get_only_their_own_bytes() {
+    let frame = |reader: u8, number: usize| vec![reader; 1 + number * 97 % 5_000];
+    let mut ends = [1, 2, 3].map(|reader| {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        (reader, FrameReader::new(near), far, Vec::new())
+    });
+    for number in 0..200 {
+        for part in 0..2 {
+            for (own, reader, far, kept) in &mut ends {
+                let body = frame(*own, number);
+                let whole = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+                let (head, tail) = whole.split_at(number * usize::from(*own) % whole.len());
+                far.write_all([head, tail][part]).await.unwrap();
+                while let Some(next) = unconstrained(reader.frame()).now_or_never() {
+                    kept.push(next.unwrap());
+                }
+            }
+        }
+    }
+    for (own, _, _, kept) in ends {
+        assert!(kept == (0..200).map(|number| frame(own, number)).collect::<Vec<_>>());
+    }
 }
