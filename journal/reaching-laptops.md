@@ -84,4 +84,11 @@ All are on one shared machine of 32 cores. [Performance](../docs/performance.md#
 | `laptops.toml` | 90; 705 | 13% | 2,890 |
 | `routers.toml` | 98; 852 | 15% | 1,908 |
 
+Reads that need no relay, at b1f03b6 and at its parent, in turns. The machine's noise is larger than any difference:
+
+| | Before | After |
+|---|---|---|
+| `bench serve --size 4096`, thousands of reads a second | 65, 49, 57 | 63, 52, 58 |
+| `short/studio.toml`, read p50 in ms | 0.85, 0.88, 0.94 | 0.93, 0.90, 0.85 |
+
 libFuzzer ran `to-relay`, `from-relay` and `ways` for 20 s each, 0.9 to 1.8 M inputs, and found nothing.
