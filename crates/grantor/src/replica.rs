@@ -39,7 +39,7 @@ pub struct Replica {
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
     pub leader: watch::Sender<Option<Leader>>,
-    pub detector: Mutex<Detector>,
+    pub detector: Arc<Mutex<Detector>>,
     /// The detector may now want a campaign sooner.
     pub alarm: Notify,
     /// The term in which this replica has begun to hand over the lead.
@@ -87,7 +87,8 @@ impl Replica {
             unreadable: Mutex::new(None),
         });
         let machine = Machine { core: core.clone(), log: log.clone() };
-        let dialer = Dialer(members.clone());
+        let detector = Arc::new(Mutex::new(Detector::new(Instant::now())));
+        let dialer = Dialer(members.clone(), detector.clone());
         let raft =
             openraft::Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
         Ok(Arc::new(Self {
@@ -100,7 +101,7 @@ impl Replica {
             clock: config.clock,
             rounds: ReadRounds::default(),
             leader: watch::Sender::new(None),
-            detector: Mutex::new(Detector::new(Instant::now())),
+            detector,
             handing_over: Mutex::default(),
             stalled: Mutex::default(),
             alarm: Notify::new(),

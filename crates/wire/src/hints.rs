@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use async_trait::async_trait;
 use countdown_model::DeviceId;
@@ -53,10 +54,20 @@ impl Network for Hinted {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
+        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+    }
+
+    async fn dial_watched(
+        &self,
+        endpoint: &Endpoint,
+        rank: Rank,
+        has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
         let mut hints: Hints = self.home.load(HINTS_FILE).ok().flatten().unwrap_or_default();
         let hint = hints.addresses.remove(&endpoint.device).filter(|at| *at != endpoint.address);
         let hint = hint.map(|address| Endpoint { device: endpoint.device, address });
-        let dials = hint.iter().chain([endpoint]).map(|at| self.network.dial_as(at, rank));
+        let dials =
+            hint.iter().chain([endpoint]).map(|at| self.network.dial_watched(at, rank, has_socket));
         Ok(select_ok(dials).await?.0)
     }
 

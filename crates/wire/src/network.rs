@@ -1,6 +1,7 @@
 //! The seam between Countdown and its transport.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,6 +25,16 @@ pub trait Network: Send + Sync + 'static {
     /// the listener has no room.
     async fn dial_as(&self, endpoint: &Endpoint, _rank: Rank) -> io::Result<Connection> {
         self.dial(endpoint).await
+    }
+
+    /// The same, and sets `has_socket` once the other machine has answered, if this network can tell.
+    async fn dial_watched(
+        &self,
+        endpoint: &Endpoint,
+        rank: Rank,
+        _has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
+        self.dial_as(endpoint, rank).await
     }
 
     /// Listens on `address`, where port 0 picks a free one.

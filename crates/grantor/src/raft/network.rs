@@ -15,9 +15,11 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use tokio::time::{Instant, timeout_at};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Snapshot, SnapshotFile, Types, Vote};
+use crate::detector::{BEACON_EVERY, Detector};
 use crate::members::protocol::{self, Opening, Request, Response};
 use crate::members::{Channel, Link, Members};
 
@@ -27,10 +29,11 @@ const HOLD: Duration = Duration::from_millis(10);
 
 type Reply<T> = Result<T, RPCError<Types>>;
 
-pub struct Dialer(pub Arc<Members>);
+pub struct Dialer(pub Arc<Members>, pub Arc<Mutex<Detector>>);
 
 pub struct Client {
     members: Arc<Members>,
+    detector: Arc<Mutex<Detector>>,
     to: Endpoint,
     /// Where appends go. Heartbeats stay clear of entries, since queries wait for them.
     appends: Channel,
@@ -40,6 +43,7 @@ impl Dialer {
     fn client(&self, device: DeviceId, address: &str, appends: Channel) -> Client {
         Client {
             members: self.0.clone(),
+            detector: self.1.clone(),
             to: Endpoint { device, address: address.into() },
             appends,
         }
@@ -73,6 +77,10 @@ impl Client {
 
     async fn control(&self, request: Request) -> Option<Response> {
         self.members.call(self.to.device, Channel::Control, request).await
+    }
+
+    fn hears_leader(&self) -> bool {
+        self.detector.lock().heard_leader(Instant::now()).is_some()
     }
 
     async fn ask_for_vote(&self, request: Request) -> Reply<VoteResponse<Types>> {
@@ -129,7 +137,20 @@ impl RaftNetworkV2<Types> for Client {
         vote: VoteRequest<Types>,
         _: RPCOption,
     ) -> Reply<VoteResponse<Types>> {
-        self.ask_for_vote(Request::PreVote(vote)).await
+        // A queue of packets that makes the leader seem silent holds this question up too. So its
+        // answer is void if the voter falls silent meanwhile, or the leader is heard again.
+        let link = self.members.link(self.to.device, Channel::Control).ok_or_else(no_answer)?;
+        let void = async {
+            sleep(BEACON_EVERY).await;
+            while link.round_trip().is_some() && !self.hears_leader() {
+                sleep(BEACON_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask_for_vote(Request::PreVote(vote)) => answer,
+            () = void => Err(no_answer()),
+        }
     }
 
     async fn full_snapshot(

@@ -1,8 +1,8 @@
-//! A network on which one machine passes only so many packets a second, both ways together.
+//! A network on which some machines pass only so many packets a second, both ways together.
 //!
 //! One write is one packet, as with `TCP_NODELAY`. The queue has no end, so nothing is dropped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,16 +21,16 @@ const DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Card {
-    /// The machine that has this card.
-    pub owner: DeviceId,
+    /// The machines that have such a card, each with a queue of its own.
+    pub owners: BTreeSet<DeviceId>,
     pub grantors: BTreeSet<DeviceId>,
     /// The time that a packet between grantors takes.
     pub cost: Duration,
     /// How many packets each one of a device stands for.
     pub weight: u32,
-    /// The weighted packets that it has been given.
+    /// The weighted packets that they have been given.
     pub packets: u64,
-    busy_until: Option<Instant>,
+    busy_until: BTreeMap<DeviceId, Instant>,
 }
 
 /// One direction of a connection.
@@ -42,16 +42,18 @@ struct Cable {
 
 impl Card {
     /// When a packet that is sent now arrives. The clock rounds that up to a whole step.
-    fn pass(&mut self, ends: [DeviceId; 2]) -> Instant {
+    pub fn pass(&mut self, ends: [DeviceId; 2]) -> Instant {
         let now = Instant::now();
-        if !ends.contains(&self.owner) {
-            return now + DELAY;
-        }
         let is_own = ends.iter().all(|end| self.grantors.contains(end));
         let weight = if is_own { 1 } else { self.weight };
-        let done = self.busy_until.map_or(now, |until| until.max(now)) + weight * self.cost;
-        (self.busy_until, self.packets) = (Some(done), self.packets + u64::from(weight));
-        done.max(now + DELAY)
+        let mut queued = Duration::ZERO;
+        for owner in ends.into_iter().filter(|end| self.owners.contains(end)) {
+            let busy_until = self.busy_until.entry(owner).or_insert(now);
+            *busy_until = now.max(*busy_until) + weight * self.cost;
+            queued += *busy_until - now;
+            self.packets += u64::from(weight);
+        }
+        now + queued.max(DELAY)
     }
 }
 

@@ -81,7 +81,7 @@ impl Crowd {
         tasks.spawn(hop(leaves, peers, Arc::clone(&reads)));
         {
             let mut card = card.lock();
-            (card.owner, card.weight) = (key(&bed, 0), WEIGHTS[0]);
+            (card.owners, card.weight) = ([key(&bed, 0)].into(), WEIGHTS[0]);
             card.grantors = (0..3).map(|index| key(&bed, index)).collect();
         }
         sleep(SECOND).await;

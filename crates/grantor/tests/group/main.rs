@@ -13,6 +13,7 @@ mod paused;
 mod quiet;
 mod recovery;
 mod replaced;
+mod rush;
 mod serving;
 mod stalls;
 mod subscribers;

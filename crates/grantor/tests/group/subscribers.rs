@@ -49,7 +49,7 @@ async fn leaders_packets(links: usize) -> u64 {
     let weight = 1_000_000;
     {
         let mut card = card.lock();
-        (card.owner, card.weight, card.packets) = (key(&bed, 0), weight, 0);
+        (card.owners, card.weight, card.packets) = ([key(&bed, 0)].into(), weight, 0);
         card.grantors = (0..3).map(|index| key(&bed, index)).collect();
     }
     for number in 2..22 {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use countdown_model::group::{
@@ -22,7 +23,8 @@ pub struct Welcomed {
     pub round_trip: Duration,
 }
 
-/// The outer error is the network's, and the inner one the grantor's reason.
+/// The outer error is the network's, and the inner one the grantor's reason. `TimedOut` means that
+/// its machine answered, as it does in a crowd.
 pub type Dialed = io::Result<Result<Welcomed, Refusal>>;
 
 /// Connects to `member`, and waits for a welcome that is at least as new as `seen`.
@@ -33,8 +35,14 @@ pub async fn dial(
     group: GroupId,
     seen: Position,
 ) -> Dialed {
+    // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
+    let has_socket = AtomicBool::default();
+    let mut connection =
+        match timeout(GIVE_UP, network.dial_watched(&member, rank, &has_socket)).await {
+            Err(_) if !has_socket.into_inner() => return Err(io::ErrorKind::HostUnreachable.into()),
+            dialed => dialed??,
+        };
     let attempt = async {
-        let mut connection = network.dial_as(&member, rank).await?;
         let asked = Instant::now();
         connection.writer.send(&Hello::Device { group, seen }).await?;
         Ok(match connection.reader.message().await? {

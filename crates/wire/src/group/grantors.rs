@@ -262,6 +262,7 @@ impl Grantors {
     pub fn on_welcome(&mut self, at: usize, connection: Connection, health: Health) {
         let open = Open { connection, health, watching: false, received: 0 };
         (self.all[at].open, self.all[at].failure, self.next_dial) = (Some(open), None, None);
+        self.all.iter_mut().for_each(|grantor| grantor.is_crowded = false);
     }
 
     /// A dial or a connection has failed. If that grantor had no room, the crowd is at the others
@@ -286,6 +287,13 @@ impl Grantors {
             let is_stuck = |open: &Open| {
                 open.health.liveness.is_silent() && self.is_needed(grantor) && !self.is_idle
             };
+            // A device that has met a crowd waits in one queue at a time.
+            if want != Want::All
+                && grantor.is_crowded
+                && self.all.iter().any(|it| it.dial.is_some())
+            {
+                return None;
+            }
             if grantor.dial.is_some() || !grantor.open.as_ref().is_none_or(is_stuck) {
                 return None;
             }

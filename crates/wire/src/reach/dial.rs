@@ -35,10 +35,15 @@ pub struct Dialer(Mutex<BTreeMap<DeviceId, DeviceId>>);
 
 impl Dialer {
     /// Connects to `to` by any of its ways.
-    pub async fn dial(&self, tls: &Tls, to: &Endpoint, rank: Rank) -> io::Result<Connection> {
+    pub async fn dial(
+        &self,
+        tls: &Tls,
+        to: &Endpoint,
+        rank: Rank,
+        has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
         let Ways { direct, relays, .. } = Ways::of(&to.address);
-        let has_socket = AtomicBool::new(false);
-        let direct = tls.dial_directly(&direct, to.device, rank, &has_socket);
+        let direct = tls.dial_directly(&direct, to.device, rank, has_socket);
         if relays.is_empty() {
             return direct.await;
         }

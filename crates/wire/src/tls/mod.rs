@@ -174,7 +174,16 @@ impl Network for Tls {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
-        timeout(HANDSHAKE_LIMIT, self.dialer.dial(self, endpoint, rank)).await?
+        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+    }
+
+    async fn dial_watched(
+        &self,
+        endpoint: &Endpoint,
+        rank: Rank,
+        has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
+        timeout(HANDSHAKE_LIMIT, self.dialer.dial(self, endpoint, rank, has_socket)).await?
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {

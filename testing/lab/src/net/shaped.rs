@@ -57,6 +57,15 @@ impl Network for Shaped {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
+        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+    }
+
+    async fn dial_watched(
+        &self,
+        endpoint: &Endpoint,
+        rank: Rank,
+        has_socket: &AtomicBool,
+    ) -> io::Result<Connection> {
         let (near, map) = (self.node, self.map.clone());
         let Some(&far) = map.nodes.get(&endpoint.device) else {
             return Err(io::Error::other(format!("{endpoint} is not part of this run")));
@@ -69,7 +78,10 @@ impl Network for Shaped {
         let direct = map.behind_relay.get(&far).map(SocketAddr::to_string);
         let address = direct.unwrap_or_else(|| endpoint.address.clone());
         if !map.fabric.affects(near, far) {
-            return self.tls.dial_as(&Endpoint { device: endpoint.device, address }, rank).await;
+            return self
+                .tls
+                .dial_watched(&Endpoint { device: endpoint.device, address }, rank, has_socket)
+                .await;
         }
         let dial = async {
             map.fabric.handshake(near, far).await;
