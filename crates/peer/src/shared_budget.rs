@@ -71,8 +71,6 @@ impl SharedBudget {
         deliver(&mut locked.budget, now);
         if locked.budget.poll_timeout().is_some_and(|at| at < locked.pump_at) {
             locked.pump_at = Time::ZERO;
-            // The pump's thread often takes this core at once, and would spin on the lock.
-            drop(locked);
             self.pump.notify_one();
         }
         result
