@@ -91,3 +91,22 @@ fn a_parked_line_does_not_report_every_further_read() {
     // Twice before it has heard that it is parked, and then at 8, 32 and 128 reads.
     assert_eq!(world.peers[0].budget.stats().reports - before, 5);
 }
+
+#[test]
+fn a_parked_line_gets_what_is_left_when_the_line_ahead_of_it_falls_silent() {
+    for (burst, later) in [(64, 300), (20, 0)] {
+        let mut world = nearby(2, 100_000);
+        (0..12).for_each(|_| world.read(0));
+        world.peers[1].deaf = true;
+        (0..64).for_each(|_| world.read(1));
+        while world.served() < 12 {
+            world.pass(MS / 4);
+        }
+        // The report that asks for the burst frees units, and the silent peer is ahead in the queue.
+        world.peers[1].mute = true;
+        (0..burst).for_each(|_| world.read(0));
+        world.stream(0, 100, later);
+        world.pass(2_000 * MS);
+        assert_eq!((world.served(), world.on_peers()), (12 + burst + later, 48), "{burst}");
+    }
+}

@@ -107,9 +107,12 @@ impl Allocator {
 
     /// Gives back the credit of leaves, and ends the enrolment of runs, that have not asked since
     /// the last call. So only a run that fell silent just before a change of leader ties up credit.
-    /// Also replaces the key of the seals.
+    /// Also replaces the key of the seals, and offers parked lines the leftovers of their windows:
+    /// those wait for the leaf's next report, which a silent peer never sends.
     pub fn release_idle(&mut self, out: &mut Out) {
         self.end_idle();
+        self.effects.freed.extend(self.parking.all().map(|parked| parked.demand.line.leaf));
+        self.effects.freed.dedup();
         self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));
         self.follow_up(out);
     }
