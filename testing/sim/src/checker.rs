@@ -136,7 +136,11 @@ impl Checker {
                 ("refused: revoked", self.may_be_revoked(id))
             }
             // The ledger may forget all but the last version of a revoked follower.
-            Outcome::Replaced => ("refused: replaced", self.may_be_revoked(id)),
+            Outcome::Replaced => {
+                let Names { follows, first, .. } = self.caps[&id].names;
+                let has_moved = follows && self.last_sent() > first;
+                ("refused: replaced", has_moved && self.may_be_revoked(id))
+            }
             Outcome::Exhausted => ("refused: exhausted", true),
             Outcome::Unavailable => ("refused: unavailable", true),
             Outcome::Corrupt => {
