@@ -19,10 +19,12 @@ from doctored import check_the_judge
 from faults import ROUNDS, Round
 from judge import CHECKS, Record, figures
 from load import Load
+from publisher import Publisher
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
-BUILD = "cargo build -q -p countdown -p countdown-client --bin countdown --example record-reads"
+BUILD = "cargo build -q -p countdown -p countdown-client --bin countdown"
+BUILD += " --example record-reads --example lying-merger"
 NAMESPACES = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 LIMIT_S = 1800
 
@@ -30,12 +32,14 @@ LIMIT_S = 1800
 def play(options):
     random = Random(options.seed)
     binary = (options.binary or BUILT / "countdown").resolve()
-    cluster = Cluster(options.inside, binary, BUILT / "examples/record-reads")
-    load = Load(cluster, random)
+    cluster = Cluster(options.inside, binary, BUILT / "examples")
+    load, publisher = Load(cluster, random), Publisher(cluster)
     kinds = [kind for kind in ROUNDS if options.only in kind.__name__] * options.repeat
     random.shuffle(kinds)
     try:
         cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
+        publisher.begin()
+        load.begin()
         for kind in kinds:
             print(f"  {kind.__name__}", file=sys.stderr)
             cluster.note("round", name=kind.__name__)
@@ -45,6 +49,7 @@ def play(options):
             cluster.heal()
             load.end_round()
         load.finish()
+        publisher.end()
     except Stalled as what:
         cluster.note("stalled", what=str(what))
     cluster.stop_readers()

@@ -46,7 +46,8 @@ class Node:
     def __init__(self, cluster, name):
         self.cluster, self.name, self.ip = cluster, name, cluster.new_ip()
         self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
-        self.process, self.role = None, []
+        self.process, self.role, self.log = None, [], cluster.folder / f"{name}.log"
+        self.lies = self.is_hidden = False
         self.key = self.must("id")["key"]
 
     @property
@@ -55,6 +56,9 @@ class Node:
 
     def spawn(self, words, ip, **streams):
         command = [self.cluster.binary, "--json", "--home", self.home, "--dial-from", ip, *words]
+        return self.launch(command, **streams)
+
+    def launch(self, command: list, **streams) -> subprocess.Popen:
         environment = os.environ | {"COUNTDOWN_RUNTIME_DIR": str(self.runtime)}
         environment |= {"TOKIO_WORKER_THREADS": "2"}
         environment |= {"COUNTDOWN_MERGERS": "always"} if self.cluster.is_merging else {}
@@ -88,8 +92,16 @@ class Node:
         if self.process:
             return self.process.send_signal(signal.SIGCONT)
         self.cluster.note("start", node=self.name)
-        with open(self.cluster.folder / f"{self.name}.log", "a") as log:
+        with open(self.log, "a") as log:
+            if self.lies:
+                command = [self.cluster.examples / "lying-merger", self.home, f"{self.ip}:7400"]
+                with open(self.cluster.folder / f"liar-{self.name}.jsonl", "a") as record:
+                    self.process = self.launch(command, stdout=record, stderr=log)
+                return
             words = [*self.role, "--listen", f"{self.ip}:7400"]
+            if self.is_hidden:
+                # A peer that listens on loopback uses no relay. Nothing listens at port 1.
+                words[-1:] = ["0.0.0.0:0", "--advertise", f"{self.ip}:1"]
             words += ["--metrics", f"{self.ip}:{METRICS_PORT}"]
             self.process = self.spawn(words, self.ip, stdout=log, stderr=log)
 
@@ -137,8 +149,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder, binary, reader):
-        self.folder, self.binary, self.reader = folder, binary, reader
+    def __init__(self, folder, binary, examples):
+        self.folder, self.binary, self.examples = folder, binary, examples
         self.events = (folder / "events.jsonl").open("ab", buffering=0)
         self.numbers, self.console_ip = count(10), "127.0.0.2"
         self.grantors, self.peers, self.agents, self.readers = [], [], {}, {}
@@ -160,9 +172,9 @@ class Cluster:
         node.start()
         return node
 
-    def admit(self, name):
+    def admit(self, name, *options):
         node, invitation = Node(self, name), self.folder / "invitation"
-        invitation.write_text(self.admin.must("invite", name)["invitation"])
+        invitation.write_text(self.admin.must("invite", name, *options)["invitation"])
         node.must("join", invitation)
         return node
 
@@ -181,10 +193,11 @@ class Cluster:
         self.admin.must("mirror", "add", "reel", "--to", *[peer.name for peer in self.peers[1:]])
         for name in AGENTS:
             agent = self.agents[name] = self.admit(name)
-            words = [agent.home, "plate", str(FILE_BYTES), *[peer.endpoint for peer in self.peers]]
+            words = [self.examples / "record-reads", agent.home, "plate"]
+            words += [peer.endpoint for peer in self.peers]
             with open(self.folder / f"{name}.jsonl", "w") as record:
                 self.readers[name] = subprocess.Popen(
-                    [self.reader, *words], stdin=subprocess.PIPE, stdout=record, bufsize=0
+                    words, stdin=subprocess.PIPE, stdout=record, bufsize=0
                 )
 
     def cut(self, *pairs_of_sides, both_ways=True):
@@ -230,6 +243,13 @@ class Cluster:
         self.is_merging = merging
         for node in self.grantors:
             node.kill()
+        self.heal()
+
+    def restart_peers(self, peers: list[Node], lies: bool = False, hidden: bool = False) -> None:
+        for peer in peers:
+            peer.terminate()
+            peer.lies, peer.is_hidden = lies, hidden
+            peer.start()
         self.heal()
 
     def stop_readers(self):

@@ -5,7 +5,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from cluster import FILE_BYTES, Node, until
+from cluster import FILE_BYTES, PATIENCE_S, Node, until
+from judge import LIES, Record
+from load import RUSH
 
 ROUNDS = []
 
@@ -114,6 +116,18 @@ class Round:
         for peer in self.some_peers:
             peer.start()
         self.load.revoke()
+
+    @kind
+    def new_jobs_spend_their_credit_as_the_leader_dies(self) -> None:
+        """The credit came with the delegation, and the log has none of the advances from it."""
+        jobs = [self.load.start_job(cap) for cap in self.load.doomed if cap.reads == 10**6]
+        credit = self.load.look("look", jobs[-1], self.cluster.admin)[0]["outstanding"]
+        self.cluster.note("new_job", credit=credit)
+        self.cluster.cut(([self.leader.ip], ips(self.followers)))
+        self.load.rush(jobs)
+        self.wait(0.1)
+        self.stop([self.leader, *self.some_peers[:2]])
+        self.load.revoke_all(jobs[-2:])
 
     @kind
     def peers_stop_cleanly_as_the_leader_falls(self):
@@ -388,9 +402,65 @@ class Round:
         self.strike_mergers(cut_off)
 
     @kind
+    def mergers_lie(self) -> None:
+        """Of any two mergers, one lies. Members soon give up on seats, so leaders take turns."""
+        liars, untold, deadline = self.peers[1:], set(LIES), time.monotonic() + PATIENCE_S
+        self.cluster.restart_peers(liars, lies=True)
+        while untold and time.monotonic() < deadline:
+            self.cluster.restart_grantors(merging=True)
+            self.find_leader()
+            busy, start = self.load.issue(10**6), time.monotonic_ns()
+            self.load.rush(busy)
+            time.sleep(1)
+            self.load.revoke(2)
+            self.load.revoke_all(busy[:1])
+            time.sleep(0.5)
+            batches = self.leader.figure("grantor_merged_batches_total")
+            self.load.revoke_all(busy)
+            untold -= Record.read(self.cluster.folder, "liar-*").lies(start).keys()
+            self.cluster.note("lying", start=start, caps=[cap.id for cap in busy], batches=batches)
+            for cap in busy:
+                self.load.pace(cap, [], (0, 0))
+        self.cluster.restart_peers(liars)
+        self.cluster.restart_grantors(merging=False)
+
+    @kind
+    def relays_fail(self) -> None:
+        """No peer can be dialled, so every read passes one of two relays."""
+
+        def relayed() -> int:
+            return sum(relay.figure("relay_relayed_bytes_total") for relay in relays)
+
+        names = [f"relay-{next(self.cluster.numbers)}" for _ in range(2)]
+        relays = [self.cluster.admit(name, "--relay") for name in names]
+        for relay in relays:
+            relay.role = ["relay"]
+            relay.start()
+            until("a relay", lambda relay=relay: "relaying" in relay.log.read_text())
+        self.cluster.restart_peers(self.peers, hidden=True)
+        busy = self.load.issue(10**6) + self.load.issue(10**6, None, "--follow")
+        counted = self.load.issue(self.random.randint(330, 600))
+        self.load.counted += counted
+        for cap in busy + counted:
+            self.load.pace(cap, ["any"], RUSH)
+        for relay, caps in zip(relays, [busy[::2], busy[1::2]], strict=True):
+            least = relayed() + FILE_BYTES
+            until("reads that pass a relay", lambda least=least: relayed() > least)
+            self.cluster.note("relay_fault", node=relay.name)
+            self.stop([relay], [Node.kill, Node.pause])
+            self.load.revoke_all(caps)
+            self.wait()
+            relay.start()
+        for relay in relays:
+            self.cluster.admin.must("remove", relay.name)
+            relay.process.kill()
+            relay.process.wait()
+        self.cluster.restart_peers(self.peers)
+
+    @kind
     def peers_fail_and_a_copy_rots(self):
         mirror = self.random.choice(self.cluster.peers[1:])
-        copies = [path for path in (mirror.home / "mirrors").rglob("*") if path.is_file()]
+        copies = [path for path in (mirror.home / "mirrors/reel").rglob("*") if path.is_file()]
         for path in (path for path in copies if path.stat().st_size == FILE_BYTES):
             with open(path, "r+b") as copy:
                 copy.seek(self.random.randrange(FILE_BYTES // 2))

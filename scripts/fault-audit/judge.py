@@ -8,24 +8,37 @@ import json
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import product
+from math import inf
+from pathlib import Path
 
 WINDOW = 64
+LIES = set(
+    product(["Drop", "Repeat", "Reorder", "Delay", "Alter", "Misroute"], ["leader", "member"])
+)
 
 
 class Record:
     """The lines of a run, by their kind."""
 
     @classmethod
-    def read(cls, folder):
-        texts = [path.read_text() for path in sorted(folder.glob("*.jsonl"))]
+    def read(cls, folder: Path, pattern: str = "*") -> "Record":
+        texts = [path.read_text() for path in sorted(folder.glob(f"{pattern}.jsonl"))]
         lines = [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
-        return cls((folder / "reel/plate").read_bytes(), lines)
+        contents = {path.name: path.read_bytes() for path in folder.glob("versions/*")}
+        return cls(contents | {None: (folder / "reel/plate").read_bytes()}, lines)
 
-    def __init__(self, content, lines):
-        self.content, self.lines = content, defaultdict(list)
+    def __init__(self, contents, lines):
+        """`contents` has the show's file under each root, and the reel's under `None`."""
+        self.contents, self.lines = contents, defaultdict(list)
         for line in lines:
             self.lines[line["kind"]].append(line)
         self.parents = {line["cap"]: line["parent"] for line in self.lines["issue"]}
+        self.issues = {line["cap"]: line for line in self.lines["issue"]}
+        self.places = {line["root"]: place for place, line in enumerate(self.lines["publish"])}
+        self.acknowledged = {}
+        for line in sorted(self.lines["revoke"], key=lambda line: line["end"]):
+            self.acknowledged.setdefault(line["cap"], line["end"])
         self.served = [line for line in self.lines["reply"] if line["outcome"] == "Served"]
         self.under = defaultdict(list)
         for reply in self.served:
@@ -34,6 +47,33 @@ class Record:
 
     def lineage(self, cap):
         return [cap, *self.lineage(self.parents[cap])] if cap else []
+
+    def revoked_by(self, cap: str) -> float:
+        """When its revocation, or an ancestor's, was first acknowledged."""
+        return min(self.acknowledged.get(above, inf) for above in self.lineage(cap))
+
+    def overwritten_at(self, root: str | None, edge: str) -> float:
+        """The `start` or `end` of the publication that followed that of `root`."""
+        following = self.lines["publish"][self.places.get(root, len(self.places)) + 1 :]
+        return following[0][edge] if following else inf
+
+    def may_name(self, cap: str, root: str | None) -> bool:
+        """Whether `root` may have been the newest at some moment while `cap` followed."""
+        issue = self.issues[cap]
+        frozen = issue["at"] if issue["pinned"] else self.revoked_by(cap)
+        return (
+            root in self.places
+            and self.lines["publish"][self.places[root]]["start"] < frozen
+            and self.overwritten_at(root, "end") > issue["start"]
+        )
+
+    def lies(self, start: float = 0, end: float = inf) -> Counter:
+        return Counter((it["lie"], it["to"]) for it in self.lines["lie"] if start < it["at"] < end)
+
+    def reads_among_lies(self) -> list[dict]:
+        """Those of the capabilities that were made for that. Later rounds still ask under them."""
+        ends = {cap: line["at"] for line in self.lines["lying"] for cap in line["caps"]}
+        return [read for read in self.lines["read"] if read["start"] < ends.get(read["cap"], 0)]
 
     def served_after(self, revocation):
         """Replies by leaf."""
@@ -55,23 +95,23 @@ class Record:
         top_ups = (line for line in self.lines["top_up"] if line["cap"] == issue["cap"])
         return issue["reads"] + sum(line["reads"] for line in top_ups if line["at"] < when)
 
-    def views(self):
-        return [(tree, view) for tree in self.lines["tree"] for view in tree["caps"]]
+    def views(self, kinds=("tree",)):
+        """The group's figures: a `tree` is from the end of the run, and a `look` from within it."""
+        return [
+            (tree, view) for kind in kinds for tree in self.lines[kind] for view in tree["caps"]
+        ]
 
 
 def revocations_stay(record):
     """Promise 1."""
-    acknowledged = {}
-    for line in sorted(record.lines["revoke"], key=lambda line: line["end"]):
-        acknowledged.setdefault(line["cap"], line["end"])
 
     def was_revoked(cap, when):
-        return any(acknowledged.get(above, when) < when for above in record.lineage(cap))
+        return record.revoked_by(cap) < when
 
     for line in record.lines["revoke"]:
         if line["receipt"]["revoked"] and was_revoked(line["cap"], line["start"]):
             yield f"{line['cap']} could be revoked a second time"
-    for tree, view in record.views():
+    for tree, view in record.views(["tree", "look"]):
         if view["state"] != "revoked" and was_revoked(view["id"], tree["start"]):
             yield f"{view['id']} is {view['state']} after its revocation"
 
@@ -129,9 +169,39 @@ def refused_without_majority(record):
 def bytes_match(record):
     """Promise 5."""
     for read in record.lines["read"]:
-        wanted = record.content[read["offset"] : read["offset"] + read["length"]]
+        wanted = record.contents.get(read["root"], b"")[
+            read["offset"] : read["offset"] + read["length"]
+        ]
         if read["outcome"] == "Served" and read["adler32"] != zlib.adler32(wanted):
             yield f"{read['cap']} got wrong bytes at {read['offset']}"
+
+
+def versions_were_named(record: Record) -> Iterator[str]:
+    """Promise 5 for followers: nothing from before the issue, or after a revocation or a pin."""
+    by_head = {content[:16].hex(): root for root, content in record.contents.items()}
+    opened = [(line["cap"], line["root"]) for line in record.lines["open"]]
+    probed = [(it["cap"], by_head.get(it["head"])) for it in record.served if "head" in it]
+    shown = [(view["id"], view["version"]) for _, view in record.views(["tree", "look"])]
+    roots = defaultdict(set)
+    for cap, root in opened + probed + shown:
+        if record.issues[cap]["share"] == "show":
+            roots[cap].add(root)
+    for cap, had in roots.items():
+        yield from (f"{cap} had the root {root}" for root in had if not record.may_name(cap, root))
+        if record.issues[cap]["pinned"] and len(had) > 1:
+            yield f"{cap} is pinned, and had {len(had)} roots"
+
+
+def versions_never_go_back(record: Record) -> Iterator[str]:
+    """A file is opened in a version at least as new as any that was opened before."""
+    edges = [(line[edge], edge, line) for line in record.lines["open"] for edge in ("start", "end")]
+    newest = Counter()
+    for _, edge, line in sorted(edges, key=lambda it: it[0]):
+        cap, place = line["cap"], record.places.get(line["root"], -1)
+        if edge == "end":
+            newest[cap] = max(newest[cap], place)
+        elif place < newest[cap]:
+            yield f"{cap} went back from version {newest[cap]} to {place}"
 
 
 def refusals_are_true(record):
@@ -145,6 +215,8 @@ def refusals_are_true(record):
             read["outcome"] == "Revoked" and all(asked.get(cap, end) >= end for cap in lineage)
         ):
             yield f"{read['cap']} was refused as {read['outcome']}"
+        if read["outcome"] == "Replaced" and record.overwritten_at(read["root"], "start") > end:
+            yield f"{read['cap']} was refused as Replaced in the newest version"
     used_up = {read["cap"] for read in record.lines["read"] if read["outcome"] == "Exhausted"}
     alone = {it["cap"]: it["reads"] for it in record.lines["issue"] if not it["parent"]}
     for _, view in record.views():
@@ -167,6 +239,28 @@ def batches_were_merged(record: Record) -> Iterator[str]:
         yield f"no batch was merged before {idle} of the faults of mergers"
 
 
+def mergers_lied(record: Record) -> Iterator[str]:
+    """Liars show nothing unless the leader used them, and they told every lie both ways."""
+    spans = [it for it in record.lines["lying"] if it["batches"]]
+    told = {lie for it in spans for lie in record.lies(it["start"], it["at"])}
+    if record.lines["lying"] and not record.lines["appointed"]:
+        yield "no liar was appointed"
+    if record.lines["lying"] and LIES - told:
+        yield f"these lies were never told: {sorted(LIES - told)}"
+
+
+def lies_cost_only_time(record: Record) -> Iterator[str]:
+    """For capabilities that lived only among lies: no refusal, and no unit lost or stuck."""
+    caps = {cap for line in record.lines["lying"] for cap in line["caps"]}
+    for read in record.reads_among_lies():
+        if read["outcome"] not in ("Served", "Revoked"):
+            yield f"{read['cap']} was refused as {read['outcome']}"
+    for _, view in record.views():
+        units = view["served"], view["forfeited"], view["outstanding"]
+        if view["id"] in caps and units != (replies := len(record.under[view["id"]]), 0, 0):
+            yield f"{view['id']} had {replies} replies; served, forfeited and outstanding: {units}"
+
+
 CHECKS = [
     revocations_stay,
     leaks_are_bounded,
@@ -174,9 +268,13 @@ CHECKS = [
     spent_units_are_charged,
     refused_without_majority,
     bytes_match,
+    versions_were_named,
+    versions_never_go_back,
     refusals_are_true,
     nothing_crashes,
     batches_were_merged,
+    mergers_lied,
+    lies_cost_only_time,
 ]
 
 
@@ -189,7 +287,9 @@ def figures(record):
     waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
     own_counts = [view for _, view in record.views() if not view["pooled"]]
     faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
-    faults += ["add", "remove", "move", "rot", "terminate", "merger_fault"]
+    faults += ["add", "remove", "move", "rot", "terminate", "merger_fault", "relay_fault"]
+    followed = {it["root"] for it in lines["read"] if it["root"] and it["outcome"] == "Served"}
+    lied_waits = [it["end"] - it["start"] for it in record.reads_among_lies()]
     return {
         "served": len(record.served),
         "refused": dict(
@@ -197,6 +297,12 @@ def figures(record):
         ),
         "faults": {kind: len(lines[kind]) for kind in faults},
         "merged_before_faults": sum(line["batches"] for line in lines["merged"]),
+        "liars_appointed": len(lines["appointed"]),
+        "lies": dict(Counter(line["lie"] for line in lines["lie"])),
+        "reads_among_lies_and_longest_ms": [len(lied_waits), max(lied_waits, default=0) // 10**6],
+        "versions_published_and_read": [len(record.places), len(followed)],
+        "probes": dict(Counter(it["outcome"] for it in lines["reply"] if "head" in it)),
+        "credit_of_new_jobs": [line["credit"] for line in lines["new_job"]],
         "receipts": len(leaks),
         "receipts_followed_by_reads": sum(map(bool, leaks)),
         "worst_leak": max(leaks, default=0),

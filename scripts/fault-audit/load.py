@@ -4,7 +4,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from cluster import AGENTS, PEERS, until
+from cluster import AGENTS, FILE_BYTES, PEERS, Node, until
+from publisher import SHOW_BYTES
 
 TARGETS = [*range(PEERS), "any"]
 # The size of a burst, and the milliseconds after it. The slow ones still hold units seconds later.
@@ -17,6 +18,8 @@ class Cap:
     id: str
     holder: str
     parent: "Cap | None"
+    share: str
+    reads: int
     revoked: bool = False
 
     def lineage(self):
@@ -28,14 +31,17 @@ class Load:
         self.cluster, self.random = cluster, random
         self.caps, self.doomed, self.counted = [], [], []
 
-    def issue(self, reads, parent=None, pooled=False):
-        """Returns a capability for each agent."""
+    def issue(self, reads, parent=None, *options, to=AGENTS):
+        """Returns a capability for each agent. Only those that `--follow` are for the show."""
+        share = parent.share if parent else "show" if "--follow" in options else "reel"
         issuer = self.cluster.agents[parent.holder] if parent else self.cluster.admin
-        words = ["delegate", parent.id] if parent else ["grant", "reel"]
-        rows = issuer.must(*words, "--to", *AGENTS, "--reads", reads, *["--pooled"] * pooled)
+        words = ["delegate", parent.id] if parent else ["grant", share]
+        terms = {"reads": reads, "share": share, "pinned": "--pin" in options}
+        terms |= {"parent": parent and parent.id, "start": time.monotonic_ns()}
+        rows = issuer.must(*words, "--to", *to, "--reads", reads, *options)
         for row in rows:
-            self.cluster.note("issue", cap=row["id"], reads=reads, parent=parent and parent.id)
-        caps = [Cap(row["id"], row["holder"], parent) for row in rows]
+            self.cluster.note("issue", cap=row["id"], **terms)
+        caps = [Cap(row["id"], row["holder"], parent, share, reads) for row in rows]
         self.caps += caps
         return caps
 
@@ -43,24 +49,42 @@ class Load:
         """Reads at these targets, and no others."""
         for target in TARGETS:
             burst, gap = pace if target in targets else (0, 0)
-            order = f"{cap.id} {target} {burst} {gap}\n"
+            file = f"{SHOW_BYTES} versions" if cap.share == "show" else FILE_BYTES
+            order = f"{cap.id} {target} {burst} {gap} {file}\n"
             self.cluster.readers[cap.holder].stdin.write(order.encode())
 
+    def begin(self) -> None:
+        """Issues followers that are never revoked. Without any, the ledger forgets old versions."""
+        for cap in self.issue(10**6, None, "--follow"):
+            self.pace(cap, ["any"], (1, 45))
+        self.caps.clear()
+
     def begin_round(self):
-        """Issues counts that last, counts that run out, and a family that shares one."""
+        """Issues counts that last, counts that run out, a family that shares one, and followers."""
         pick = self.random.randint
         first = len(self.caps)
         lasting = self.issue(10**6) + self.issue(10**6) + self.issue(10**6)
         parent, other = self.issue(pick(1400, 1800))
-        children = self.issue(pick(330, 450), parent) + self.issue(pick(350, 900), parent, True)
+        children = self.issue(pick(330, 450), parent)
+        children += self.issue(pick(350, 900), parent, "--pooled")
         self.counted = [parent, other, *children, *self.issue(pick(330, 600))]
         self.counted += self.issue(pick(1, 70))
-        self.doomed = lasting + [self.random.choice([parent, *children])]
+        followers = self.issue(10**6, None, "--follow")
+        kind = self.random.choice([[], ["--pin"], ["--pooled"]])
+        self.counted += self.issue(pick(330, 600), followers[0], *kind, to=AGENTS[:1])
+        self.doomed = lasting + followers + [self.random.choice([parent, *children])]
         self.random.shuffle(self.doomed)
         for cap in self.caps[first:]:
             targets = self.random.sample(TARGETS, self.random.choice([1, 1, 2, 3]))
             self.pace(cap, targets, self.random.choice(PACES))
         time.sleep(self.random.uniform(0.5, 1))
+        self.pace(self.start_job(other), self.random.sample(TARGETS, 2), self.random.choice(PACES))
+
+    def start_job(self, parent: Cap) -> Cap:
+        """A lone child of a share that is being read has credit before its first read."""
+        [job] = self.issue(self.random.randint(330, 600), parent, to=AGENTS[1:])
+        self.counted.append(job)
+        return job
 
     def try_to_revoke(self, cap):
         self.cluster.note("ask_to_revoke", cap=cap.id)
@@ -87,10 +111,19 @@ class Load:
 
     def revoke(self, how_many=4):
         """Revokes some capabilities, and tops up a count."""
-        self.revoke_all([cap for cap in self.doomed if not cap.revoked][:how_many])
+        caps = [cap for cap in self.doomed if not cap.revoked][:how_many]
+        self.revoke_all(caps)
+        if caps:
+            self.look("look", caps[-1], self.cluster.agents[caps[-1].holder])
         cap, reads = self.counted[1], self.random.randint(1, 100)
         self.cluster.note("top_up", cap=cap.id, reads=reads)
         self.cluster.admin.call("top-up", cap.id, "--reads", reads)
+
+    def look(self, kind: str, cap: Cap, asker: Node) -> list[dict]:
+        """Records the figures of a subtree, as a grantor tells them to `asker`."""
+        start, views = time.monotonic_ns(), asker.must("tree", cap.id)
+        self.cluster.note(kind, start=start, caps=views)
+        return views
 
     def end_round(self):
         """Reads the counts to their ends, then revokes everything, some of it again."""
@@ -109,6 +142,5 @@ class Load:
         roots = [cap for cap in self.caps if not cap.parent]
         self.revoke_all(roots)
         time.sleep(3)
-        for cap in roots:
-            start = time.monotonic_ns()
-            self.cluster.note("tree", start=start, caps=self.cluster.admin.must("tree", cap.id))
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda cap: self.look("tree", cap, self.cluster.admin), roots))
