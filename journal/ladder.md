@@ -1,6 +1,6 @@
 # Climbing the ladder with mergers
 
-`cooperative.toml` and `failures.toml` on 53, 207, 232 and 884 separate machines. **The full target was not reached.** [The manual](../docs/scale.md) has the figures that stand. This has each bottleneck in the
+`cooperative.toml` and `failures.toml` on 53 to 884 separate machines. **The full rate was reached with small reads, and the full target was not.** [The manual](../docs/scale.md) has the figures that stand. This has each bottleneck in the
 order that it appeared. Every figure is from one run. The reports are in `scale/`, without their lists of revocations. Runs before `1618ee5` used builds with the same rules as the commit named, and trial settings at their defaults unless stated.
 
 ## 53 machines
@@ -47,8 +47,21 @@ These ran with reads of 1 KiB, to try the refill path apart from the servers' li
 14. Its first run failed `refuse_without_majority`, with up to 775 reads for a leaf. The list of faults allowed the cut 0.5 s, and it had taken 5.1 s to apply. No record was kept, so that run cannot be judged again.
     The second kept one, was judged with the cut's real times, and passed with none served. The first missed 4.6% of reads, and the second 5.1%.
 
+## 222 to 240 machines, after [the forecast](forecast.md)
+
+The build was `3553442` with an early state of [the dispensers](dispensers.md). All four runs were on one set of machines, within ten minutes.
+
+15. **The backlog of 10 and 13 was the allocator's and the peers' own doing,** and so was the queue of 9: see the forecast. With those rules changed, `small-reads.toml` ran the full 1.1 M from a cold start, and its surge to 1.6 M, through mergers.
+    It missed 39,233 reads in its warm-up and none of the 51 M after. That is the load that missed 97% on 884 machines, but here it had 118 servers and not 470, and no laptops. So the leader had a quarter of the mergers' packets.
+16. **Dispensers halve the median and leave the p99 alone.** In `cooperative` an advance took 3.3 ms against 11.5, and a read 6.8 against 12.8. The p99 was 100 against 96, and the misses 994 against 3,672, all at the end of the surge.
+    The servers used 31.6 cores against 26.7, dispensers included. With 1 KiB reads at four times the rate nothing was missed, so we take the rest for the busiest servers' links. That was not traced.
+17. **Every second second is slower.** In all four runs the p99 of the seconds alternates, between about 35 and 50 ms. We know of nothing on the path of a read with a period of 2 s. The tunnel may have, and it was not traced.
+18. **A joining crowd and a million capabilities together stopped the group.** Two set-ups of `failures` ended with "no majority", after 8 and 12 elections in five seconds. One of `cooperative` had five and went on. The run had 100,000 capabilities.
+19. **`failures` missed 0.9%, where it had missed 5%.** The leader's power loss in the surge cost 253,000 late reads. After the pause of all grantors, the machines served 375,000 to 450,000 reads a second in time against 422,000 offered, so the
+    backlog went only when the surge ended. Their median CPU was 80% before it. It ran only with dispensers, so it does not tell their part from the other changes'.
+
 ## What to try next
 
-1. **Make a backlog cheap.** A parked leaf should keep its credit and get large grants, so that its cost for each unit falls as it gets behind. 13 can be studied on 50 machines, or with the ledger's processor time limited in `crowd.rs`.
-2. **Keep agents' questions off the leader.** Followers can answer routes and status, and had most of their packets to spare.
-3. **Dispensers.** Mergers miss the wait by a wide margin on these machines, and only dispensers take both the second round trip and the decisions away from the leader.
+1. **All 884 machines again,** which is now the only way to learn what 30 mergers and 27,000 idle laptops cost the leader. It takes about 600 core-hours.
+2. **Trace the busiest servers in a surge.** A reader leaves a congested peer only after a slow ping, and then with odds of one in three.
+3. **Give `failures` room.** No design clears a second's backlog in two on machines that are over two thirds busy.
