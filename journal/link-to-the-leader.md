@@ -1,5 +1,7 @@
 # A device's link: go to the leader, over standing connections
 
+Devices that are no serving peers now [keep to followers](off-the-leader.md), and a peer bears longer with a silent leader.
+
 ## The problem
 
 The leader is to answer refills from memory, so a peer at a follower pays a round trip for nothing. The link instead took turns among the
