@@ -154,7 +154,7 @@ impl RouteCache {
                 }
             }
         }
-        self.pool.changed().notify_waiters();
+        self.pool.changes().on_routes();
         table
     }
 }

@@ -102,13 +102,16 @@ impl<'a> Failover<'a> {
         // The connection reports an overdue request in time only if the routes came quickly.
         let mut untroubled = now + OVERDUE + SECOND_OPINION < self.deadline;
         loop {
-            let changed = pool.changed().notified();
+            let peers = self.route.peers.iter().map(|peer| peer.endpoint.device);
+            let changed = (!untroubled).then(|| pool.changes().of(peers));
             self.review(now)?;
-            let event = if untroubled && self.current.is_some() {
-                Some(self.next_event().await)
-            } else {
-                let review_at = self.deadline.min(now + REVIEW_INTERVAL);
-                Box::pin(self.next_event_until(changed, review_at)).await
+            let event = match changed {
+                Some(changed) => {
+                    let review_at = self.deadline.min(now + REVIEW_INTERVAL);
+                    Box::pin(self.next_event_until(changed, review_at)).await
+                }
+                None if self.current.is_some() => Some(self.next_event().await),
+                None => None,
             };
             match event {
                 Some((attempt, _, Event::Answered(Ok(body)))) => {

@@ -14,9 +14,9 @@ use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{Connection, FrameReader, Network};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::changes::Changes;
 use super::congestion::Congestion;
 use super::link::{Lateness, Link, Phase};
 use super::liveness::{Liveness, Verdict};
@@ -29,8 +29,7 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     pub observer: Option<Observer>,
     pub congestion: Mutex<Congestion>,
-    /// See [`super::Pool::changed`].
-    pub changed: Notify,
+    pub changes: Changes,
 }
 
 /// Runs `link` until it fails or is of no more use. If it is congested, `blamed` is avoided.
@@ -70,7 +69,7 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
     };
     tracing::debug!(peer = %endpoint, %error, "connection to a peer ended");
     link.enter(if failed { Phase::Failed { at: Instant::now() } } else { Phase::Closed });
-    context.changed.notify_waiters();
+    context.changes.on_peer(endpoint.device);
 }
 
 async fn dial(link: &Link, network: &dyn Network, endpoint: &Endpoint) -> io::Result<Connection> {
@@ -232,18 +231,16 @@ impl Driver<'_> {
 
     fn enter_up(&self) {
         self.link.enter(Phase::Up);
-        self.context.changed.notify_waiters();
+        self.context.changes.on_peer(self.peer);
     }
 
     fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
         self.note_distance();
-        if !cut_off {
-            self.blamed.upgrade().inspect(|peer| peer.on_able());
-        }
-        if self.link.on_answer(sent_at) {
-            self.context.changed.notify_waiters();
+        let is_back = !cut_off && self.blamed.upgrade().is_some_and(|peer| peer.on_able());
+        if self.link.on_answer(sent_at) || is_back {
+            self.context.changes.on_peer(self.peer);
         }
         // A move costs several round trips, so a queue of less than one counts as none.
         let queueing = (now - sent_at).saturating_sub(2 * self.liveness.round_trip().min());
@@ -303,7 +300,7 @@ impl Driver<'_> {
                 Verdict::Silent => {
                     self.silent = true;
                     self.link.enter(Phase::Silent { since: now });
-                    self.context.changed.notify_waiters();
+                    self.context.changes.on_peer(self.peer);
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! requests. The link's task is in [`connection`], which asks [`liveness`] whether the peer is silent
 //! and [`congestion`] whether it is overloaded.
 
+mod changes;
 mod congestion;
 mod connection;
 mod link;

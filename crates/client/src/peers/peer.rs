@@ -95,17 +95,13 @@ impl Peer {
         state.avoid_until = Some((fault, now + time));
     }
 
-    /// The peer served a read for which it was chosen with this standing.
-    pub(super) fn on_served(&self, chosen_as: Standing) {
+    pub(super) fn on_served(&self) {
         self.served.fetch_add(1, Relaxed);
-        if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) {
-            self.on_able();
-        }
     }
 
-    /// The peer has shown, or says, that it can get units.
-    pub(super) fn on_able(&self) {
-        self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable);
+    /// The peer has shown, or says, that it can get units. Returns whether that is news.
+    pub(super) fn on_able(&self) -> bool {
+        self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable).is_some()
     }
 
     /// Whether a waiting read may check on the peer now. One does it for all, by a request or a

@@ -9,9 +9,9 @@ use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_wire::Network;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::changes::Changes;
 use super::connection::{self, Context};
 use super::link::{Link, Phase, Request, Ticket};
 use super::peer::{Fault, Peer, Standing, State};
@@ -33,7 +33,7 @@ impl Pool {
             network,
             observer: options.observer.clone(),
             congestion: Mutex::default(),
-            changed: Notify::new(),
+            changes: Changes::default(),
         };
         Self {
             context: Arc::new(context),
@@ -57,10 +57,8 @@ impl Pool {
         peer
     }
 
-    /// Wakes the reads that lack a peer, when one comes up, answers a probe or serves again, or
-    /// routes change.
-    pub fn changed(&self) -> &Notify {
-        &self.context.changed
+    pub fn changes(&self) -> &Changes {
+        &self.context.changes
     }
 
     /// Judges `peer`, and redials it in the background if it does not answer and that is due.
@@ -106,7 +104,7 @@ impl Pool {
     }
 
     /// Whether `peer` has answered anything that was sent at `since` or later. If not it is
-    /// dialed or pinged, and [`Self::changed`] tells of its answer.
+    /// dialed or pinged, and [`Self::changes`] tells of its answer.
     pub fn probe(&self, peer: &Arc<Peer>, since: Instant, now: Instant) -> bool {
         self.link(peer, now).is_ok_and(|link| link.probe(since))
     }
@@ -125,10 +123,10 @@ impl Pool {
 
     /// Records a verified reply from a peer that was chosen with this standing.
     pub fn on_served(&self, peer: &Peer, chosen_as: Standing) {
-        peer.on_served(chosen_as);
+        peer.on_served();
         self.served.fetch_add(1, Relaxed);
-        if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) {
-            self.changed().notify_waiters();
+        if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) && peer.on_able() {
+            self.changes().on_peer(peer.endpoint.device);
         }
     }
 
