@@ -32,6 +32,6 @@ for 6 seemed cheaper than waits of seconds whenever a machine that has both a gr
 ## What is left
 
 At 20 ms the target of 0.1% is missed. In the two runs that were looked at, every late read fell in the second of the election, which takes about seven syncs and leaves a backlog.
-At 10 ms there is little margin: on machines of three cores, seeds 1 to 3 had 0.58, 0.004 and 0.007%.
+At 10 ms there is little margin: on machines of three cores, seeds 1 to 3 had 0.58, 0.004 and 0.007%. On the 32 cores, while they were busy with builds, twelve runs had from 0.02 to 4.5%.
 
 A peer that dies with units on its own line holds those too, so a leaf can be left with 8. That probably explains the 6.2% above.

@@ -61,6 +61,16 @@ In the one that was traced, 7 to 9 of a machine's 20 peers went on getting refil
 One run of `peers-cut-off` on a slow machine failed the same way by itself. I first added the other peers to the scenarios' cuts, which changed nothing: the lab cannot cut a link between two `serve` processes.
 So on one machine it now forbids mergers when a scenario cuts peers off, and says so in the report. The check is unchanged. On many machines, the cut must include the other peers.
 
+## An outage with many mirrors
+
+With no second excused, `deep-tree.toml` had 25% of its reads late, before and after the changes above. All 200 peers lose the grantors for 5 s, and the readers then need 6 s more to catch up. The lab's generator fell a second behind, so the runs are void.
+
+A profile showed wake-ups and little else. Each answered probe woke all of a client's waiting reads, and so did each read that an avoided peer served. A read now wakes only for its own peers.
+In a shortened run that took the late reads from 64 to 55%, so it was not the main cause.
+
+The record then showed that almost no read is refused in the outage. The limit of 64 waiting reads applies only once a read has tried every peer, and with 4 to 12 mirrors it is still trying
+when the outage ends. **This is not fixed.** The next thing to try is to count a peer that is already known to be unable as no new hope. `fan-out.toml` also misses after its outage, and was not traced.
+
 ## Not done
 
 A peer's link to the leader still has [three detectors of silence](stalls-that-were-left.md#one-detector-for-each-link).
