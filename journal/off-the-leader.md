@@ -53,17 +53,21 @@ Both rules for pre-votes rest on one fact: a queue that delays the leader's beac
 ## On real sockets it is not settled
 
 `bench refill --crowd 30000 --fault outage --rate 2000 --seconds 18`, with 4 cores for each grantor and 16 for the crowd. Its devices do not know the leader.
-Builds kept the machine's load average near 80, so these runs cannot rank the versions. The restart itself takes one election.
+Builds kept the machine's load average at 50 to 90. The restart itself takes one term.
 
 | | `a8b4632` | Without the rules for pre-votes | With them |
 |---|---|---|---|
-| Refill p99 from the election on, ms. Target: 200 | 57 | 108, 21 | 121, 463 |
-| Elections | 9 | 1, 3 | 6, 5 |
-| From the restart until all have a leader, s | 1.9 | 1.2, 1.6 | 1.7, 1.3 |
-| The crowd joins; it is back, s | 6.8; 5.2 | 3.6, 3.2; 4.2, 4.3 | 4.7, 4.8; 5.4, 5.4 |
+| Runs | 1 | 11 | 10 |
+| Refill p99 from the election on, ms. Target: 200 | 57 | 21 to 451; 2 runs over | 19 to 463; 4 runs over |
+| Terms used | 9 | 1 to 7; mean 2.7 | 1 to 8; mean 5.2 |
+| From the restart until all have a leader, s | 1.9 | 1.1 to 2.4 | 1.1 to 2.5 |
+| The crowd joins; it is back, s | 6.8; 5.2 | 3.2 to 4.5; 4.1 to 5.8 | 3.9 to 5.1; 4.4 to 5.7 |
 
-Three more runs, whose programs came from a half-failed build, had 171, 285 and 406 ms, and 8, 7 and 5 elections. In the two runs with logs most elections came within a second, during the joins,
-and one grantor learned of each 100 to 300 ms late. One run with no outage had none, and its leader's consensus thread was at most 70% busy. The cause was not traced, and I did not rule out that the rules for pre-votes have a part in it.
+Thirteen of these, at 13 or 14 s, alternated between two builds that differed only in those rules: a mean of 2.9 terms without, and 4.8 with. **So here the rules seem to do harm, and I found no reason.**
+They are kept because a grantor's own machine lacks packets and not processor time, and that is where they end elections. Only the paused clock shows that gain, so measure both on separate machines.
+
+In two runs with logs most elections came within one second, during the joins, and one grantor learned of each 100 to 300 ms late. A run with no outage had none, and its leader's consensus thread was at most 70% busy.
+Three further runs came from a half-failed build, and are left out: 171, 285 and 406 ms, with 8, 7 and 5 terms.
 
 `faults/crowd-returns.toml --size full` on the same machine was void, as its generator ran 1.6 s late. Refill p99 was 68 ms, and 40% of the laptops' reads were missed.
 
