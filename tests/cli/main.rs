@@ -5,6 +5,7 @@ mod common;
 mod awkward_inputs;
 mod capabilities;
 mod damage;
+mod dispensers;
 mod divergence;
 mod faults;
 mod folder_in_use;

@@ -76,6 +76,7 @@ impl Exchange {
             confirm: confirm || self.pacer.awaits_recovery() || !takes_advances,
             claims,
             reports,
+            ..Batch::default()
         }
     }
 

@@ -28,6 +28,8 @@ const MIN_REPORT: u64 = 8;
 /// A parked line asks again only when its need has grown by this factor. Otherwise a backlog would
 /// cost the leader a report for every burst, just when it is behind.
 const PARKED_GROWTH: u64 = 4;
+/// A dispenser's line reports this many without delay, since each is missing from the next burst.
+const MIN_LENT_REPORT: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -68,12 +70,12 @@ struct Told {
 }
 
 impl<W> Line<W> {
-    pub fn new(leaf: Leaf) -> Self {
+    pub fn new(leaf: Leaf, lends: bool) -> Self {
         Self {
             leaf,
             account: Account::default(),
             terms: None,
-            demand: Demand::default(),
+            demand: Demand::new(lends),
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
@@ -89,7 +91,8 @@ impl<W> Line<W> {
 
     /// Sets a unit aside, and returns the terms that it may be spent on.
     pub fn take(&mut self) -> Option<Arc<Terms>> {
-        let terms = self.terms.as_ref().filter(|terms| terms.holder == self.leaf.reader)?;
+        let is_own = |terms: &&Arc<Terms>| terms.holder == self.leaf.reader || self.demand.lends;
+        let terms = self.terms.as_ref().filter(is_own)?;
         (!self.barred && self.account.take()).then(|| terms.clone())
     }
 
@@ -214,6 +217,8 @@ impl<W> Line<W> {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
+        } else if unreported >= MIN_LENT_REPORT && self.demand.lends {
+            Urgency::Soon
         } else if unreported >= MIN_REPORT {
             Urgency::Along
         } else {

@@ -18,6 +18,7 @@ mod copies;
 mod counts;
 mod credit;
 mod devices;
+mod dispensers;
 mod fair;
 mod fates;
 mod following;

@@ -8,6 +8,7 @@ mod batches;
 mod check;
 mod dispenser;
 mod grants;
+mod homes;
 mod outbox;
 mod parking;
 mod policy;
@@ -36,6 +37,7 @@ pub struct Allocator {
     outbox: Outbox,
     dispenser: Dispenser,
     parking: Parking,
+    absences: homes::Absences,
     /// What has yet to be followed up.
     effects: Effects,
     /// The entry that holds the latest slice of a large command, until that commits.
@@ -47,7 +49,7 @@ pub struct Allocator {
 /// Shows all but the ledger.
 impl fmt::Debug for Allocator {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (&self.outbox, &self.dispenser, &self.parking).fmt(f)
+        (&self.outbox, &self.dispenser, &self.parking, &self.absences).fmt(f)
     }
 }
 
@@ -59,6 +61,7 @@ impl Allocator {
             outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
             dispenser: Dispenser::new(secret),
             parking: Parking::default(),
+            absences: Default::default(),
             effects: Effects::default(),
             slice_in: None,
             sharing: Sharing::new(&ledger),
@@ -113,6 +116,7 @@ impl Allocator {
         self.end_idle();
         self.effects.freed.extend(self.parking.all().map(|parked| parked.demand.line.leaf));
         self.effects.freed.dedup();
+        self.remind_guests();
         self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));
         self.follow_up(out);
     }
@@ -210,6 +214,7 @@ impl Allocator {
 
     /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
     fn follow_up(&mut self, out: &mut Out) {
+        self.follow_up_dispensing();
         if std::mem::take(&mut self.effects.fenced) {
             let parked = self.parking.all().map(|parked| parked.demand.line.leaf);
             self.effects.revoked.extend(parked.filter(|leaf| self.ledger.caps.is_revoked(*leaf)));

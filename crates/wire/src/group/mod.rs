@@ -13,6 +13,7 @@ mod grantors;
 mod health;
 mod memory;
 mod merger;
+mod runs;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
