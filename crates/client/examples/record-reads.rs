@@ -64,7 +64,7 @@ impl Lane {
     async fn run(self, burst: usize, gap: Duration, mut replaced: oneshot::Receiver<()>) {
         let (mut rest, mut open) = (gap, None);
         loop {
-            if self.has_versions && (open.is_none() || rand::random_ratio(1, 8)) {
+            if self.has_versions && (open.is_none() || rest != gap || rand::random_ratio(1, 8)) {
                 open = self.open().await.ok().or(open);
             }
             let (handle, root) = match &open {
