@@ -41,6 +41,11 @@ struct Cable {
 }
 
 impl Card {
+    /// The card of `owner` passes nothing for this long, as if its machine were paused.
+    pub fn stall(&mut self, owner: DeviceId, time: Duration) {
+        self.busy_until.insert(owner, Instant::now() + time);
+    }
+
     /// When a packet that is sent now arrives. The clock rounds that up to a whole step.
     pub fn pass(&mut self, ends: [DeviceId; 2]) -> Instant {
         let now = Instant::now();

@@ -237,3 +237,20 @@ async fn mergers_come_even_if_a_sudden_surge_leaves_each_peer_few_answers() {
     assert!(counts.merged_batches > counts.batches * 9 / 10, "{counts:?}");
     assert!(counts.reads.served >= counts.reads.asked * 99 / 100, "{counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_leaders_successor_has_mergers_soon_and_works_off_the_backlog() {
+    let crowd = Crowd::new(Merging::default()).await;
+    crowd.surge(WEIGHTS[1]).await;
+    {
+        let mut card = crowd.card.lock();
+        card.owners = card.grantors.clone();
+        card.stall(key(&crowd.bed, 0), 2 * SECOND);
+    }
+    *crowd.reads.lock() = Reads::default();
+    sleep(SECOND / 2).await;
+    let reads = *crowd.reads.lock();
+    assert!(reads.refused == 0 && reads.served >= reads.asked * 95 / 100, "{reads:?}");
+    let mergers = crowd.bed.grantors[1..].iter().map(|(grantor, _)| grantor.stats().mergers);
+    assert_eq!(mergers.max(), Some(4));
+}
