@@ -103,9 +103,30 @@ Seats and answers waited in it too, so mergers were judged to have failed.
 
 The last adds nothing while no queue stands, and leaves the gap's limit alone, which a run on 207 machines had shown to matter.
 
-## Two more, which the forecast cannot show
+## A change of leader at the full load
 
-- **A new leader starts merging at once** if 16 runs say that they were merged under the last one. It used to wait until it had been crowded for 100 ms, and had heard five batches from each.
-- **A delegation to one holder brings its credit,** while the share is being read. A new job's first reads had waited for a commit. The price is that a job which never reads shows 48 units outstanding for a second or two.
+The same test stops a leader's card while its peers send through mergers, at twice the full load's packets.
+
+| After, ms | |
+|---|---|
+| 100 | A successor is elected |
+| 170 | The first peers reach it. All send directly, and its card is full |
+| 300 | The first reads are served. Until then come claims, a commit, and logged grants |
+| 460 | The backlog is gone |
+
+A new leader now starts merging at once if 16 runs say that they were merged under the last one. It has mergers at 300 ms and not at 440, and the backlog goes 50 ms sooner. That is all it gains:
+no read is late only if the whole of this takes under 200 ms. Seats that outlive a leader might do that, and were not built.
+
+## Credit for a new job: built, and taken out
+
+A new job's first reads wait for a commit. In `8ec6474` a delegation to one holder brought its credit, in the same entry, while its share was being read. On a small cluster, in three real runs each:
+
+| | First reads, p50 | p99 | All reads, p99, with jobs of 4 s |
+|---|---|---|---|
+| Without | 7.8, 7.0, 7.0 | 15, 9.0, 9.7 | 5.3, 4.4, 4.7 |
+| With | 3.3, 2.8, 3.1 | 7.6, 8.5, 8.5 | 3.7, 3.4, 3.8 |
+
+Seed 127 of the simulation then failed. A peer died with the leader, and a capability that had never been read forfeited 48 units. That breaks no numbered promise, but the checker had to be loosened to allow it,
+and the p99 still missed its 5 ms. So the rule went, and the checker is as it was.
 
 [The timings](timing-mergers.md) have all of these together, in the real model.

@@ -54,7 +54,7 @@ The build was `3553442` with an early state of [the dispensers](dispensers.md). 
 15. **The backlog of 10 and 13 was the allocator's and the peers' own doing,** and so was the queue of 9: see the forecast. With those rules changed, `small-reads.toml` ran the full 1.1 M from a cold start, and its surge to 1.6 M, through mergers.
     It missed 39,233 reads in its warm-up and none of the 51 M after. That is the load that missed 97% on 884 machines, but here it had 118 servers and not 470, and no laptops. So the leader had a quarter of the mergers' packets.
 16. **Dispensers halve the median and leave the p99 alone.** In `cooperative` an advance took 3.3 ms against 11.5, and a read 6.8 against 12.8. The p99 was 100 against 96, and the misses 994 against 3,672, all at the end of the surge.
-    The servers used 31.6 cores against 26.7, dispensers included. With 1 KiB reads at four times the rate nothing was missed, so we take the rest for the busiest servers' links. That was not traced.
+    The lab counted 31.6 busy cores at peers against 26.7. With 1 KiB reads at four times the rate nothing was missed, so we take the rest for the busiest servers' links. That was not traced.
 17. **Every second second is slower.** In all four runs the p99 of the seconds alternates, between about 35 and 50 ms. We know of nothing on the path of a read with a period of 2 s. The tunnel may have, and it was not traced.
 18. **A joining crowd and a million capabilities together stopped the group.** Two set-ups of `failures` ended with "no majority", after 8 and 12 elections in five seconds. One of `cooperative` had five and went on. The run had 100,000 capabilities.
 19. **`failures` missed 0.9%, where it had missed 5%.** The leader's power loss in the surge cost 253,000 late reads. After the pause of all grantors, the machines served 375,000 to 450,000 reads a second in time against 422,000 offered, so the

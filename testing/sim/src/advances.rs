@@ -37,13 +37,6 @@ impl Advances {
         self.leaves.extend(asks.map(|report| (report.cap, batch.epoch)));
     }
 
-    /// A capability for one holder was delegated in the epoch `since` or later. A leader that has
-    /// witnesses gives such a job credit before it asks.
-    pub fn on_new_job(&mut self, job: CapId, since: Epoch) {
-        let epochs = self.witnesses.keys().map(|(_, epoch)| *epoch);
-        self.leaves.extend(epochs.filter(|epoch| *epoch >= since).map(|epoch| (job, epoch)));
-    }
-
     pub fn on_notice(&mut self, notice: &Notice) {
         let Some(&process) = self.processes.get(&notice.run) else { return };
         if notice.logged > 0 {

@@ -222,7 +222,6 @@ impl Holders {
                 false => by.delegate(parent, issue, pooled).await,
             }
         };
-        let epoch = self.checker.lock().advances.epoch;
         let Some(ids) = answered(self.command(Some(parent), delegate).await) else { return };
         let mut checker = self.checker.lock();
         checker.cap(parent).unanswered_children -= to.len() as u64;
@@ -232,9 +231,6 @@ impl Holders {
             let cap =
                 Cap { parent, holder, pooled, names, least: reads, most: reads, ..Cap::default() };
             checker.on_issued(id, cap);
-            if to.len() == 1 {
-                checker.advances.on_new_job(id, epoch);
-            }
         }
     }
 

@@ -1,6 +1,5 @@
 //! Meeting a line's need, or parking the line and recalling units for it.
 
-use countdown_model::CapId;
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Update, Verdict};
 
@@ -9,7 +8,7 @@ use super::dispenser::{Advanced, Permit};
 use super::parking::{Awaited, Demand};
 use super::policy::{self, Ask};
 use crate::lines::LineKey;
-use crate::table::{Found, Slot};
+use crate::table::Slot;
 
 /// What a line got.
 pub struct Allocation {
@@ -104,42 +103,23 @@ impl Allocator {
         units > 0
     }
 
-    /// Gives a new job credit in the entry that makes it, if its share is being read. Its first
-    /// reads then get an advance.
-    pub(super) fn credit_new_job(&mut self, cap: CapId) {
-        if let Found::At(leaf) = self.ledger.caps.find(cap)
-            && !self.ledger.caps.is_revoked(leaf)
-            && self.dispenser.expects_reads(self.ledger.caps[leaf].share)
-        {
-            self.top_up_credit(leaf, policy::allow(self.ask_of_leaf(leaf)).credit);
-        }
-    }
-
     fn ask(&self, demand: &Demand) -> Ask {
-        let LineKey { leaf, run, .. } = demand.line;
+        let (caps, LineKey { leaf, run, .. }) = (&self.ledger.caps, demand.line);
+        let credit = self.ledger.own_credit(leaf).unwrap_or(0);
         let totals = self.ledger.line_totals(demand.line, demand.reported);
-        let lines = self.ledger.caps[leaf].lines();
-        Ask {
+        let lines = caps[leaf].lines();
+        let mut ask = Ask {
             need: demand.need.saturating_sub(totals.granted),
             want: demand.want.saturating_sub(totals.granted),
             held: lines.iter().filter(|it| it.run == run).map(|it| it.totals.held()).sum(),
-            lines: lines.len() as u64 + u64::from(totals.held() == 0),
-            leftover: demand.leftover,
-            ..self.ask_of_leaf(leaf)
-        }
-    }
-
-    /// The part of a request that is the same for all the leaf's lines.
-    fn ask_of_leaf(&self, leaf: Slot) -> Ask {
-        let (caps, credit) = (&self.ledger.caps, self.ledger.own_credit(leaf).unwrap_or(0));
-        let mut ask = Ask {
             window: caps[leaf].window() - credit,
-            lines: 1,
+            lines: lines.len() as u64 + u64::from(totals.held() == 0),
             free: u64::MAX,
             surplus: u64::MAX,
             contended: self.is_contended(leaf),
+            leftover: demand.leftover,
+            advanceable: None,
             kept_for_log: self.kept_for_log,
-            ..Ask::default()
         };
         for units in caps.drawn_on(leaf).map(|count| caps[count].units()) {
             let (free, outstanding) = (units.free + credit, units.outstanding - credit);

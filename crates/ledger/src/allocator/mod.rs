@@ -86,7 +86,6 @@ impl Allocator {
     pub fn command(&mut self, request: Request, out: &mut Out) -> (u64, Result<Done, Refusal>) {
         let Request { position, by, id, .. } = request;
         let removals = self.ledger.devices.removed.len();
-        let delegates = matches!(request.command, Command::Delegate { .. });
         let result = self.ledger.screen(&request).and_then(|()| {
             self.make_room_for(&request.command);
             self.log(&Step::Command(Box::new(request)));
@@ -94,11 +93,6 @@ impl Allocator {
         });
         if let Some(refusal) = result.as_ref().err().cloned() {
             self.log(&Step::Refused(Box::new(Refused { position, by, id, refusal })));
-        }
-        if let (true, Ok(Done::Issued(caps))) = (delegates, &result)
-            && let [job] = caps[..]
-        {
-            self.credit_new_job(job);
         }
         if self.ledger.devices.removed.len() > removals {
             self.outbox.tell_removals(self.ledger.devices.removed.len() as u64);

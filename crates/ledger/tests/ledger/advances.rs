@@ -422,20 +422,6 @@ fn slow_disks_leave_a_leaf_more_of_its_window_when_a_peer_falls_with_the_leader(
 }
 
 #[test]
-fn a_new_job_has_credit_while_its_share_is_read_and_gives_it_back_unused() {
-    let (mut world, parent, [mut peer, _]) = busy();
-    let [job, unused] = [(); 2].map(|()| world.delegate(parent, "bob", 300, false));
-    assert_eq!(world.ask_for(&mut peer, job, 5), 5);
-    assert_eq!(world.units(unused), [252, 48, 0, 0]);
-    for _ in 0..2 {
-        world.leader.release_idle(&mut world.out);
-        world.commit();
-    }
-    let late = world.delegate(parent, "bob", 300, false);
-    assert_eq!([unused, late].map(|cap| world.units(cap)), [[300, 0, 0, 0]; 2]);
-}
-
-#[test]
 fn a_grant_that_is_on_its_way_is_told_again_only_to_a_run_in_doubt() {
     for heard_all in [true, false] {
         let (mut world, cap, [mut peer, _]) = busy();

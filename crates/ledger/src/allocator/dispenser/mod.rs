@@ -21,10 +21,6 @@ use crate::steps::Step;
 use crate::table::{Found, Slot};
 use seals::Keys;
 
-/// So many leaves may get credit before they ask, between two calls of [`Allocator::end_idle`]. That
-/// call gives it all back at once.
-const MAX_EXPECTED: u32 = 1_024;
-
 #[derive(Clone, Debug)]
 pub struct Dispenser {
     keys: Keys,
@@ -32,7 +28,6 @@ pub struct Dispenser {
     committed: u64,
     leaves: HashMap<Slot, Leaf, FixedState>,
     runs: HashMap<RunId, Run, FixedState>,
-    expected: u32,
 }
 
 /// A leaf that has lately asked for units.
@@ -94,7 +89,7 @@ impl Permit<'_> {
 impl Dispenser {
     pub fn new(secret: [u8; 32]) -> Self {
         let (leaves, runs) = Default::default();
-        Self { keys: Keys::new(secret), committed: 0, leaves, runs, expected: 0 }
+        Self { keys: Keys::new(secret), committed: 0, leaves, runs }
     }
 
     pub fn on_commit(&mut self, serial: u64) {
@@ -115,14 +110,6 @@ impl Dispenser {
 
     pub fn is_enrolled(&self, run: RunId, share: ShareId) -> bool {
         self.runs.get(&run).is_some_and(|run| run.enrolments.iter().any(|it| it.share == share))
-    }
-
-    /// Whether one more leaf of `share` should have credit before it asks.
-    pub fn expects_reads(&mut self, share: ShareId) -> bool {
-        let expects = self.expected < MAX_EXPECTED
-            && self.runs.keys().any(|run| self.is_enrolled(*run, share));
-        self.expected += u32::from(expects);
-        expects
     }
 
     /// The entry whose commit leaves at most `later` units of the leaf's credit uncommitted.
@@ -266,7 +253,6 @@ impl Allocator {
 
     /// Ends the credit of leaves, and the enrolment of runs, that have not asked since the last call.
     pub(super) fn end_idle(&mut self) {
-        self.dispenser.expected = 0;
         let Dispenser { leaves, runs, .. } = &mut self.dispenser;
         let leaves = leaves.extract_if(|_, leaf| std::mem::replace(&mut leaf.idle, true));
         let runs = runs
