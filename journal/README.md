@@ -8,7 +8,7 @@ An entry marked † was partly replaced, and says at its top by what.
 |---|---|
 | Start here | [Prior art, and where we depart](prior-art.md), [the baseline](baseline.md) |
 | The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md) †, [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md), [large commands and memory](large-commands.md) |
-| Refills today | [Tracing a refill](tracing-a-refill.md), [amounts in the log](amounts-in-the-log.md), [advances](advances.md), [checking them](checking-advances.md), [simulating them](simulating-advances.md), [the leader's cost](leader-cost.md), [its queue of batches](batch-queue.md), [the gap and mergers](mergers.md), [dispensers](dispensers.md), [forecasting their waits](forecast.md), [the link to the leader](link-to-the-leader.md) †, [why vouchers went](why-vouchers-went.md), [silent peers](silent-peers.md), [credit and keys](credit-and-keys.md), [mutation](mutation.md) |
+| Refills today | [Tracing a refill](tracing-a-refill.md), [amounts in the log](amounts-in-the-log.md), [advances](advances.md), [checking them](checking-advances.md), [simulating them](simulating-advances.md), [the leader's cost](leader-cost.md), [its queue of batches](batch-queue.md), [the gap and mergers](mergers.md), [forecasting their waits](forecast.md), [the link to the leader](link-to-the-leader.md) †, [why vouchers went](why-vouchers-went.md), [silent peers](silent-peers.md), [credit and keys](credit-and-keys.md), [mutation](mutation.md) |
 | Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) † |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [keeping devices off the leader](off-the-leader.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md) †, [serving](serving.md), [its speed](serving-speed.md), [the cost of a read](cost-of-a-read.md), [threading](threading.md), [block size](block-size.md) |
@@ -19,4 +19,4 @@ An entry marked † was partly replaced, and says at its top by what.
 | Tools | [Gateway and ffmpeg](gateway-and-ffmpeg.md), [look-ups in the mount](mount-look-ups.md), [its read-ahead](mount-read-ahead.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) |
 | Checking | [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md) |
 | Runs | [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [timing mergers](timing-mergers.md) |
-| Replaced | [Units that follow their reader](units-follow-the-reader.md), [every refill in the log](refill-path.md), [intake](intake.md), [order of batches](intake-order.md), [early commit](early-commit.md), [pacing](pacing.md), [its check](pacing-check.md), [performance](performance-before-advances.md) and [scale](scale-before-advances.md) before advances |
+| Replaced | [Dispensers](dispensers.md), [Units that follow their reader](units-follow-the-reader.md), [every refill in the log](refill-path.md), [intake](intake.md), [order of batches](intake-order.md), [early commit](early-commit.md), [pacing](pacing.md), [its check](pacing-check.md), [performance](performance-before-advances.md) and [scale](scale-before-advances.md) before advances |

@@ -1,9 +1,19 @@
 # Dispensers
 
-[Mergers](mergers.md) ended the leader's collapse but missed the wait: an advance through one takes two round trips and half a round, and the leader still decides on every visit.
-A dispenser answers in one round trip, and the leader never hears of single visits. [The manual](../docs/dispensers.md) has how it works. This entry has why, and what was measured.
+**They were built in `0204971`, and taken out again.** That commit has the code, its checks and its page of the manual.
 
-**They cut the median refill to a third. That they reach a read p99 of 7 ms at the full load is not shown:** the host was too busy to play the whole model.
+[Mergers](mergers.md) ended the leader's collapse but missed the wait: an advance through one takes two round trips and half a round, and the leader still decides on every visit.
+A dispenser answers in one round trip, and the leader never hears of single visits.
+
+## Why they went
+
+- **A pause costs units.** A dispenser that is silent for half a second is retired, and up to 48 units of each of its leaves are forfeited, though it may come back. A job with an exact count would then be told "exhausted".
+  Everywhere else a pause or a cut costs only time, and only a proven death forfeits. No wait is worth giving that up.
+- **On [240 machines](ladder.md#222-to-240-machines-after-the-forecast) they halved the median read and left the p99 alone:** 100 ms against 96.
+- **Killing them all gave a p99 of 295 ms,** against a target of 100 that mergers meet.
+- They added about 1,700 lines to the code that promises 2 and 3 rest on, and a second kind of trusted machine.
+
+They should come back with the first point mended. A retired dispenser's lines could leave the window once its guests have cleared, and stay in the count as *in doubt*. Its own last totals would then free them, and only its proven death forfeit them.
 
 ## The design that was not built
 

@@ -39,7 +39,6 @@ class Roles(NamedTuple):
 
     grantors: list[str]
     servers: list[str]
-    dispensers: list[str]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,10 +50,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", help="instead of the scenario's own")
     add("--scale", help="as for the lab")
     add("--fsync-ms", help="instead of the scenario's own")
-    add("--dispensers", help="as for the lab")
     add("--pass", dest="settings", action="append", default=[], help="as for the lab")
     add("--control", action="store_true", help="also play against plain range servers")
-    add("--packets", type=int, help="that a grantor, merger or dispenser passes a second")
+    add("--packets", type=int, help="that a grantor or a merger passes in a second [default: any]")
     add("--weight", type=int, default=1, help="how many of those a device's packet stands for")
     add("--delay-us", type=int, default=500, help="that each takes on top [default: 500]")
     add("--lead", type=int, default=20, help="seconds for set-up [default: 20]")
@@ -77,13 +75,11 @@ def open_tun(name: str) -> int:
     return device
 
 
-def start_tunnel(
-    devices: list[str], args: argparse.Namespace, owners: list[str], weight: int = 1
-) -> Popen:
-    """The card of one of `owners`, or without any the cards of all mergers."""
+def start_tunnel(devices: list[str], args: argparse.Namespace, grantors: list[str]) -> Popen:
+    """A grantor's card, or without `grantors` the cards of all mergers."""
     ends = [open_tun(name) for name in devices]
-    numbers = [args.packets, args.delay_us, weight]
-    command = [args.programs / "examples/tunnel", *map(str, numbers), *owners]
+    numbers = [args.packets, args.delay_us, args.weight if grantors else 1]
+    command = [args.programs / "examples/tunnel", *map(str, numbers), *grantors]
     tunnel = Popen(command, stdin=ends[0], stdout=ends[1])
     for end in ends:
         os.close(end)
@@ -129,10 +125,7 @@ class Host:
         self.cable, card = f"cable{number}", f"card{number}"
         inside = ("nsenter", "--net", "--target", str(self.lab.pid))
         if self.address in self.roles.grantors and self.args.packets:
-            grantors, weight = self.roles.grantors, self.args.weight
-            self.tunnel = start_tunnel([card, self.cable], self.args, grantors, weight)
-        elif self.address in self.roles.dispensers and self.args.packets:
-            self.tunnel = start_tunnel([card, self.cable], self.args, [self.address])
+            self.tunnel = start_tunnel([card, self.cable], self.args, self.roles.grantors)
         else:
             ip(f"link add {self.cable} type veth peer name {card}")
         ip(
@@ -222,7 +215,6 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     story += ["--seed", args.seed] if args.seed else []
     story += ["--scale", args.scale] if args.scale else []
     story += ["--fsync-ms", args.fsync_ms] if args.fsync_ms else []
-    story += ["--dispensers", args.dispensers] if args.dispensers else []
     story += [f"--pass={setting}" for setting in args.settings]
     story += ["--faults", args.faults] if args.faults else []
     plan = subprocess.run([lab, "plan", *story], stdout=subprocess.PIPE, text=True)
@@ -232,12 +224,9 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     groups, cores = [line[-1] for line in machines], itertools.cycle(os.sched_getaffinity(0))
     scenario = tomllib.loads(Path(args.scenario).read_text())
     serving = {group for files in scenario["files"] for group in listed(files["on"])}
-    dispensing = {group["name"] for group in scenario["devices"] if group.get("dispenses")}
-    dispensing |= {"dispensers"} if args.dispensers else set()
     roles = Roles(
         [address_of(index) for index, group in enumerate(groups) if group == "grantors"],
         [address_of(index) for index, group in enumerate(groups) if group in serving],
-        [address_of(index) for index, group in enumerate(groups) if group in dispensing],
     )
     hosts = [
         Host(index, set(itertools.islice(cores, int(line[1]))), roles, args)
@@ -259,8 +248,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
     if args.packets and not faults:
 
         def count() -> None:
-            limited = [*roles.grantors, *roles.dispensers]
-            cables = [it.cable for it in hosts if it.address in limited]
+            cables = [it.cable for it in find("grantors")]
             counts.append([packets_on(device) for device in [*cables, "mergers1"]])
 
         steps += [(at, count, math.inf) for at in span]
@@ -286,9 +274,7 @@ def play(args: argparse.Namespace, scratch: str) -> int:
             (after - before) // int(span[1] - span[0])
             for before, after in zip(*counts, strict=True)
         ]
-        grantors, dispensers = rates[: len(roles.grantors)], rates[len(roles.grantors) :]
-        line = f"packets a second at each grantor: {grantors}; at all mergers: {merged}"
-        print(line + (f"; at each dispenser: {dispensers}" if dispensers else ""), flush=True)
+        print(f"packets a second at each grantor: {rates}; at all mergers: {merged}", flush=True)
     if failed:
         print(f"error: the lab failed on machines {failed}; see {args.out}", file=sys.stderr)
         return 2

@@ -26,9 +26,6 @@ pub struct Invite {
     /// Let it run a relay
     #[arg(long, conflicts_with = "admin")]
     relay: bool,
-    /// Let it run `countdown dispenser`. It is then trusted as a grantor is
-    #[arg(long, conflicts_with_all = ["admin", "relay"])]
-    dispenser: bool,
 }
 
 #[derive(clap::Args)]
@@ -50,10 +47,9 @@ impl Id {
 impl Invite {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, name) = (context.client()?, self.name.clone());
-        let invitation = match () {
-            () if self.relay => client.invite_relay(name).await?.to_string(),
-            () if self.dispenser => client.invite_dispenser(name).await?.to_string(),
-            () => client.invite(name, self.admin).await?.to_string(),
+        let invitation = match self.relay {
+            true => client.invite_relay(name).await?.to_string(),
+            false => client.invite(name, self.admin).await?.to_string(),
         };
         context.out.result(&json!({"name": self.name, "invitation": invitation}), &invitation)
     }
@@ -86,7 +82,6 @@ impl Devices {
             let role = match device {
                 DeviceView { removed: true, .. } => "removed",
                 DeviceView { admin: true, .. } => "admin",
-                DeviceView { dispenser: true, .. } => "dispenser",
                 _ => "member",
             };
             let address = escape(device.address.as_deref().unwrap_or("-"));

@@ -4,7 +4,6 @@ mod audit;
 mod backup;
 mod demo;
 mod devices;
-mod dispenser;
 mod gateway;
 mod get;
 mod grantor;
@@ -57,8 +56,6 @@ pub enum Command {
     Serve(serve::Serve),
     /// Run this device as a relay, for devices that cannot be dialled
     Relay(relay::Relay),
-    /// Run a dispenser, which takes the refills of busy readers off the leader
-    Dispenser(dispenser::Dispenser),
     /// Hash a folder and serve it in place; again for a new version
     Share(share::Share),
     /// List the shares that you own or mirror. An administrator sees all
@@ -128,7 +125,6 @@ impl Command {
             Self::Join(command) => command.run(context).await,
             Self::Remove(command) => command.run(context).await,
             Self::Devices(command) => command.run(context).await,
-            Self::Dispenser(command) => command.run(context).await,
             Self::Serve(command) => {
                 ShareRecords::new(&context.home).review(&context.client()?).await?;
                 command.run(context).await
@@ -176,7 +172,6 @@ impl Command {
             self,
             Self::Serve(_)
                 | Self::Relay(_)
-                | Self::Dispenser(_)
                 | Self::Gateway(_)
                 | Self::Mount(_)
                 | Self::Grantor(grantor::GrantorCommand::Run(_))

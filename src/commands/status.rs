@@ -82,8 +82,6 @@ enum PeerState {
     /// It answers, but cannot reach the grantors, so it gets no units.
     CutOff,
     Serving,
-    /// It is not probed, as the leader retires one that is silent.
-    Dispensing,
     Stopped,
     NotProbed,
 }
@@ -239,7 +237,6 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     let rows = peers.iter().enumerate().map(async |(rank, peer)| {
         let (state, path) = match peer.address {
             None if peer.holding == 0 => (PeerState::Stopped, None),
-            Some(_) if peer.dispenser => (PeerState::Dispensing, None),
             _ if rank >= PROBES => (PeerState::NotProbed, None),
             _ => probe(group, peer).await,
         };

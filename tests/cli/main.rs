@@ -5,7 +5,6 @@ mod common;
 mod awkward_inputs;
 mod capabilities;
 mod damage;
-mod dispensers;
 mod divergence;
 mod faults;
 mod folder_in_use;

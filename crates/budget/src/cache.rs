@@ -1,7 +1,5 @@
 //! All the lines of one run.
 
-mod dispensing;
-
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -33,10 +31,8 @@ pub struct Leaf {
 #[derive(Debug)]
 #[must_use = "a unit must be spent or put back"]
 pub struct Unit {
-    pub(crate) line: LineId,
-    pub(crate) terms: Arc<Terms>,
-    /// The dispenser that lent it.
-    pub(crate) home: Option<RunId>,
+    line: LineId,
+    terms: Arc<Terms>,
 }
 
 impl Unit {
@@ -53,8 +49,6 @@ pub type Taken = Result<Unit, Refusal>;
 #[derive(Debug)]
 pub struct Budget<W> {
     run: RunId,
-    /// It is a dispenser's.
-    lends: bool,
     lines: HashMap<LineId, Line<W>, FixedState>,
     by_leaf: HashMap<Leaf, LineId, FixedState>,
     next_line: LineId,
@@ -84,7 +78,6 @@ impl<W> Budget<W> {
     pub fn new(run: RunId, registering: Duration) -> Self {
         Self {
             run,
-            lends: false,
             lines: HashMap::default(),
             by_leaf: HashMap::default(),
             next_line: 0,
@@ -113,7 +106,7 @@ impl<W> Budget<W> {
         };
         line.demand.on_read(now);
         let taken = match line.take() {
-            Some(terms) => Some(Ok(Unit { line: id, terms, home: None })),
+            Some(terms) => Some(Ok(Unit { line: id, terms })),
             None => line.standing_refusal().map(Err),
         };
         if taken.is_none() {
@@ -288,7 +281,7 @@ impl<W> Budget<W> {
                 self.next_line
             }
         };
-        Ok((id, self.lines.entry(id).or_insert_with(|| Line::new(leaf, self.lends))))
+        Ok((id, self.lines.entry(id).or_insert_with(|| Line::new(leaf))))
     }
 
     fn take_advance(&mut self, now: Time, advance: &Advance) {
@@ -354,7 +347,7 @@ impl<W> Budget<W> {
             && let Some((_, waiter)) = line.waiters.pop_front()
         {
             self.waiting -= 1;
-            self.woken.push_back((waiter, Ok(Unit { line: id, terms, home: None })));
+            self.woken.push_back((waiter, Ok(Unit { line: id, terms })));
         }
         line.shed(now, path);
         let urgency = line.urgency(now, path);

@@ -76,7 +76,6 @@ impl Exchange {
             confirm: confirm || self.pacer.awaits_recovery() || !takes_advances,
             claims,
             reports,
-            ..Batch::default()
         }
     }
 

@@ -10,9 +10,8 @@
 //! | `line` | One leaf's waiting reads, and what the leader has been told of it |
 //! | `stock` | The one rule for how many units to keep |
 //! | `cache` | All of a run's lines |
-//! | `supply` | A run's budgets: one with the leader, and one with each dispenser |
 //!
-//! The promises rest on the account, the claims and the supply. The rest can cost only time.
+//! The promises rest on the account and the claims. The rest can cost only time.
 
 mod account;
 mod cache;
@@ -22,14 +21,12 @@ mod line;
 mod pacer;
 mod stats;
 mod stock;
-mod supply;
 
 pub use account::Account;
 pub use cache::{Budget, Leaf, Taken, Unit};
 pub use exchange::{Exchange, Heard};
 pub use pacer::{Pacer, Urgency};
 pub use stats::{BudgetStats, Histogram};
-pub use supply::Supply;
 
 /// Time since any fixed instant.
 pub type Time = std::time::Duration;

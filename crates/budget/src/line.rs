@@ -28,8 +28,6 @@ const MIN_REPORT: u64 = 8;
 /// A parked line asks again only when its need has grown by this factor. Otherwise a backlog would
 /// cost the leader a report for every burst, just when it is behind.
 const PARKED_GROWTH: u64 = 4;
-/// A dispenser's line reports this many without delay, since each is missing from the next burst.
-const MIN_LENT_REPORT: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -70,12 +68,12 @@ struct Told {
 }
 
 impl<W> Line<W> {
-    pub fn new(leaf: Leaf, lends: bool) -> Self {
+    pub fn new(leaf: Leaf) -> Self {
         Self {
             leaf,
             account: Account::default(),
             terms: None,
-            demand: Demand::new(lends),
+            demand: Demand::default(),
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
@@ -91,8 +89,7 @@ impl<W> Line<W> {
 
     /// Sets a unit aside, and returns the terms that it may be spent on.
     pub fn take(&mut self) -> Option<Arc<Terms>> {
-        let is_own = |terms: &&Arc<Terms>| terms.holder == self.leaf.reader || self.demand.lends;
-        let terms = self.terms.as_ref().filter(is_own)?;
+        let terms = self.terms.as_ref().filter(|terms| terms.holder == self.leaf.reader)?;
         (!self.barred && self.account.take()).then(|| terms.clone())
     }
 
@@ -217,8 +214,6 @@ impl<W> Line<W> {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
-        } else if unreported >= MIN_LENT_REPORT && self.demand.lends {
-            Urgency::Soon
         } else if unreported >= MIN_REPORT {
             Urgency::Along
         } else {

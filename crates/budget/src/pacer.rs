@@ -115,11 +115,7 @@ impl Pacer {
 
     /// Whether the grantors have owed that for so long that something must be wrong.
     pub fn is_cut_off(&self, now: Time) -> bool {
-        self.cut_off_at().is_some_and(|at| at <= now)
-    }
-
-    pub fn cut_off_at(&self) -> Option<Time> {
-        Some(self.owed_since()? + self.patience())
+        self.owed_since().is_some_and(|since| since + self.patience() <= now)
     }
 
     /// Whether the run waits for something that was lost, and learns only from a commit that the

@@ -37,21 +37,6 @@ pub enum Via {
 }
 
 impl BudgetStats {
-    /// Adds the figures of a budget with a dispenser. Its reads that time out go to the leader.
-    pub(crate) fn add_loans(&mut self, other: &Self) {
-        self.served += other.served;
-        self.waited += other.waited;
-        self.refills += other.refills;
-        self.advances += other.refills;
-        self.reports += other.reports;
-        self.batches += other.batches;
-        self.waited_for_advance += other.waited_for_advance + other.waited_for_log;
-        for (bucket, count) in &other.refill_wait.0 {
-            *self.refill_wait.0.entry(*bucket).or_default() += count;
-            *self.advance_wait.0.entry(*bucket).or_default() += count;
-        }
-    }
-
     /// Counts a refill that ends the wait of `reads` reads, the oldest of which waited for `wait`.
     pub(crate) fn on_refill(&mut self, via: Via, reads: u64, wait: Option<Duration>) {
         self.refills += 1;

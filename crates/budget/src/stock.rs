@@ -7,16 +7,12 @@
 
 use std::time::Duration;
 
-use countdown_model::limits::WINDOW;
-
 use crate::Time;
 
 /// The reads that may arrive at once.
 const BURST: u64 = 16;
 /// A stay ends after a pause of this long, plus two refills.
 const PAUSE: Duration = Duration::from_millis(50);
-/// At a dispenser, which sees all of a reader's stays, it takes this long.
-const LENDER_PAUSE: Duration = Duration::from_millis(500);
 /// A distant peer holds this many units more than it spends in a refill, and unsent replies count.
 /// Otherwise a thin link with a backlog would sit on most of a window for seconds.
 const DISTANT_HEADROOM: u64 = 8;
@@ -34,10 +30,8 @@ pub struct Path {
 /// One line's recent reads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
-    /// The line is a dispenser's, which keeps all that it can get.
-    pub lends: bool,
     staying: bool,
-    /// Those that were not announced. A dispenser counts served ones, as any guest can ask.
+    /// Those that were not announced.
     reads_in_stay: u64,
     /// Announced reads that have yet to come.
     announced: u8,
@@ -49,12 +43,8 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn new(lends: bool) -> Self {
-        Self { lends, ..Self::default() }
-    }
-
     pub fn on_read(&mut self, now: Time) {
-        self.reads_in_stay += u64::from(self.announced == 0 && !self.lends);
+        self.reads_in_stay += u64::from(self.announced == 0);
         self.announced = self.announced.saturating_sub(1);
         (self.staying, self.latest) = (true, now);
     }
@@ -65,7 +55,6 @@ impl Demand {
     }
 
     pub fn on_served(&mut self, now: Time) {
-        self.reads_in_stay += u64::from(self.lends && self.staying);
         self.spent[1] += 1;
         self.latest = now;
     }
@@ -92,14 +81,12 @@ impl Demand {
 
     /// When the stay ends if nothing more happens.
     pub fn pause_at(&self, path: Path) -> Option<Time> {
-        let pause = if self.lends { LENDER_PAUSE } else { PAUSE };
-        self.staying.then(|| self.latest + pause + 2 * path.refill)
+        self.staying.then(|| self.latest + PAUSE + 2 * path.refill)
     }
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
         let earned = (2 * self.reads_in_stay.saturating_sub(1)).min(2 * self.spent[0] + BURST);
-        let earned = if self.lends && earned > 0 { WINDOW } else { earned };
         earned.max(self.announced.into()).min(self.room(path, 0))
     }
 

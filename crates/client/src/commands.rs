@@ -32,11 +32,6 @@ impl Client {
         self.invite_by(|secret_hash| Command::InviteRelay { name, secret_hash }).await
     }
 
-    /// Like [`Self::invite`], for a dispenser, which is trusted as a grantor is.
-    pub async fn invite_dispenser(&self, name: Name) -> Result<Invitation, Refusal> {
-        self.invite_by(|secret_hash| Command::InviteDispenser { name, secret_hash }).await
-    }
-
     async fn invite_by(
         &self,
         command: impl FnOnce(Hash) -> Command,

@@ -16,8 +16,6 @@ use crate::replica::Replica;
 
 /// Credit and enrolments end after one to two times this long without use.
 const IDLE: Duration = Duration::from_secs(1);
-/// How often the leader looks for silent dispensers.
-const ROLL_CALL: Duration = Duration::from_millis(100);
 
 impl Replica {
     pub async fn hold_office_while_leading(&self) {
@@ -79,13 +77,10 @@ impl Replica {
         self.raft.client_write(Proposal::Epoch { token, at_unix_ms: (self.clock)() }).await.ok()?;
         let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
         idle.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut roll = interval(ROLL_CALL);
-        roll.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
                 Some(applied) = in_flight.next() => matches!(applied, Ok(Ok(_))).then_some(())?,
-                _ = roll.tick() => office.call_roll(),
                 _ = idle.tick() => office.release_idle(),
                 steps = office.next_entry(self.costs()) => {
                     let (responder, applied) = ProgressResponder::complete_only();

@@ -45,7 +45,6 @@ impl Ledger {
         ensure!(kept == (lines, outstanding, revoked), "the totals are off");
         ensure!(credited == self.credits.leaves.len(), "a leaf is listed for credit that it lacks");
         ensure!(self.claims_add_up(), "the awaited claims are not indexed");
-        ensure!(self.dispensers_add_up(), "a dispenser or a guest has no run");
         for (slot, run) in self.runs.iter() {
             let kept = (run.holding, run.leaves.iter().flatten().count());
             ensure!(kept == by_run.remove(&slot).unwrap_or_default(), "a run's sums are off");
@@ -53,11 +52,7 @@ impl Ledger {
             let is_listed = device.runs.contains(&slot) || self.stand_ins.contains(slot);
             ensure!(is_listed, "a run is unknown to its device");
             let current = device.latest_run == Some(self.runs.serial(slot)) && !device.removed;
-            let is_retired = run.superseded && self.is_dispenser(slot);
-            ensure!(
-                run.superseded != current || is_retired,
-                "a run is superseded wrongly, or should be"
-            );
+            ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
         ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");

@@ -102,12 +102,6 @@ impl Ledger {
                 self.invite_relay(call, name, *secret_hash)
             }
             Command::StartRelay { address } => self.start_relay(call, address),
-            Command::InviteDispenser { name, secret_hash } => {
-                self.invite_dispenser(call, name, *secret_hash)
-            }
-            Command::StartDispenser { previous, location, address } => {
-                self.start_dispenser(call, *previous, *location, address)
-            }
             Command::Join { secret } => self.join_again(call.by, secret),
             Command::RemoveDevice { name, destroyed, heir } => {
                 self.remove_device(call, name, *destroyed, heir.as_ref())

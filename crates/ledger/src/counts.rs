@@ -272,16 +272,6 @@ impl Caps {
 
     /// Books a line's new totals, unless they go back or are more than it was granted.
     pub fn settle(&mut self, at: LineRef, served: u64, returned: u64) -> Settlement {
-        self.raise(at, served, returned, 0)
-    }
-
-    /// Books a line's new served total, of which the last `lost` units are charged as forfeited.
-    pub fn lose(&mut self, at: LineRef, served: u64, lost: u64) -> Settlement {
-        let returned = self.totals_mut(at).returned;
-        self.raise(at, served, returned, lost)
-    }
-
-    fn raise(&mut self, at: LineRef, served: u64, returned: u64, lost: u64) -> Settlement {
         let totals = self.totals_mut(at);
         let (before, after) = (*totals, LineTotals { served, returned, ..*totals });
         if served < before.served || returned < before.returned || after.settled() > after.granted {
@@ -289,8 +279,7 @@ impl Caps {
         }
         *totals = after;
         let (served, returned) = (served - before.served, returned - before.returned);
-        let forfeited = lost.min(served);
-        self.release(at.leaf, Settlement { served: served - forfeited, returned, forfeited })
+        self.release(at.leaf, Settlement { served, returned, forfeited: 0 })
     }
 
     /// Charges all that a line holds. The caller must know that its run is dead.

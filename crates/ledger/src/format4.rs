@@ -21,7 +21,6 @@ pub struct Added {
     /// The copies that must be hashed before they are next reported complete.
     pub(crate) to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
     pub claims: crate::credit::Claims,
-    pub dispensers: crate::dispensers::Dispensers,
     pub held: HeldVersions,
     pub issuers: Issuers,
     pub fates: Fates,

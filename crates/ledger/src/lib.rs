@@ -18,7 +18,6 @@ mod copies;
 mod counts;
 mod credit;
 mod devices;
-mod dispensers;
 mod fair;
 mod fates;
 mod following;

@@ -242,7 +242,6 @@ impl Ledger {
             name: device.name.clone(),
             id: device.key,
             admin: device.admin,
-            dispenser: self.may_dispense(index),
             removed: device.removed,
             run: device.latest_run,
             address: device.address.as_ref().and_then(|all| all.split(' ').next()).map(Into::into),

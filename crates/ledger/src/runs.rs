@@ -9,7 +9,6 @@ use crate::Ledger;
 use crate::command::Call;
 use crate::credit::Enrolment;
 use crate::devices::DeviceRef;
-use crate::lines::LineKey;
 use crate::quotas::within;
 use crate::steps::Effects;
 use crate::table::{Found, Slot};
@@ -74,7 +73,7 @@ impl Ledger {
     /// Whether the run may get units for `share`.
     pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
         let Run { superseded, device, .. } = self.runs[run];
-        !superseded && (self.shares.appointment(share, device).is_some() || self.is_dispenser(run))
+        !superseded && self.shares.appointment(share, device).is_some()
     }
 
     pub(crate) fn start_run(
@@ -148,13 +147,9 @@ impl Ledger {
             self.forfeit(stand_in, effects);
         }
         for run in runs {
-            // A dispenser's end may have taken a guest with it, or the other way round.
-            let Some(record) = self.runs.get(run) else { continue };
-            if is_dead(record) || self.is_dispenser(run) {
-                let before = self.totals.forfeited;
-                let held = (!self.is_dispenser(run)).then_some(record.holding);
+            if is_dead(&self.runs[run]) {
+                forfeited += self.runs[run].holding;
                 self.forfeit(run, effects);
-                forfeited += held.unwrap_or(self.totals.forfeited - before);
             } else {
                 self.forget_run_if_done(run);
             }
@@ -170,19 +165,17 @@ impl Ledger {
 
     /// A superseded run with no line left is as good as ended: both are only ever told to stop.
     pub(crate) fn forget_run_if_done(&mut self, slot: Slot) {
-        let is_done = self.runs.get(slot).is_some_and(|it| it.superseded && !it.may_hold_units());
-        if is_done && self.hosts_of(slot).next().is_none() {
+        let run = &self.runs[slot];
+        if run.superseded && !run.may_hold_units() {
             let device = self.runs.remove(slot).device;
             self.devices[device].runs.retain(|other| *other != slot);
-            self.forget_if_dispenser(slot);
         }
     }
 
-    pub(crate) fn supersede(&mut self, run: Slot, effects: &mut Effects) {
+    fn supersede(&mut self, run: Slot, effects: &mut Effects) {
         if !std::mem::replace(&mut self.runs[run].superseded, true) {
             effects.superseded.push(self.runs.serial(run));
         }
-        self.retire_if_dispenser(run, effects);
         if !self.owes_claims(run) {
             self.unenrol(run, false, effects);
         }
@@ -190,22 +183,13 @@ impl Ledger {
 
     /// Ends a superseded run that can serve no more.
     fn forfeit(&mut self, run: Slot, effects: &mut Effects) {
-        if self.is_dispenser(run) {
-            return self.close_unborrowed(run, effects);
-        }
-        self.forfeit_lines(self.lines_of(run), effects);
-        self.unenrol(run, true, effects);
-        self.release_everywhere(run, effects);
-        self.forget_run_if_done(run);
-    }
-
-    /// Charges all that `lines` hold. The caller must know that nobody can spend any more of it.
-    pub(crate) fn forfeit_lines(&mut self, lines: Vec<LineKey>, effects: &mut Effects) {
-        for line in lines {
+        for line in self.lines_of(run) {
             let at = self.find_line(line).expect("a run lists only open lines");
             let settlement = self.caps.forfeit(at);
             self.on_settled(at, settlement);
             effects.freed.push(line.leaf);
         }
+        self.unenrol(run, true, effects);
+        self.forget_run_if_done(run);
     }
 }

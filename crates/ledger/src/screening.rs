@@ -26,15 +26,12 @@ impl Ledger {
             return Err(unfinished());
         }
         match (&request.command, self.standing(request.by)) {
+            (Command::Invite { name, .. } | Command::InviteRelay { name, .. }, Standing::Admin) => {
+                self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
+            }
             (Command::Publish { version, .. }, _) if version.root == NEWEST => {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
-            (
-                Command::Invite { name, .. }
-                | Command::InviteRelay { name, .. }
-                | Command::InviteDispenser { name, .. },
-                Standing::Admin,
-            ) => self.devices.lookalikes.require_distinct(name, "device", &ORDERS),
             (Command::Publish { share, .. }, _) => {
                 self.shares.lookalikes.require_distinct(share, "share", &ORDERS)
             }

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::credit::SealKey;
-use crate::dispensers::Change;
 use crate::lines::{LineKey, WARMED_TOGETHER};
 use crate::table::Slot;
 
@@ -94,13 +93,6 @@ pub enum Step {
     Slice,
     /// The keys that this epoch's advances may have until they are logged.
     SealKeys(Box<[SealKey; 2]>),
-    Dispenser(Slot, Box<Change>),
-    /// Raises a dispenser's served total, and books the last `units` of it as forfeited.
-    Lose {
-        line: LineKey,
-        served: u64,
-        units: u64,
-    },
 }
 
 /// What steps have done that the leader must follow up.
@@ -118,10 +110,6 @@ pub struct Effects {
     pub superseded: Vec<RunId>,
     /// Runs whose appointment to a share has changed or ended.
     pub reappointed: Vec<(RunId, ShareId)>,
-    /// A dispenser has started or retired.
-    pub homes_changed: bool,
-    /// Dispensers that are owed the list of their guests.
-    pub guests_changed: Vec<RunId>,
 }
 
 impl Step {
@@ -202,14 +190,6 @@ impl Ledger {
             Step::Enrol { run, share } if share < self.shares.count() => self.enrol(run, share),
             Step::Unenrol { run } if self.runs.get(run).is_some() && !self.owes_claims(run) => {
                 self.unenrol(run, false, effects);
-            }
-            Step::Dispenser(run, ref change) => self.change_dispenser(run, change, effects),
-            Step::Lose { line, served, units } => {
-                if let Some(at) = self.find_line(line) {
-                    let settlement = self.caps.lose(at, served, units);
-                    self.on_settled(at, settlement);
-                    effects.freed.push(line.leaf);
-                }
             }
             Step::Slice => self.do_slice(effects),
             Step::SealKeys(ref keys) => self.set_seal_keys(**keys),

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "29092176e1f6b923a5aa3f84c5727a7fdeb611eddabead5d866a928d1a57ca57",
+        "e7134b576414d662d6901b887e05541d61e0131c92c921c143a862f492352862",
         "the state or a replayed rule has changed. While format 4 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -83,10 +83,6 @@ pub enum Command {
     InviteRelay { name: Name, secret_hash: Hash },
     /// `Ok`. A relay says where it listens. It stays listed until it is removed.
     StartRelay { address: String },
-    /// `Ok`. Like `Invite`, for a device that is trusted as a grantor is, and may dispense.
-    InviteDispenser { name: Name, secret_hash: Hash },
-    /// `Started`. Like `StartRun`, for a dispenser.
-    StartDispenser { previous: Option<RunId>, location: RunLocation, address: String },
 }
 
 /// One version of a share.

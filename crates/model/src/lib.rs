@@ -4,7 +4,6 @@
 //! Within a format version, only append variants.
 
 pub mod command;
-pub mod dispense;
 pub mod following;
 pub mod group;
 pub mod limits;

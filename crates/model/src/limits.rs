@@ -81,9 +81,3 @@ pub const LINES_HELD: usize = 1 << 21;
 pub fn most_forfeited(reads: u64) -> u64 {
     reads.saturating_sub(1).clamp(1, WINDOW)
 }
-/// Dispensers that serve at once.
-pub const DISPENSERS: usize = 128;
-/// Runs that are enrolled at one dispenser. Further ones refill at the leader.
-pub const GUESTS: usize = 4_096;
-/// Shares that one run is enrolled for at a dispenser. It refills any others at the leader.
-pub const GUEST_SHARES: usize = 64;

@@ -269,7 +269,6 @@ pub struct DeviceView {
     pub name: Name,
     pub id: DeviceId,
     pub admin: bool,
-    pub dispenser: bool,
     pub removed: bool,
     /// Its latest run as a serving peer, ended or not.
     pub run: Option<RunId>,

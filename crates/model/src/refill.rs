@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::dispense::{Followed, GuestChanges, GuestList, Homes};
 use crate::{CapId, DeviceId, Hash, LineId, RunId, Scope, ShareId};
 
 /// Names one leader's time in office: the position of the log entry that began it.
@@ -49,9 +48,6 @@ pub struct Batch {
     /// Every advance of an earlier epoch that the run took and has not seen logged.
     pub claims: Vec<Advance>,
     pub reports: Vec<Report>,
-    pub homes: Followed,
-    /// Only from a dispenser.
-    pub guests: Option<Box<GuestChanges>>,
 }
 
 /// A line's running totals.
@@ -98,9 +94,6 @@ pub struct Notice {
     pub pace: Pace,
     pub advance: Option<Advance>,
     pub updates: Vec<Update>,
-    pub homes: Option<Arc<Homes>>,
-    /// Only for a dispenser.
-    pub guests: Option<Arc<GuestList>>,
 }
 
 /// How often the leader wants a run's batches.
@@ -108,7 +101,7 @@ pub struct Notice {
 pub enum Pace {
     /// They cost the leader a packet each, and must be this far apart.
     Direct { gap_us: u16 },
-    /// They cost the leader no packet: they come through a merger, or go to a dispenser.
+    /// They come through a merger.
     Merged,
 }
 

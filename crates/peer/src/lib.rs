@@ -2,7 +2,6 @@
 
 mod disk;
 mod followers;
-mod homes;
 mod lock;
 mod removals;
 mod session;
@@ -14,16 +13,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use countdown_budget::Supply;
+use countdown_budget::Budget;
 pub use countdown_budget::{BudgetStats, Histogram};
 use countdown_content::Source;
-use countdown_model::command::{Command, RunLocation};
-use countdown_model::query::Query;
+use countdown_model::command::{Command, Done, RunLocation};
+use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
-use countdown_model::{Refusal, RunId, limits};
+use countdown_model::ways::Ways;
+use countdown_model::{Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Connection, Group, Listener};
 use followers::Followers;
-use homes::HomeLinks;
 pub use lock::MachineLock;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
@@ -33,7 +32,7 @@ use strangers::{Newcomer, Strangers};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a stopping peer tries to give its units back. What it keeps is forfeited.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
@@ -104,17 +103,18 @@ impl Peer {
     /// reads. The group must not have been used yet, or its connection stays where it is.
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
         let PeerConfig { group, source, listen, advertise, location } = config;
-        let (listener, advertised) =
-            group.listen(&listen, advertise, Some(refills.clone())).await?;
+        let listener =
+            group.network().listen_with(&listen, refills.clone()).await.map_err(|error| {
+                Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
+            })?;
         let address = listener.address().to_owned();
+        let advertised = Ways::of(&advertise.unwrap_or_default()).or_at(&address)?.to_string();
         let link = {
             let _there = refills.enter();
             group.refills()
         };
-        let start =
-            |previous| Command::StartRun { previous, location, address: advertised.clone() };
-        let (run, took) = group.register(start).await?;
-        let budget = Supply::new(run, took);
+        let (run, took) = register(&group, location, advertised).await?;
+        let budget = Budget::new(run, took);
         let shared = Arc::new(Shared {
             group: group.clone(),
             budget: SharedBudget::new(budget),
@@ -130,11 +130,9 @@ impl Peer {
             connections: 0.into(),
         });
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
-        let (pumped, homes) = (shared.clone(), HomeLinks::new(run, group.network().clone()));
-        refilling.spawn_on(
-            async move { pumped.budget.pump(link, homes, &pumped.removals).await },
-            &refills,
-        );
+        let pumped = shared.clone();
+        refilling
+            .spawn_on(async move { pumped.budget.pump(link, &pumped.removals).await }, &refills);
         let (told, asked) = (shared.clone(), group.clone());
         serving.spawn(async move { told.removals.follow(&asked).await });
         let asking = shared.clone();
@@ -163,7 +161,7 @@ impl Peer {
 
     /// Figures for operators.
     pub fn stats(&self) -> PeerStats {
-        let (budget, holding) = self.shared.budget.with(|b, _| (b.stats(), b.holding()));
+        let (budget, holding) = self.shared.budget.with(|b, _| (b.stats().clone(), b.holding()));
         PeerStats {
             budget,
             holding,
@@ -210,6 +208,33 @@ impl Peer {
         let ended = timeout(STOP_LIMIT / 2, self.group.command(Command::EndRun { run: self.run }));
         if !matches!(ended.await, Ok(Ok(_))) {
             tracing::warn!("the group did not confirm the stop; the next start will settle it");
+        }
+    }
+}
+
+/// Swaps the device's latest run, as the ledger has it, for a new one. Also returns how long that commit took.
+async fn register(
+    group: &Group,
+    location: RunLocation,
+    address: String,
+) -> Result<(RunId, Duration), Refusal> {
+    loop {
+        let attempt = async {
+            let Answer::Device(myself) = group.query(Query::Myself).await? else {
+                return Err(Refusal::NoMajority);
+            };
+            let (previous, address, asked) = (myself.run, address.clone(), Instant::now());
+            match group.command(Command::StartRun { previous, location, address }).await? {
+                Done::Started(run) => Ok((run, asked.elapsed())),
+                _ => Err(Refusal::NoMajority),
+            }
+        };
+        match attempt.await {
+            Err(refusal) if refusal.outcome() == Outcome::Unavailable => {
+                tracing::warn!("waiting to register: {refusal}");
+                sleep(Duration::from_millis(100)).await;
+            }
+            outcome => return outcome,
         }
     }
 }

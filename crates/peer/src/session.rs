@@ -193,7 +193,7 @@ impl Session {
                         self.wrong_guesses += u32::from(!known);
                     }
                     ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
-                        cut_off: budget.with_leader().is_cut_off(now)
+                        cut_off: budget.is_cut_off(now)
                             || shared.group.is_cut_off()
                             || shared.followers.is_overdue(),
                     })?,

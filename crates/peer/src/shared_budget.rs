@@ -1,16 +1,14 @@
 //! The budget, shared by all connections, and the task that carries its messages.
 
-use std::future::poll_fn;
 use std::pin::pin;
 
-use countdown_budget::{Supply, Taken, Time, Unit};
-use countdown_model::{Refusal, RunId};
+use countdown_budget::{Budget, Taken, Time, Unit};
+use countdown_model::Refusal;
 use countdown_wire::{RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::homes::{HomeEvent, HomeLinks};
 use crate::removals::Removals;
 
 /// A read that waits for a unit: where it is kept, and whom to tell.
@@ -49,19 +47,14 @@ pub struct SharedBudget {
     closed: watch::Sender<Option<Refusal>>,
 }
 
-enum Event {
-    Leader(RefillEvent),
-    Home(RunId, HomeEvent),
-}
-
 struct Locked {
-    budget: Supply<Waiter>,
+    budget: Budget<Waiter>,
     /// When the pump will next look by itself.
     pump_at: Time,
 }
 
 impl SharedBudget {
-    pub fn new(budget: Supply<Waiter>) -> Self {
+    pub fn new(budget: Budget<Waiter>) -> Self {
         Self {
             locked: Mutex::new(Locked { budget, pump_at: Time::ZERO }),
             epoch: Instant::now(),
@@ -71,7 +64,7 @@ impl SharedBudget {
     }
 
     /// Runs `action` on the budget, then wakes whoever it concerns.
-    pub fn with<T>(&self, action: impl FnOnce(&mut Supply<Waiter>, Time) -> T) -> T {
+    pub fn with<T>(&self, action: impl FnOnce(&mut Budget<Waiter>, Time) -> T) -> T {
         let mut locked = self.locked.lock();
         let now = self.epoch.elapsed();
         let result = action(&mut locked.budget, now);
@@ -91,21 +84,18 @@ impl SharedBudget {
     }
 
     /// Feeds the budget its notices and its time, and sends its batches.
-    pub async fn pump(&self, mut link: RefillLink, mut homes: HomeLinks, removals: &Removals) {
+    pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
         let mut timer = pin!(sleep_until(self.epoch));
         // The budget has yet to learn the path.
-        let mut event = Some(Event::Leader(RefillEvent::Moved));
+        let mut event = Some(RefillEvent::Moved);
         loop {
-            let wake = self.turn(event, &mut link, &mut homes, removals).map(|at| self.epoch + at);
+            let wake = self.turn(event, &mut link, removals).map(|at| self.epoch + at);
             if let Some(wake) = wake.filter(|wake| *wake != timer.deadline()) {
                 timer.as_mut().reset(wake);
             }
             event = tokio::select! {
                 biased;
-                (home, event) = poll_fn(|context| homes.poll(context)) => {
-                    Some(Event::Home(home, event))
-                }
-                event = link.next() => Some(Event::Leader(event)),
+                event = link.next() => Some(event),
                 () = self.pump.notified() => None,
                 () = &mut timer, if wake.is_some() => None,
             };
@@ -114,43 +104,27 @@ impl SharedBudget {
 
     fn turn(
         &self,
-        mut first: Option<Event>,
+        mut first: Option<RefillEvent>,
         link: &mut RefillLink,
-        homes: &mut HomeLinks,
         removals: &Removals,
     ) -> Option<Time> {
         let Locked { budget, pump_at } = &mut *self.locked.lock();
         let now = self.epoch.elapsed();
-        while let Some(event) = first.take().or_else(|| link.try_next().map(Event::Leader)) {
+        while let Some(event) = first.take().or_else(|| link.try_next()) {
             match event {
-                Event::Leader(RefillEvent::Notice(notice)) => {
+                RefillEvent::Notice(notice) => {
                     removals.on_count(notice.removals);
-                    let names_homes = notice.homes.is_some();
-                    budget.handle_notice(now, None, notice);
-                    names_homes.then(|| homes.retain(|home| budget.needs(home)));
+                    budget.handle_notice(now, notice);
                 }
-                Event::Leader(RefillEvent::Moved) => budget.resynchronise(now, None, link.path()),
-                Event::Home(home, HomeEvent::Notice(notice)) => {
-                    budget.handle_notice(now, Some(home), notice);
-                }
-                Event::Home(home, HomeEvent::Connected) => {
-                    budget.resynchronise(now, Some(home), None);
-                }
-                Event::Home(home, HomeEvent::HungUp) => budget.on_hang_up(now, home),
+                RefillEvent::Moved => budget.resynchronise(now, link.path()),
             }
         }
         deliver(budget, now);
-        while let Some((home, at)) = budget.poll_dial() {
-            homes.dial(home, at);
-        }
-        while let Some((to, batch)) = budget.poll_batch(now) {
-            match to {
-                Some(home) => homes.send(home, &batch),
-                None => link.send(batch),
-            }
+        while let Some(batch) = budget.poll_batch(now) {
+            link.send(batch);
         }
         deliver(budget, now);
-        if let Some(refusal) = budget.with_leader().closed() {
+        if let Some(refusal) = budget.closed() {
             self.closed.send_replace(Some(refusal.clone()));
         }
         let wake = budget.poll_timeout();
@@ -160,7 +134,7 @@ impl SharedBudget {
 }
 
 /// Tells each woken read. A unit whose reader has left goes back.
-fn deliver(budget: &mut Supply<Waiter>, now: Time) {
+fn deliver(budget: &mut Budget<Waiter>, now: Time) {
     while let Some((Waiter { slot, mailbox }, taken)) = budget.poll_woken() {
         let undelivered = mailbox.send(Mail::Taken { slot, taken }).err();
         if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {

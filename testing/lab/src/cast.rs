@@ -99,12 +99,6 @@ impl Cast {
         self.launch(name, &["serve", "--listen", &listen, "--advertise", &advertise])
     }
 
-    /// `countdown dispenser`, which prints `dispensing`.
-    pub fn dispenser(&self, name: &str, listen: SocketAddr, advertise: SocketAddr) -> Launch {
-        let (listen, advertise) = (listen.to_string(), advertise.to_string());
-        self.launch(name, &["dispenser", "--listen", &listen, "--advertise", &advertise])
-    }
-
     /// Founds the group from grantors that are waiting, or soon will be.
     pub async fn found(&self, admin: &Group) -> Result<()> {
         let (Roster { group, members }, name) = (admin.roster(), ADMIN.parse::<Name>()?);
@@ -117,20 +111,17 @@ impl Cast {
 
     /// Invites a device and joins it, over a connection that is closed afterwards.
     pub async fn admit(&self, admin: &Group, name: &str) -> Result<()> {
-        let invite = |name, secret_hash| Command::Invite { name, secret_hash, admin: false };
-        self.admit_with(admin, name, invite).await
+        self.admit_as(admin, name, false).await
     }
 
-    /// The same, with the command that `invite` makes.
-    pub async fn admit_with(
-        &self,
-        admin: &Group,
-        name: &str,
-        invite: impl FnOnce(Name, Hash) -> Command,
-    ) -> Result<()> {
+    /// The same, for a device that may be a relay.
+    pub async fn admit_as(&self, admin: &Group, name: &str, is_relay: bool) -> Result<()> {
         let secret = self.secret("invitation", name);
         let secret_hash = Hash(blake3::hash(&secret).into());
-        let invite = invite(name.parse()?, secret_hash);
+        let invite = match is_relay {
+            true => Command::InviteRelay { name: name.parse()?, secret_hash },
+            false => Command::Invite { name: name.parse()?, secret_hash, admin: false },
+        };
         let device = self.link(name, &admin.roster()).led_by(admin.leader());
         let admitted = async {
             patiently(|| admin.command(invite.clone())).await?;

@@ -27,9 +27,6 @@ pub struct Story {
     /// In place of the file's own `fsync_ms`: milliseconds added to each of the grantors' syncs
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     fsync_ms: Option<f64>,
-    /// Adds this many dispensers, each on a machine beside the first grantor
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=128))]
-    dispensers: Option<u32>,
     /// Sets a key of the file's `[pass]`, such as `settle_s=0` or `targets.stall_ms=250`; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     pass: Vec<String>,
@@ -73,7 +70,6 @@ impl Story {
             )?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);
             scenario.grantors.fsync_ms = self.fsync_ms.unwrap_or(scenario.grantors.fsync_ms);
-            self.dispensers.inspect(|count| scenario.add_dispensers(*count));
             anyhow::Ok(Plan::draw(scenario)?)
         };
         draw().with_context(|| self.file.display().to_string())
@@ -92,7 +88,6 @@ impl Story {
         let fsync = self.fsync_ms.map(|ms| format!("--fsync-ms={ms}").into());
         seed.into_iter()
             .chain(fsync)
-            .chain(self.dispensers.map(|count| format!("--dispensers={count}").into()))
             .chain(self.scale.map(|scale| format!("--scale={scale}").into()))
             .chain([size.into(), "--".into(), self.file.clone().into()])
             .collect()

@@ -12,7 +12,6 @@ use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::advances::Advances;
-use crate::dispensers::Stocks;
 use crate::net::PeerRun;
 use crate::versions::{Names, Published};
 use crate::{Tally, Verdict, ensure};
@@ -39,7 +38,6 @@ pub struct Checker {
     pub liar_is_mirror: bool,
     pub advances: Advances,
     pub published: Published,
-    pub stocks: Stocks,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,
     outages: u64,
@@ -294,14 +292,12 @@ impl Checker {
 
     /// A window for each leaf that draws on `id`, at each run that it used and that has ended,
     /// and a full credit for each leader whose credit for it a dead run may have spent.
-    /// Also what retired dispensers had.
     fn max_forfeited(&self, id: CapId) -> u64 {
         let draws = |leaf: CapId| sources(&self.caps, leaf).any(|source| source == id);
         let leaves = self.caps.iter().filter(|(leaf, _)| draws(**leaf));
         let units = leaves.map(|(leaf, cap)| {
             let on_lines = cap.asked.intersection(&self.ended_runs).count() as u64;
-            let in_credit = MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs);
-            WINDOW * on_lines + in_credit + self.stocks.max_forfeited(*leaf)
+            WINDOW * on_lines + MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs)
         });
         units.sum()
     }

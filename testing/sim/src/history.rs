@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use countdown_grantor::Grantor;
-use countdown_model::dispense::Homes;
 use countdown_model::group::{ReplicaStatus, Role};
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::refill::Epoch;
@@ -20,7 +19,6 @@ use crate::{Verdict, ensure};
 pub struct History {
     /// The newest that any grantor has applied.
     pub epoch: Epoch,
-    pub homes: Homes,
     leaders: BTreeMap<u64, HostId>,
     /// The ledger's hash at a position, and the first host that had it.
     ledgers: BTreeMap<Position, (u64, HostId)>,
@@ -56,9 +54,6 @@ impl History {
             return Ok(());
         };
         self.epoch = self.epoch.max(ledger.epoch());
-        if ledger.homes().version > self.homes.version {
-            self.homes = ledger.homes();
-        }
         let mut bytes = Vec::new();
         ledger.write_to(&mut bytes).map_err(|error| error.to_string())?;
         let hash = xxh3_64(&bytes);

@@ -33,7 +33,6 @@ pub struct Cast {
     pub grantors: Vec<HostId>,
     pub peers: Vec<HostId>,
     pub holders: Vec<HostId>,
-    pub dispensers: Vec<HostId>,
     /// A peer that lies in every message.
     pub liar: Option<HostId>,
     /// It owns the share too.
@@ -89,9 +88,6 @@ impl Holders {
             };
             let clients = try_join_all(cast.holders.iter().copied().map(admit)).await?;
             try_join_all(cast.peers.iter().copied().chain(cast.liar).map(admit)).await?;
-            for &host in &cast.dispensers {
-                client(host).accept(&admin.invite_dispenser(name(host)).await?).await?;
-            }
             let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
             let roots = vec![cast.source.add(id, all_files())?.root];
             checker.lock().published = Published { roots, acknowledged: 1 };

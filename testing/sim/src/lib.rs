@@ -12,7 +12,6 @@
 mod advances;
 mod checker;
 mod dice;
-mod dispensers;
 mod faults;
 mod history;
 mod holders;
@@ -32,7 +31,6 @@ mod world;
 
 use std::collections::BTreeMap;
 
-pub use dispensers::DISPENSING;
 pub use faults::Fault;
 pub use sweep::{Sweep, sweep};
 use world::World;

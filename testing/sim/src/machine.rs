@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_content::Source;
-use countdown_dispenser::DispenserConfig;
 use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
@@ -19,7 +18,6 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use crate::dice::Dice;
-use crate::dispensers;
 use crate::net::{HostId, Net, Trouble};
 use crate::process::Process;
 
@@ -41,7 +39,6 @@ pub struct Machine {
 pub enum Job {
     Grantor(GrantorJob),
     Peer(PeerJob),
-    Dispenser,
 }
 
 pub struct GrantorJob {
@@ -176,15 +173,8 @@ impl Machine {
                 process.runtime.spawn(run_grantor(config, job.grantor.clone(), stop.clone()))
             }
             Job::Peer(job) => {
-                let config =
-                    job.config(network, self.home.clone(), self.location(job.same_machine));
+                let config = job.config(network, self.home.clone(), self.location(job));
                 process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
-            }
-            Job::Dispenser => {
-                let (group, location) = (link(network, self.home.clone()), self.location(false));
-                let config =
-                    DispenserConfig { group, listen: "".into(), advertise: None, location };
-                process.runtime.spawn(dispensers::run(config, stop.clone()))
             }
         };
         (self.start_at, self.starts) = (None, self.starts + 1);
@@ -225,10 +215,10 @@ impl Machine {
     }
 
     /// A container reports the boot of the machine that it is on, so neither of the two reboots.
-    fn location(&self, same_machine: bool) -> RunLocation {
+    fn location(&self, job: &PeerJob) -> RunLocation {
         let hash = |number: u64| Hash(std::array::from_fn(|at| number.to_le_bytes()[at % 8]));
         let own = hash(self.host as u64);
-        if same_machine {
+        if job.same_machine {
             RunLocation {
                 machine: Hash(self.net.endpoint(self.host).device.0),
                 boot: hash(0),
@@ -272,16 +262,12 @@ impl PeerJob {
         home: Arc<Home>,
         location: RunLocation,
     ) -> PeerConfig {
-        let group = link(network, home);
+        let roster = home.roster.lock().clone().expect("a peer starts after it has joined");
+        let seen = *home.seen.lock();
+        let group = Group::remembering(network, roster, seen, Box::new(Kept(home)));
         let source = self.source.clone();
         PeerConfig { group, source, listen: String::new(), advertise: None, location }
     }
-}
-
-fn link(network: Arc<dyn Network>, home: Arc<Home>) -> Group {
-    let roster = home.roster.lock().clone().expect("a device starts after it has joined");
-    let seen = *home.seen.lock();
-    Group::remembering(network, roster, seen, Box::new(Kept(home)))
 }
 
 struct Kept(Arc<Home>);

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 
 use crate::checker::Checker;
 use crate::dice::Dice;
-use crate::dispensers::DISPENSING;
 use crate::faults::Storm;
 use crate::history::History;
 use crate::holders::{Cast, Holders};
@@ -60,8 +59,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let (dice, checker) = (Dice::new(seed), Arc::<Mutex<Checker>>::default());
-        let dispensing = seed >= DISPENSING;
-        let near = if dispensing { !dice.one_in(8) } else { dice.one_in(3) };
+        let near = dice.one_in(3);
         let (latency, tick) =
             if near { (0, 1) } else { (dice.pick(&[0, 0, 2, 8]), dice.pick(&[1, 2, 2])) };
         let net = Net::new(dice.clone(), latency, checker.clone());
@@ -74,7 +72,6 @@ impl World {
             holders: hosts(Kind::Holder, HOLDERS),
             liar: dice.one_in(3).then(|| net.add_host(Kind::Liar, key())),
             admin: net.add_host(Kind::Holder, key()),
-            dispensers: hosts(Kind::Dispenser, if dispensing { 1 + dice.below(2) } else { 0 }),
             source: Arc::new(MemorySource::new()),
             publishes: seed % 5 == 2,
             lagging: Arc::default(),
@@ -207,10 +204,6 @@ impl World {
             machine.inspect(check).transpose()?;
         }
         checker.advances.epoch = self.history.epoch;
-        let serving = self.history.homes.serving.iter().map(|(run, _)| *run).collect();
-        let retired = checker.stocks.serving.difference(&serving).count();
-        (0..retired).for_each(|_| checker.tally.count("dispensers: retired", 1));
-        checker.stocks.serving = serving;
         Ok(())
     }
 
@@ -263,7 +256,5 @@ fn build_machines(
             machines.push(Machine::new(host, Job::Peer(job), net, dice));
         }
     }
-    let dispensers = cast.dispensers.iter();
-    machines.extend(dispensers.map(|&host| Machine::new(host, Job::Dispenser, net, dice)));
     machines
 }

@@ -1,6 +1,6 @@
 //! The simulation, over as many seeds as this machine can afford.
 
-use countdown_sim::{DISPENSING, Fault, run, sweep};
+use countdown_sim::{Fault, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 100;
 
@@ -8,15 +8,11 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn seeds() -> u64 {
-    let asked = std::env::var("COUNTDOWN_SIM_SEEDS").ok();
-    let asked = asked.map(|count| count.parse().expect("COUNTDOWN_SIM_SEEDS is a number"));
-    asked.unwrap_or(SEEDS_PER_CORE * cores() as u64)
-}
-
 #[test]
 fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
-    let sweep = sweep(0..seeds(), cores());
+    let asked = std::env::var("COUNTDOWN_SIM_SEEDS").ok();
+    let asked = asked.map(|count| count.parse().expect("COUNTDOWN_SIM_SEEDS is a number"));
+    let sweep = sweep(0..asked.unwrap_or(SEEDS_PER_CORE * cores() as u64), cores());
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "see docs/simulation.md to replay a seed");
     if sweep.seeds < SEEDS_PER_CORE {
@@ -74,28 +70,6 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
     }
 }
 
-#[test]
-fn the_same_holds_with_dispensers() {
-    let sweep = sweep(DISPENSING..DISPENSING + seeds() / 2, cores());
-    println!("{sweep}");
-    assert!(sweep.failures.is_empty(), "see docs/simulation.md to replay a seed");
-    for event in [
-        "dispensers: crashed",
-        "dispensers: cut off from peers",
-        "dispensers: cut off from the grantors",
-        "dispensers: failed with a peer",
-        "dispensers: failed with the leader",
-        "dispensers: loans",
-        "dispensers: loans to the liar",
-        "dispensers: paused",
-        "dispensers: retired",
-        "dispensers: stopped",
-    ] {
-        let happened = sweep.tally.events.get(event).is_some_and(|&times| times > 0);
-        assert!(happened || seeds() < SEEDS_PER_CORE, "no {event}");
-    }
-}
-
 /// Each of these once failed: see journal/simulation.md.
 #[test]
 fn seeds_that_found_bugs_pass() {
@@ -108,7 +82,7 @@ fn seeds_that_found_bugs_pass() {
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "RUSTFLAGS has replaced .cargo/config.toml's flags")]
 fn a_seed_replays_byte_for_byte() {
-    let runs = || (0..12).chain(DISPENSING..DISPENSING + 4).map(run).collect::<Vec<_>>();
+    let runs = || (0..12).map(run).collect::<Vec<_>>();
     let elsewhere = std::thread::spawn(runs);
     let here = runs();
     assert_eq!(here, elsewhere.join().unwrap());

@@ -2,7 +2,6 @@
 //! drives, and what it leaves out. The configurations and the planted bugs are in `tests/`.
 
 pub mod dispenser;
-pub mod lending;
 pub mod recovery;
 pub mod refill;
 

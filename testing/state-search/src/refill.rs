@@ -7,8 +7,8 @@
 //! carries on after it is deposed, sockets and content. Reads come 36 at a time, their replies leave
 //! together, and time moves only in pauses that outlast every timer.
 
-pub(crate) mod group;
-pub(crate) mod known;
+mod group;
+mod known;
 mod peer;
 
 use std::mem::take;
@@ -389,7 +389,7 @@ impl Model for Refill {
     }
 }
 
-pub(crate) fn send<T>(sent: &mut Vec<Known<T>>, message: Known<T>) {
+fn send<T>(sent: &mut Vec<Known<T>>, message: Known<T>) {
     if let Err(place) = sent.binary_search_by_key(&message.print, |known| known.print) {
         sent.insert(place, message);
     }

@@ -15,7 +15,7 @@ fn a_backlog_on_many_peers_drains_in_large_grants() {
         world.pass(MS / 4);
     }
     world.pass(500 * MS);
-    assert_eq!(world.served(), (60..76).sum::<usize>());
+    assert_eq!(world.served(), (60..76).sum());
     let refills: u64 = world.peers.iter().map(|peer| peer.budget.stats().refills).sum();
     assert!(refills < world.served() as u64 / 8, "{refills}");
 }

@@ -9,7 +9,7 @@ use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Refusal, RunId, Scope};
+use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
 
 const OWNER: DeviceId = DeviceId([255; 32]);
 /// How often a leader looks for idle credit.
@@ -47,32 +47,6 @@ impl Grantor {
         self.command(DeviceId(secret), Command::Join { secret });
         self.appoint(index, true);
         self.start(index, None, 0)
-    }
-
-    pub fn add_dispenser(&mut self, index: u8) -> RunId {
-        let (secret, name) = ([index; 32], name(&format!("dispenser-{index}")));
-        let secret_hash = Hash(blake3::hash(&secret).into());
-        self.by_owner(Command::InviteDispenser { name, secret_hash });
-        self.command(DeviceId(secret), Command::Join { secret });
-        self.start_dispenser(index, None).unwrap()
-    }
-
-    pub fn start_dispenser(
-        &mut self,
-        index: u8,
-        previous: Option<RunId>,
-    ) -> Result<RunId, Refusal> {
-        let machine = Hash::default();
-        let location = RunLocation { machine, boot: machine, lock: machine };
-        let start = Command::StartDispenser { previous, location, address: "home:1".into() };
-        let started = self.try_to_decide(DeviceId([index; 32]), start)?;
-        self.commit();
-        let Done::Started(run) = started else { panic!("{started:?}") };
-        Ok(run)
-    }
-
-    pub fn call_roll(&mut self) {
-        self.leader.call_roll(&mut self.notices);
     }
 
     /// Appoints or dismisses a peer.
@@ -199,15 +173,11 @@ impl Grantor {
     }
 
     fn decide(&mut self, by: DeviceId, command: Command) -> Done {
-        self.try_to_decide(by, command).unwrap()
-    }
-
-    fn try_to_decide(&mut self, by: DeviceId, command: Command) -> Result<Done, Refusal> {
         self.position += 1;
         let (position, id) =
             (self.position, RequestId { floor: self.position, nonce: self.position });
         let request = Request { position, at_unix_ms: 0, by, id, command };
-        self.leader.command(request, &mut self.notices).1
+        self.leader.command(request, &mut self.notices).1.unwrap()
     }
 }
 

@@ -3,10 +3,8 @@
 mod advances;
 mod backlogs;
 mod cluster;
-mod dispensers;
 mod grantor;
 mod histories;
-mod homes;
 mod losses;
 mod silence;
 mod world;

@@ -253,14 +253,6 @@ impl Office {
         is_awaited.then(|| MergerLink { office: self, run: merger.run, outbox })
     }
 
-    /// See [`Allocator::call_roll`].
-    pub fn call_roll(&self) {
-        let has_any = |term: &Term| !term.allocator.ledger().homes().serving.is_empty();
-        if matches!(&*self.holder.lock(), Holder::This(term) if has_any(term)) {
-            self.with_term(|term| term.allocator.call_roll(&mut term.out));
-        }
-    }
-
     /// See [`Allocator::release_idle`].
     pub fn release_idle(&self) {
         self.with_term(|Term { allocator, traffic, out, .. }| {

@@ -29,7 +29,6 @@ struct Reporter {
     id: RunId,
     near: bool,
     heard_all: bool,
-    is_dispenser: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
     /// The share last asked about, and whether the run may serve it.
@@ -94,13 +93,11 @@ impl Allocator {
         let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
         let runs = self.ledger.devices[record.device].runs.iter();
         let open: usize = runs.map(|run| self.ledger.runs[*run].open_lines()).sum();
-        let is_dispenser = self.ledger.is_dispenser(run);
         let mut reporter = Reporter {
             run,
             id,
-            near: batch.near && !leaves && !is_dispenser,
+            near: batch.near && !leaves,
             heard_all: batch.heard_all,
-            is_dispenser,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
             at_once: Vec::new(),
@@ -111,13 +108,11 @@ impl Allocator {
         if leaves {
             self.unenrol(id);
         }
-        reporter.follows |= is_dispenser && self.hear_dispenser(run, batch);
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
             self.warm(reports.iter());
             reports.iter().for_each(|report| self.report(&mut reporter, &mut advances, report));
         }
-        reporter.follows |= !is_dispenser && self.hear_guest(batch);
 
         let mut answer = Notice { run: id, answers: Some(batch.sequence), ..Notice::default() };
         match self.seal(advances) {
@@ -165,7 +160,7 @@ impl Allocator {
         let (record, mut terms) = (&self.ledger.caps[leaf], None);
         let revoked = self.ledger.caps.is_revoked(leaf);
         if appointed && let Some(reader) = &report.reader {
-            if **reader != self.ledger.devices[record.holder].key && !reporter.is_dispenser {
+            if **reader != self.ledger.devices[record.holder].key {
                 return self.hold(reporter, bare(Verdict::NotYours));
             }
             terms = (!revoked).then(|| Arc::new(self.ledger.terms(leaf)));
@@ -179,15 +174,6 @@ impl Allocator {
             let verdict = if revoked { Verdict::Revoked } else { Verdict::NotAppointed };
             if before.held() > 0 || want > before.granted {
                 self.hold(reporter, self.update(line, verdict));
-            }
-            return self.effects.freed.push(leaf);
-        }
-        if reporter.is_dispenser && !self.may_have_home(leaf) {
-            self.parking.remove(line);
-            // Its guests then come to the leader, so they should not wait for a commit first.
-            reporter.at_once.extend((want > before.granted).then(|| bare(Verdict::NotAppointed)));
-            if before.granted > reported.granted {
-                self.hold(reporter, self.update(line, Verdict::NotAppointed));
             }
             return self.effects.freed.push(leaf);
         }

@@ -8,7 +8,6 @@ mod batches;
 mod check;
 mod dispenser;
 mod grants;
-mod homes;
 mod outbox;
 mod parking;
 mod policy;
@@ -37,7 +36,6 @@ pub struct Allocator {
     outbox: Outbox,
     dispenser: Dispenser,
     parking: Parking,
-    absences: homes::Absences,
     /// What has yet to be followed up.
     effects: Effects,
     /// The entry that holds the latest slice of a large command, until that commits.
@@ -49,7 +47,7 @@ pub struct Allocator {
 /// Shows all but the ledger.
 impl fmt::Debug for Allocator {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (&self.outbox, &self.dispenser, &self.parking, &self.absences).fmt(f)
+        (&self.outbox, &self.dispenser, &self.parking).fmt(f)
     }
 }
 
@@ -61,7 +59,6 @@ impl Allocator {
             outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
             dispenser: Dispenser::new(secret),
             parking: Parking::default(),
-            absences: Default::default(),
             effects: Effects::default(),
             slice_in: None,
             sharing: Sharing::new(&ledger),
@@ -110,7 +107,6 @@ impl Allocator {
         self.end_idle();
         self.effects.freed.extend(self.parking.all().map(|parked| parked.demand.line.leaf));
         self.effects.freed.dedup();
-        self.remind_guests();
         self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));
         self.follow_up(out);
     }
@@ -208,7 +204,6 @@ impl Allocator {
 
     /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
     fn follow_up(&mut self, out: &mut Out) {
-        self.follow_up_dispensing();
         if std::mem::take(&mut self.effects.fenced) {
             let parked = self.parking.all().map(|parked| parked.demand.line.leaf);
             self.effects.revoked.extend(parked.filter(|leaf| self.ledger.caps.is_revoked(*leaf)));

@@ -2,9 +2,7 @@
 //! notices that must wait for them.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
 
-use countdown_model::dispense::{GuestList, Homes};
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
 use countdown_model::{DeviceId, RunId, encode_into};
@@ -59,8 +57,6 @@ pub struct Confirmation {
     pub confirm: bool,
     pub status: RunStatus,
     pub updates: Vec<Update>,
-    pub homes: Option<Arc<Homes>>,
-    pub guests: Option<Arc<GuestList>>,
 }
 
 #[derive(Clone, Debug)]
@@ -222,11 +218,9 @@ impl Outbox {
             self.runs.keys().for_each(|run| confirmations.entry(*run).or_default().confirm = true);
         }
         advances.into_iter().for_each(|notice| self.send(notice, 0, out));
-        for (run, Confirmation { logged, confirm, status, updates, homes, guests }) in confirmations
-        {
+        for (run, Confirmation { logged, confirm, status, updates }) in confirmations {
             if confirm || status > RunStatus::Serving || !updates.is_empty() {
-                let notice = Notice { run, status, updates, homes, guests, ..Notice::default() };
-                self.send(notice, logged, out);
+                self.send(Notice { run, status, updates, ..Notice::default() }, logged, out);
             } else {
                 self.runs.entry(run).and_modify(|to| to.logged = to.logged.max(logged));
             }

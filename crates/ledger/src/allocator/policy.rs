@@ -20,7 +20,7 @@ const BEYOND_CREDIT: u64 = 8;
 /// reads a second, for two syncs, and half as much again to work off an election.
 const LOGGED_UNITS_A_SECOND: f64 = 2_400.0;
 /// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
-pub const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
+const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
 
 /// One line's request, and all that the rule may know. The leader's own credit counts as free.
 #[derive(Clone, Copy, Debug, Default)]

@@ -13,7 +13,6 @@ mod grantors;
 mod health;
 mod memory;
 mod merger;
-mod runs;
 
 use std::io;
 use std::sync::{Arc, OnceLock};

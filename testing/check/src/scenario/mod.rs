@@ -80,7 +80,7 @@ pub struct Grantors {
 }
 
 /// Devices that are alike.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeviceGroup {
     pub name: String,
@@ -102,20 +102,6 @@ pub struct DeviceGroup {
     /// Readers reach them only through a relay.
     #[serde(default)]
     pub behind_router: bool,
-    /// Each device is a dispenser, and serves no files.
-    #[serde(default)]
-    pub dispenses: bool,
-}
-
-impl Scenario {
-    /// Adds the group `dispensers`, at the first grantor's site.
-    pub fn add_dispensers(&mut self, count: u32) {
-        let (name, site) = ("dispensers".into(), Names(self.grantors.sites[..1].to_vec()));
-        let (per_machine, cores, dispenses) = (1, 1, true);
-        let group =
-            DeviceGroup { name, count, site, per_machine, cores, dispenses, ..<_>::default() };
-        self.devices.push(group);
-    }
 }
 
 /// A set of files.
@@ -261,7 +247,7 @@ pub struct Marks {
 pub type Mix = Vec<(f64, f64)>;
 
 /// One group's name, or a list of them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Names(pub Vec<String>);
 
 /// A number of reads, or `[low, high]` to draw from evenly, both ends included.

@@ -45,9 +45,6 @@ pub async fn listen(part: &'static Part) -> Result<Vec<Process>> {
     let (files, mut processes) = (Arc::new(Files::new(folder.clone())), Vec::new());
     for &node in part.daemons.keys() {
         let Some(device) = part.layout.device_at(node) else { continue };
-        if part.plan.device_group(device).dispenses {
-            continue;
-        }
         let place = &part.layout.places[node];
         let address = listening_for(place.address);
         vacated(address).await;

@@ -276,10 +276,6 @@ impl Part {
                 launch.environment.extend(never.then(|| (gaps::MERGERS, "never".into())));
                 (launch, "listening", self.plan.scenario.grantors.cores.unwrap_or(2))
             }
-            Some(device) if self.plan.device_group(device).dispenses => {
-                let address = place.address;
-                (self.cast.dispenser(&name, listening_for(address), address), "dispensing", 1)
-            }
             Some(device) => {
                 let address = if state.clones % 2 == 1 { place.spare } else { place.address };
                 let mut launch = self.cast.server(&name, listening_for(address), address);

@@ -51,7 +51,7 @@ pub struct PartId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
     Grantor,
-    /// A serving peer or a dispenser that is a `countdown` process.
+    /// A serving peer that is a `countdown` process.
     Process,
     /// A serving peer inside its part.
     Inline,
@@ -337,7 +337,6 @@ fn duties(plan: &Plan, hosts: usize) -> Vec<Duty> {
             || (hosts > 1 && group.per_machine > PROCESSES_PER_MACHINE);
         match () {
             () if group.relay => Duty::Relay,
-            () if group.dispenses => Duty::Process,
             () if device.shots.is_empty() => Duty::Holder,
             () if crowded || group.behind_router || group.online_s.is_some() => Duty::Inline,
             () => Duty::Process,

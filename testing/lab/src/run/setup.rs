@@ -101,16 +101,9 @@ impl Part {
     }
 
     async fn enrol(&self, device: DeviceIndex, share: &Name) -> Result<()> {
-        let (group, device) = (self.plan.device_group(device), &self.plan.devices[device as usize]);
-        let invite = |name, secret_hash| match () {
-            () if group.relay => Command::InviteRelay { name, secret_hash },
-            () if group.dispenses => Command::InviteDispenser { name, secret_hash },
-            () => Command::Invite { name, secret_hash, admin: false },
-        };
-        self.cast.admit_with(&self.admin, device.name.as_str(), invite).await?;
-        if group.dispenses {
-            self.cast.furnish(device.name.as_str(), Some(&self.roster))?;
-        }
+        let is_relay = self.plan.device_group(device).relay;
+        let device = &self.plan.devices[device as usize];
+        self.cast.admit_as(&self.admin, device.name.as_str(), is_relay).await?;
         if !device.shots.is_empty() {
             let (share, peer) = (share.clone(), device.name.clone());
             let appoint = Command::Appoint { share, peer, scope: self.plan.scope(&device.shots)? };

@@ -51,7 +51,6 @@ pub fn lay_in(part: &Part) -> Result<()> {
         .keys()
         .filter_map(|&node| Some((node, part.layout.device_at(node)?)))
         .filter(|(node, _)| part.layout.places[*node].duty != Duty::Relay)
-        .filter(|(_, device)| !part.plan.device_group(*device).dispenses)
         .collect();
     if peers.is_empty() {
         return Ok(());

@@ -4,7 +4,6 @@
 //! power, but only a minority of grantors may be without some acknowledged write at one time.
 
 mod disks;
-mod dispensers;
 mod leaders;
 mod members;
 mod mergers;
@@ -78,12 +77,10 @@ pub enum Fault {
     FailedMerger,
     /// A merger drops, repeats, reorders, delays, alters, misroutes or replays frames.
     LyingMerger,
-    /// One dispenser or all of them die, pause, stop or are cut off, perhaps with the leader or a peer.
-    FailedDispenser,
 }
 
 impl Fault {
-    /// Every kind that needs no dispenser.
+    /// Every kind.
     #[rustfmt::skip]
     pub const ALL: [Fault; 26] = {
         use Fault::*;
@@ -139,9 +136,6 @@ impl Storm {
         if world.merging == Merging::Always {
             let kinds = [Fault::FailedMerger, Fault::LyingMerger, Fault::LyingMerger];
             menu.extend(kinds.into_iter().cycle().take(menu.len() / 2));
-        }
-        if !holders.cast.dispensers.is_empty() {
-            menu.extend(std::iter::repeat_n(Fault::FailedDispenser, menu.len() / 2));
         }
         let (longest, (remedies, sequels)) =
             (dice.pick(&[200, 800, MAX_FAULT_MS]), Default::default());
@@ -232,7 +226,6 @@ impl Storm {
             Fault::StrandedLeader => self.strand_leader(world, until)?,
             Fault::FailedMerger => self.fail_mergers(world, until)?,
             Fault::LyingMerger => self.corrupt_merger(world, until)?,
-            Fault::FailedDispenser => self.fail_dispensers(world, until)?,
             Fault::RemovedReturns => self.bring_back_removed(world, until)?,
         }
         Some(())

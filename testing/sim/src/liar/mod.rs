@@ -4,7 +4,6 @@
 //! all that honest devices tell the grantors. What it serves itself is not counted, as it has the
 //! bytes anyway. The checker demands that honest peers stay within every promise.
 
-mod to_dispensers;
 mod to_grantors;
 mod to_holders;
 
@@ -45,7 +44,6 @@ pub async fn run(holders: Arc<Holders>, host: HostId) {
         () = calm => {}
         () = liar.lie_to_grantors() => {}
         () = liar.lie_to_holders() => {}
-        () = liar.lie_to_dispensers() => {}
         () = liar.pose_as_a_holder() => {}
         () = liar.intrude_on_mergers() => {}
     }

@@ -25,11 +25,11 @@ const INVENTED_LINE: LineId = 1 << 40;
 
 /// What the liar knows of its own run.
 #[derive(Default)]
-pub struct Run {
-    pub id: Option<RunId>,
+struct Run {
+    id: Option<RunId>,
     sequence: u64,
     lines: BTreeMap<(CapId, LineId), LineTotals>,
-    pub epoch: Epoch,
+    epoch: Epoch,
     /// Every advance that it has had, logged or not.
     advances: Vec<Advance>,
     seen: Position,
@@ -122,7 +122,7 @@ impl Liar {
         Some(ToGrantor::Call { id, call: Call::Command(request, command) })
     }
 
-    pub(super) fn forge(&self, run: &mut Run, mut batch: Batch) -> Batch {
+    fn forge(&self, run: &mut Run, mut batch: Batch) -> Batch {
         if self.dice.one_in(6) {
             // If the ledger believed this, it would hand out units that the honest peer still has.
             self.count("lies: another run's lines");
@@ -240,7 +240,7 @@ fn check_invented_line(message: &FromGrantor) -> Verdict {
 }
 
 impl Run {
-    pub fn hear(&mut self, message: FromGrantor) {
+    fn hear(&mut self, message: FromGrantor) {
         match message {
             FromGrantor::Welcome { position, .. } => self.seen = position,
             FromGrantor::Reply { result: Ok(Reply::Done(Done::Started(id))), .. } => {
@@ -272,7 +272,7 @@ impl Run {
         }
     }
 
-    pub fn become_run(&mut self, id: Option<RunId>) {
+    fn become_run(&mut self, id: Option<RunId>) {
         if std::mem::replace(&mut self.id, id) != id {
             self.lines.clear();
         }

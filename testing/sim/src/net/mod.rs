@@ -13,7 +13,6 @@ use std::task::Waker;
 use bytes::Bytes;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use countdown_model::refill::Batch;
 use countdown_wire::Network;
 use futures::channel::mpsc::UnboundedSender;
 use parking_lot::Mutex;
@@ -42,7 +41,6 @@ pub struct Net(Arc<Mutex<Wires>>);
 pub enum Kind {
     Grantor,
     Peer,
-    Dispenser,
     Holder,
     Liar,
 }
@@ -172,11 +170,6 @@ impl Net {
     /// Some of the latest messages that honest devices have sent to grantors.
     pub fn overheard(&self) -> Vec<Vec<u8>> {
         self.0.lock().overheard.0.iter().flatten().cloned().collect()
-    }
-
-    /// Some of the latest batches that honest peers have sent to dispensers.
-    pub fn overheard_by_dispensers(&self) -> Vec<Batch> {
-        self.0.lock().overheard.1.iter().cloned().collect()
     }
 
     /// Whether `host` has a merger's connection to a leader.

@@ -7,12 +7,10 @@ use countdown_model::CapId;
 use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
 use countdown_model::read::{FromPeer, ToPeer};
-use countdown_model::refill::{Batch, Notice};
 use countdown_wire::decode;
 
 use super::merging::Leg;
 use super::{ACCEPTOR, DIALER, Kind, LinkId, PeerRun, Trouble, Wires};
-use crate::checker::Checker;
 
 pub const LENGTH_BYTES: usize = 4;
 /// How many of a connection's frames are kept for repeating, and how many of a kind for the liar.
@@ -25,9 +23,8 @@ pub struct Tap {
 }
 
 /// The latest refills, starts of runs and other calls, apart, so that none crowds the others out.
-/// Then the latest batches for dispensers.
 #[derive(Default)]
-pub struct Overheard(pub [VecDeque<Vec<u8>>; 3], pub VecDeque<Batch>);
+pub struct Overheard(pub [VecDeque<Vec<u8>>; 3]);
 
 enum Protocol {
     Reads {
@@ -41,10 +38,6 @@ enum Protocol {
     Device([Vec<Vec<u8>>; 2]),
     /// From a member to its merger, or from a merger to the leader.
     Merging(Leg),
-    /// A peer has dialled a dispenser, and not yet named the runs.
-    Visit,
-    /// From a guest to its dispenser, with earlier frames from each end.
-    Lending([Vec<Vec<u8>>; 2]),
     /// Between grantors, or from a holder to the liar.
     Ignored,
 }
@@ -53,8 +46,6 @@ impl Tap {
     pub fn between(dialer: Kind, acceptor: Kind) -> Self {
         let protocol = match (dialer, acceptor) {
             (Kind::Peer, Kind::Peer) => Protocol::Merging(Leg::new(ACCEPTOR)),
-            (Kind::Peer, Kind::Dispenser) => Protocol::Visit,
-            (_, Kind::Dispenser) => Protocol::Ignored,
             (_, Kind::Peer) => Protocol::Reads { asked: BTreeMap::new(), unflushed: Vec::new() },
             (Kind::Grantor, _) | (_, Kind::Liar) => Protocol::Ignored,
             _ => Protocol::Greeting,
@@ -94,19 +85,6 @@ impl Wires {
             return self.tap_leg(id, from, written).into();
         }
         let suffers = |trouble| self.troubles.contains(&trouble) && self.dice.one_in(3);
-        let repeat = |earlier: &mut Vec<Vec<u8>>,
-                      frame: &[u8],
-                      sent: &mut Vec<u8>,
-                      checker: &mut Checker| {
-            if earlier.len() == REMEMBERED {
-                earlier.swap_remove(self.dice.below(REMEMBERED));
-            }
-            earlier.push(frame.to_vec());
-            if suffers(Trouble::Repeat) {
-                sent.extend(&earlier[self.dice.below(earlier.len())]);
-                checker.tally.count("frames repeated", 1);
-            }
-        };
         let (host, mut checker) = (link.ends[from].host, self.checker.lock());
         let dialer = &self.hosts[link.ends[DIALER].host];
         let liar_dialled = dialer.kind == Kind::Liar;
@@ -117,9 +95,6 @@ impl Wires {
                     self.overheard.add(message);
                     if let Ok((ToGrantor::Refill(batch), _)) = decode(message) {
                         checker.on_batch((host, dialer.run), &batch);
-                        if dialer.kind == Kind::Dispenser {
-                            checker.stocks.on_batch(&batch);
-                        }
                     }
                 } else if from != DIALER {
                     match decode(message) {
@@ -175,22 +150,15 @@ impl Wires {
                     if from == DIALER && ends_run(message) {
                         checker.on_run_ended((host, self.hosts[host].run));
                     }
-                    repeat(&mut earlier[from], frame, &mut sent, &mut checker);
-                }
-                protocol @ Protocol::Visit => *protocol = Protocol::Lending(Default::default()),
-                Protocol::Lending(earlier) => {
-                    if from == DIALER {
-                        let (kept, batch) = (&mut self.overheard.1, decode::<Batch>(message));
-                        kept.extend(
-                            batch.map(|it| it.0).inspect(|batch| tracing::debug!(id, ?batch)),
-                        );
-                        kept.drain(..kept.len().saturating_sub(REMEMBERED));
-                    } else if let Ok((notice, _)) = decode::<Notice>(message) {
-                        tracing::debug!(id, ?notice);
-                        let loans = notice.updates.iter().filter(|update| update.granted > 0);
-                        checker.tally.count("dispensers: loans", loans.count() as u64);
+                    let earlier = &mut earlier[from];
+                    if earlier.len() == REMEMBERED {
+                        earlier.swap_remove(self.dice.below(REMEMBERED));
                     }
-                    repeat(&mut earlier[from], frame, &mut sent, &mut checker);
+                    earlier.push(frame.to_vec());
+                    if suffers(Trouble::Repeat) {
+                        sent.extend(&earlier[self.dice.below(earlier.len())]);
+                        checker.tally.count("frames repeated", 1);
+                    }
                 }
                 Protocol::Device(_) | Protocol::Merging(_) | Protocol::Ignored => {}
             }
