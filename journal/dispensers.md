@@ -11,7 +11,7 @@ A dispenser answers in one round trip, and the leader never hears of single visi
   Everywhere else a pause or a cut costs only time, and only a proven death forfeits. No wait is worth giving that up.
 - **On [240 machines](ladder.md#222-to-240-machines-after-the-forecast) they halved the median read and left the p99 alone:** 100 ms against 96.
 - **Killing them all gave a p99 of 295 ms,** against a target of 100 that mergers meet.
-- They added about 1,700 lines to the code that promises 2 and 3 rest on, and a second kind of trusted machine.
+- They added 2,200 lines to the refill path, and a second kind of trusted machine.
 
 They should come back with the first point mended. A retired dispenser's lines could leave the window once its guests have cleared, and stay in the count as *in doubt*. Its own last totals would then free them, and only its proven death forfeit them.
 

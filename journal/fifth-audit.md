@@ -3,6 +3,8 @@
 Since the [fourth audit](fourth-audit.md), capabilities can follow, reads can pass relays, followers answer queries, a new job has credit before it asks, and
 8ec6474 made peers and the leader say less. The audit's mergers also failed but never lied. So the audit was extended, and that commit was read for holes.
 
+The credit for a new job has since been [taken out](forecast.md#credit-for-a-new-job-built-and-taken-out).
+
 **No run broke one of the five promises. Reading found a line that could starve, which is mended.**
 
 ## What is new, and how it is checked

@@ -118,11 +118,9 @@ class Round:
         self.load.revoke()
 
     @kind
-    def new_jobs_spend_their_credit_as_the_leader_dies(self) -> None:
-        """The credit came with the delegation, and the log has none of the advances from it."""
+    def new_jobs_read_as_the_leader_dies(self) -> None:
+        """The log has the delegations, and perhaps nothing of their first reads."""
         jobs = [self.load.start_job(cap) for cap in self.load.doomed if cap.reads == 10**6]
-        credit = self.load.look("look", jobs[-1], self.cluster.admin)[0]["outstanding"]
-        self.cluster.note("new_job", credit=credit)
         self.cluster.cut(([self.leader.ip], ips(self.followers)))
         self.load.rush(jobs)
         self.wait(0.1)

@@ -302,7 +302,6 @@ def figures(record):
         "reads_among_lies_and_longest_ms": [len(lied_waits), max(lied_waits, default=0) // 10**6],
         "versions_published_and_read": [len(record.places), len(followed)],
         "probes": dict(Counter(it["outcome"] for it in lines["reply"] if "head" in it)),
-        "credit_of_new_jobs": [line["credit"] for line in lines["new_job"]],
         "receipts": len(leaks),
         "receipts_followed_by_reads": sum(map(bool, leaks)),
         "worst_leak": max(leaks, default=0),

@@ -81,7 +81,7 @@ class Load:
         self.pace(self.start_job(other), self.random.sample(TARGETS, 2), self.random.choice(PACES))
 
     def start_job(self, parent: Cap) -> Cap:
-        """A lone child of a share that is being read has credit before its first read."""
+        """Delegates to one holder, as a scheduler does."""
         [job] = self.issue(self.random.randint(330, 600), parent, to=AGENTS[1:])
         self.counted.append(job)
         return job

@@ -40,7 +40,7 @@ pub struct Line<W> {
     pub queued: bool,
     /// The time of its entry among the timers.
     pub timer: Option<Time>,
-    told: Told,
+    told: LastReport,
     parked: bool,
     /// Another line has waited for its units since it last got any.
     recalled: bool,
@@ -55,7 +55,7 @@ pub struct Line<W> {
 
 /// The line's latest report.
 #[derive(Clone, Copy, Debug, Default)]
-struct Told {
+struct LastReport {
     sequence: u64,
     /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
@@ -77,7 +77,7 @@ impl<W> Line<W> {
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
-            told: Told::default(),
+            told: LastReport::default(),
             parked: false,
             recalled: false,
             barred: false,
@@ -164,7 +164,7 @@ impl<W> Line<W> {
 
     /// Whether the ledger is known to have no record of the line, and the leader no request.
     pub fn is_settled(&self, logged: u64) -> bool {
-        let Told { sequence, in_doubt, refused, settled, need, .. } = self.told;
+        let LastReport { sequence, in_doubt, refused, settled, need, .. } = self.told;
         let granted = self.account.totals().granted;
         sequence <= logged && !in_doubt && !refused && settled == granted && need <= granted
     }
@@ -228,7 +228,8 @@ impl<W> Line<W> {
         }
         let (totals, used) = (self.account.totals(), self.account.used());
         let (need, want) = if renounces { (used, used) } else { self.asks(path) };
-        self.told = Told { sequence, settled: totals.settled(), need, want, ..Told::default() };
+        self.told =
+            LastReport { sequence, settled: totals.settled(), need, want, ..LastReport::default() };
         let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
         Report { cap: self.leaf.cap, line, totals, need, want, reader }
     }

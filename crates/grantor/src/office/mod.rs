@@ -34,7 +34,7 @@ use intake::Intake;
 pub use intake::{Delivery, Queued};
 pub use outbox::{Outbox, Wakeups};
 pub use pace::Costs;
-use pace::{Pace, Waiting};
+use pace::{EntryPacer, Waiting};
 pub use relay::Relayed;
 use relay::{Early, Relay};
 pub use seating::{Merging, Peer};
@@ -53,12 +53,12 @@ pub struct Office {
     /// On their way to the leader, and to followers.
     pub batches: Relay,
     pub notices: Relay,
-    /// Locked before `holder`.
+    /// Locked before `leadership`.
     early: Mutex<Early>,
-    holder: Mutex<Holder>,
+    leadership: Mutex<Leadership>,
     /// An entry may be due.
     due: Notify,
-    /// An entry has committed, or the holder has changed.
+    /// An entry has committed, or the leadership has changed.
     progress: Notify,
     /// What batches have uncommitted. Written under the lock, and read without it.
     batch_bytes: AtomicUsize,
@@ -72,20 +72,20 @@ pub struct Office {
 }
 
 #[derive(Default)]
-enum Holder {
+enum Leadership {
     #[default]
-    Another,
+    Other,
     /// This replica has proposed an epoch with this token, and drawn this secret for it.
     Candidate(u64, [u8; 32]),
-    This(Box<Term>),
+    Own(Box<Tenure>),
 }
 
 /// One epoch of this replica.
-struct Term {
+struct Tenure {
     allocator: Allocator,
     /// That of its latest committed entry.
     position: Position,
-    pace: Pace,
+    pace: EntryPacer,
     /// The serial of the last entry that has gone to the log.
     sent: u64,
     /// Uncommitted commands, oldest first, and the sum of their bytes.
@@ -117,13 +117,14 @@ impl Office {
         merging: Merging,
         counters: Arc<Counters>,
     ) -> Self {
-        let (attached, batches, notices, holder, due, progress, batch_bytes) = Default::default();
+        let (attached, batches, notices, leadership, due, progress, batch_bytes) =
+            Default::default();
         Self {
             attached,
             batches,
             notices,
             early: Mutex::default(),
-            holder,
+            leadership,
             due,
             progress,
             batch_bytes,
@@ -138,29 +139,29 @@ impl Office {
 
     /// Takes office once the epoch that is about to be proposed with `token` is applied.
     pub fn stand(&self, token: u64, secret: [u8; 32]) {
-        self.hand_to(Holder::Candidate(token, secret));
+        self.hand_to(Leadership::Candidate(token, secret));
     }
 
     /// Forgets all that is uncommitted. Those who waited for it ask again.
     pub fn resign(&self) {
-        self.hand_to(Holder::Another);
+        self.hand_to(Leadership::Other);
     }
 
     /// `ledger` has just begun the epoch that was proposed with `token`.
     pub fn on_epoch(&self, token: u64, ledger: &Ledger) {
         let mut early = self.early.lock();
-        let secret = match *self.holder.lock() {
-            Holder::Candidate(own, secret) if own == token => Some(secret),
+        let secret = match *self.leadership.lock() {
+            Leadership::Candidate(own, secret) if own == token => Some(secret),
             _ => None,
         };
         if let Some(secret) = secret {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
             let (pace, sent, commands, command_bytes, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
-            let term =
-                Term { allocator, position, pace, sent, commands, command_bytes, traffic, out };
-            self.hand_to(Holder::This(Box::new(term)));
-        } else if matches!(*self.holder.lock(), Holder::This(_)) {
+            let tenure =
+                Tenure { allocator, position, pace, sent, commands, command_bytes, traffic, out };
+            self.hand_to(Leadership::Own(Box::new(tenure)));
+        } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
         }
         self.attached.announce(ledger.epoch());
@@ -170,18 +171,18 @@ impl Office {
     /// `steps` have committed at `position`, and are the ledger's next. Returns what
     /// [`Allocator::take_copy`] does.
     pub fn on_commit(&self, position: Position, steps: &Steps) -> Option<Ledger> {
-        let copy = self.with_term(|term| {
-            assert_eq!(steps.epoch, term.allocator.epoch(), "a later epoch ends a term");
-            term.position = position;
-            term.pace.on_commit(Instant::now());
-            term.pace.lines_wait = term.allocator.parked() > 0;
-            term.allocator.set_sync_time(term.pace.sync_time());
-            term.allocator.on_commit(&mut term.out);
-            while let Some(command) = term.commands.pop_front_if(|it| it.serial <= steps.serial) {
-                term.command_bytes -= command.bytes;
+        let copy = self.with_tenure(|tenure| {
+            assert_eq!(steps.epoch, tenure.allocator.epoch(), "a later epoch ends a tenure");
+            tenure.position = position;
+            tenure.pace.on_commit(Instant::now());
+            tenure.pace.lines_wait = tenure.allocator.parked() > 0;
+            tenure.allocator.set_sync_time(tenure.pace.sync_time());
+            tenure.allocator.on_commit(&mut tenure.out);
+            while let Some(command) = tenure.commands.pop_front_if(|it| it.serial <= steps.serial) {
+                tenure.command_bytes -= command.bytes;
                 let _ = command.reply.send((position, command.result));
             }
-            term.allocator.take_copy(steps)
+            tenure.allocator.take_copy(steps)
         });
         self.progress.notify_waiters();
         copy?
@@ -194,21 +195,21 @@ impl Office {
         (by, id, command): (DeviceId, RequestId, Command),
         position: impl Fn() -> Position,
     ) -> Option<Executed> {
-        self.until(|| match &*self.holder.lock() {
-            Holder::Another => true,
-            Holder::Candidate(..) => false,
-            Holder::This(term) => term.command_bytes < UNCOMMITTED_BYTES,
+        self.until(|| match &*self.leadership.lock() {
+            Leadership::Other => true,
+            Leadership::Candidate(..) => false,
+            Leadership::Own(tenure) => tenure.command_bytes < UNCOMMITTED_BYTES,
         })
         .await;
         let (reply, replied) = oneshot::channel();
-        self.with_term(|term| {
+        self.with_tenure(|tenure| {
             let request =
                 Request { position: position(), at_unix_ms: (self.clock)(), by, id, command };
-            let before = term.allocator.uncommitted_bytes();
-            let (serial, result) = term.allocator.command(request, &mut term.out);
-            let bytes = term.allocator.uncommitted_bytes() - before;
-            term.command_bytes += bytes;
-            term.commands.push_back(Uncommitted { serial, bytes, result, reply });
+            let before = tenure.allocator.uncommitted_bytes();
+            let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
+            let bytes = tenure.allocator.uncommitted_bytes() - before;
+            tenure.command_bytes += bytes;
+            tenure.commands.push_back(Uncommitted { serial, bytes, result, reply });
             self.counters.commands.add(1);
         })?;
         replied.await.ok()
@@ -216,7 +217,7 @@ impl Office {
 
     pub fn on_relayed_batches(&self, from: DeviceId, batches: Vec<Relayed>) {
         let mut early = self.early.lock();
-        if matches!(*self.holder.lock(), Holder::Candidate(..)) {
+        if matches!(*self.leadership.lock(), Leadership::Candidate(..)) {
             early.keep(from, batches);
         } else {
             drop(early);
@@ -249,13 +250,13 @@ impl Office {
         merger: Peer,
         outbox: &'a Arc<Outbox<ForMerger>>,
     ) -> Option<MergerLink<'a>> {
-        let is_awaited = self.with_term(|term| term.traffic.link(merger, outbox))?;
+        let is_awaited = self.with_tenure(|tenure| tenure.traffic.link(merger, outbox))?;
         is_awaited.then(|| MergerLink { office: self, run: merger.run, outbox })
     }
 
     /// See [`Allocator::release_idle`].
     pub fn release_idle(&self) {
-        self.with_term(|Term { allocator, traffic, out, .. }| {
+        self.with_tenure(|Tenure { allocator, traffic, out, .. }| {
             allocator.release_idle(out);
             traffic.forget_unless(|device, run| allocator.may_notify(device, run));
         });
@@ -263,16 +264,16 @@ impl Office {
 
     /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
     pub async fn next_entry(&self, costs: Costs) -> Option<Steps> {
-        if let Holder::This(term) = &mut *self.holder.lock() {
-            term.pace.set_costs(costs);
+        if let Leadership::Own(tenure) = &mut *self.leadership.lock() {
+            tenure.pace.set_costs(costs);
         }
         loop {
             let now = Instant::now();
-            let due_at = match &mut *self.holder.lock() {
-                Holder::This(term) => match term.due_at(now) {
+            let due_at = match &mut *self.leadership.lock() {
+                Leadership::Own(tenure) => match tenure.due_at(now) {
                     Some(at) if at <= now => {
-                        term.pace.on_send(now);
-                        return term.allocator.take_entry().inspect(|it| term.sent = it.serial);
+                        tenure.pace.on_send(now);
+                        return tenure.allocator.take_entry().inspect(|it| tenure.sent = it.serial);
                     }
                     due_at => due_at,
                 },
@@ -287,13 +288,13 @@ impl Office {
     }
 
     pub fn parked(&self) -> usize {
-        self.with_term(|term| term.allocator.parked()).unwrap_or(0)
+        self.with_tenure(|tenure| tenure.allocator.parked()).unwrap_or(0)
     }
 
     /// The mergers that are connected, and the gap that other runs must keep.
     pub fn traffic(&self) -> (Vec<DeviceId>, Duration) {
-        let Holder::This(term) = &*self.holder.lock() else { return Default::default() };
-        (term.traffic.mergers(), term.traffic.gap())
+        let Leadership::Own(tenure) = &*self.leadership.lock() else { return Default::default() };
+        (tenure.traffic.mergers(), tenure.traffic.gap())
     }
 
     /// How much longer than usual a notice that answers no batch waits for the next packet.
@@ -307,20 +308,20 @@ impl Office {
 
     /// Answers batches, if this replica holds office.
     fn decide(&self, &Delivery { via, ref batches }: &Delivery, queued: Option<Instant>) {
-        self.with_term(|term| {
+        self.with_tenure(|tenure| {
             let now = Instant::now();
-            term.traffic.on_wait(now, now - queued.unwrap_or(now));
-            term.allocator.expect(batches.iter().map(|(_, batch)| batch));
+            tenure.traffic.on_wait(now, now - queued.unwrap_or(now));
+            tenure.allocator.expect(batches.iter().map(|(_, batch)| batch));
             for (by, batch) in batches {
-                let earlier = term.out.len();
-                if term.allocator.refill(*by, batch, &mut term.out) {
-                    term.traffic.on_batch(now, *by, batch, via, term.allocator.ledger());
-                } else if let Some((_, notice)) = term.out.split_off(earlier).pop() {
+                let earlier = tenure.out.len();
+                if tenure.allocator.refill(*by, batch, &mut tenure.out) {
+                    tenure.traffic.on_batch(now, *by, batch, via, tenure.allocator.ledger());
+                } else if let Some((_, notice)) = tenure.out.split_off(earlier).pop() {
                     // A stale batch says nothing about where its run is now.
-                    self.send(term, via, *by, notice, &mut Wakeups::default());
+                    self.send(tenure, via, *by, notice, &mut Wakeups::default());
                 }
             }
-            let advances = term.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
+            let advances = tenure.out.iter().filter_map(|(_, notice)| notice.advance.as_ref());
             let (counters, count) = (&self.counters, batches.len() as u64);
             counters.advances.add(advances.map(|advance| advance.lines.len() as u64).sum());
             counters.batches.add(count);
@@ -338,39 +339,39 @@ impl Office {
     }
 
     /// Runs `action`, and then sends what it has caused. The lock keeps each run's notices in order.
-    fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> Option<T> {
+    fn with_tenure<T>(&self, action: impl FnOnce(&mut Tenure) -> T) -> Option<T> {
         let mut wakeups = Wakeups::default();
-        let mut holder = self.holder.lock();
-        let Holder::This(term) = &mut *holder else { return None };
+        let mut leadership = self.leadership.lock();
+        let Leadership::Own(tenure) = &mut *leadership else { return None };
         let now = Instant::now();
-        let was_due_at = term.due_at(now);
-        let result = action(term);
-        let mut out = std::mem::take(&mut term.out);
+        let was_due_at = tenure.due_at(now);
+        let result = action(tenure);
+        let mut out = std::mem::take(&mut tenure.out);
         for (device, notice) in out.drain(..) {
-            self.send(term, term.traffic.way(notice.run, device), device, notice, &mut wakeups);
+            self.send(tenure, tenure.traffic.way(notice.run, device), device, notice, &mut wakeups);
         }
-        term.out = out;
-        term.traffic.review(now, term.allocator.ledger(), &self.attached, &mut wakeups);
-        self.batch_bytes.store(term.batch_bytes(), Relaxed);
-        self.hold_us.store(term.traffic.hold().as_micros() as usize, Relaxed);
+        tenure.out = out;
+        tenure.traffic.review(now, tenure.allocator.ledger(), &self.attached, &mut wakeups);
+        self.batch_bytes.store(tenure.batch_bytes(), Relaxed);
+        self.hold_us.store(tenure.traffic.hold().as_micros() as usize, Relaxed);
         // Timers are coarse, so an arrival also sends what has fallen due.
-        let due_at = term.due_at(now);
-        drop(holder);
+        let due_at = tenure.due_at(now);
+        drop(leadership);
         if due_at.is_some_and(|at| at <= now || due_at != was_due_at) {
             self.due.notify_one();
         }
         Some(result)
     }
 
-    fn send(&self, term: &Term, via: Via, to: DeviceId, notice: Notice, wakeups: &mut Wakeups) {
-        let (run, position) = (notice.run, term.position);
-        let notice = Notice { pace: term.traffic.pace(via), ..notice };
+    fn send(&self, tenure: &Tenure, via: Via, to: DeviceId, notice: Notice, wakeups: &mut Wakeups) {
+        let (run, position) = (notice.run, tenure.position);
+        let notice = Notice { pace: tenure.traffic.pace(via), ..notice };
         match via {
             Via::Direct => {
                 self.attached.deliver(to, run, FromGrantor::Notice { position, notice }, wakeups)
             }
             Via::Merger(merger) => {
-                term.traffic.tell(merger, ForMerger::Notice(position, notice), wakeups)
+                tenure.traffic.tell(merger, ForMerger::Notice(position, notice), wakeups)
             }
             Via::Follower(follower) => {
                 let frame = postcard::to_stdvec(&FromGrantor::Notice { position, notice });
@@ -379,21 +380,21 @@ impl Office {
         }
     }
 
-    fn hand_to(&self, holder: Holder) {
-        let mut current = self.holder.lock();
-        let last = std::mem::replace(&mut *current, holder);
+    fn hand_to(&self, leadership: Leadership) {
+        let mut current = self.leadership.lock();
+        let last = std::mem::replace(&mut *current, leadership);
         self.batch_bytes.store(0, Relaxed);
         self.hold_us.store(0, Relaxed);
         drop(current);
         self.due.notify_one();
         self.progress.notify_waiters();
-        if let Holder::This(term) = last {
-            discard(term.allocator);
+        if let Leadership::Own(tenure) = last {
+            discard(tenure.allocator);
         }
     }
 }
 
-impl Term {
+impl Tenure {
     fn due_at(&self, now: Instant) -> Option<Instant> {
         let waiting = match self.commands.back() {
             Some(last) if last.serial > self.sent => Waiting::Command,
@@ -412,9 +413,9 @@ impl Term {
 
 impl Drop for MergerLink<'_> {
     fn drop(&mut self) {
-        // Not `with_term`, whose review would give orders from a runtime that is shutting down.
-        if let Holder::This(term) = &mut *self.office.holder.lock() {
-            term.traffic.unlink(Instant::now(), self.run, self.outbox);
+        // Not `with_tenure`, whose review would give orders from a runtime that is shutting down.
+        if let Leadership::Own(tenure) = &mut *self.office.leadership.lock() {
+            tenure.traffic.unlink(Instant::now(), self.run, self.outbox);
         }
     }
 }

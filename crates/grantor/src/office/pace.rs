@@ -47,7 +47,7 @@ pub enum Waiting {
     Command,
 }
 
-pub struct Pace {
+pub struct EntryPacer {
     /// When each uncommitted entry was sent.
     in_flight: VecDeque<Instant>,
     last_sent: Option<Instant>,
@@ -58,7 +58,7 @@ pub struct Pace {
     pub lines_wait: bool,
 }
 
-impl Pace {
+impl EntryPacer {
     /// When the next entry may leave, unless that takes a commit.
     pub fn next_at(&self, now: Instant, waiting: Waiting, is_crowded: bool) -> Option<Instant> {
         let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
@@ -107,7 +107,7 @@ impl Pace {
     }
 }
 
-impl Default for Pace {
+impl Default for EntryPacer {
     fn default() -> Self {
         let (in_flight, last_sent, committed_at, costs, lines_wait) = Default::default();
         Self {
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn commands_pass_refills_that_wait_for_a_slot() {
-        let (mut pace, now) = (Pace::default(), Instant::now());
+        let (mut pace, now) = (EntryPacer::default(), Instant::now());
         assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
         pace.on_send(now);
         assert!(pace.next_at(now, Waiting::Refills, false) > Some(now));
@@ -138,7 +138,7 @@ mod tests {
 
     #[test]
     fn a_crowded_leader_spaces_its_entries_however_soon_they_commit() {
-        let (mut pace, now) = (Pace::default(), Instant::now());
+        let (mut pace, now) = (EntryPacer::default(), Instant::now());
         pace.on_send(now);
         pace.on_commit(now);
         assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
@@ -150,7 +150,7 @@ mod tests {
     fn a_disk_of_10_ms_rests_only_while_lines_wait() {
         let ms = Duration::from_millis;
         let costs = Costs { sync: ms(10), round_trip: ms(1) };
-        let (mut pace, mut now) = (Pace { costs, ..Pace::default() }, Instant::now());
+        let (mut pace, mut now) = (EntryPacer { costs, ..EntryPacer::default() }, Instant::now());
         for _ in 0..50 {
             pace.on_send(now);
             now += ms(11);
@@ -166,7 +166,8 @@ mod tests {
         let ms = Duration::from_millis;
         let rests = |sync, round_trip, commit, waiting| {
             let costs = Costs { sync: ms(sync), round_trip: ms(round_trip) };
-            let (mut pace, mut now) = (Pace { costs, ..Pace::default() }, Instant::now());
+            let (mut pace, mut now) =
+                (EntryPacer { costs, ..EntryPacer::default() }, Instant::now());
             for _ in 0..50 {
                 pace.on_send(now);
                 now += ms(commit);

@@ -101,7 +101,7 @@ struct Run {
     /// Its batches and reports lately, in [`PARTS`].
     batches: u32,
     reports: u32,
-    seat: Option<Seat>,
+    seat: Option<Seated>,
     /// The merger that it last left, until that retires.
     left: Option<RunId>,
     /// When it may have another seat.
@@ -110,7 +110,7 @@ struct Run {
 }
 
 #[derive(Clone, Copy)]
-struct Seat {
+struct Seated {
     merger: RunId,
     since: Instant,
     /// Some batch has come that way.
@@ -231,7 +231,8 @@ impl Seating {
             let is_known = now < run.heard + FORGET;
             run.batches -= run.batches.div_ceil(PARTS);
             run.reports -= run.reports.div_ceil(PARTS);
-            if let Some(Seat { merger, since, .. }) = run.seat.take_if(|it| it.is_left || !is_known)
+            if let Some(Seated { merger, since, .. }) =
+                run.seat.take_if(|it| it.is_left || !is_known)
             {
                 if now >= since + FORGET {
                     run.backoff.reset();
@@ -321,7 +322,7 @@ impl Seating {
             if !self.mergers[&merger].is_linked {
                 continue;
             }
-            let seat = Seat { merger, since: now, was_used: false, is_left: false };
+            let seat = Seated { merger, since: now, was_used: false, is_left: false };
             self.runs
                 .entry(id)
                 .and_modify(|run| (run.seat, run.delay) = (Some(seat), Duration::ZERO));

@@ -13,7 +13,7 @@ use super::Allocator;
 use super::dispenser::Advances;
 use super::grants::Allocation;
 use super::outbox::Out;
-use super::parking::Demand;
+use super::parking::LineRequest;
 use crate::Standing;
 use crate::lines::{LineKey, MAX_TOTAL, WARMED_TOGETHER};
 use crate::runs::Run;
@@ -165,7 +165,8 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.ledger.terms(leaf)));
         }
-        let mut demand = Demand { line, run: reporter.id, reported, need, want, leftover: false };
+        let mut demand =
+            LineRequest { line, run: reporter.id, reported, need, want, leftover: false };
         if !self.book(reporter, &demand) {
             return reporter.at_once.push(bare(Verdict::Parked));
         }
@@ -206,8 +207,8 @@ impl Allocator {
     }
 
     /// Logs what the line has settled. Fails if its totals are impossible, or there is no room for it.
-    fn book(&mut self, reporter: &Reporter, demand: &Demand) -> bool {
-        let Demand { line, reported, .. } = *demand;
+    fn book(&mut self, reporter: &Reporter, demand: &LineRequest) -> bool {
+        let LineRequest { line, reported, .. } = *demand;
         if reported.settled() > MAX_TOTAL {
             return false;
         }

@@ -5,7 +5,7 @@ use countdown_model::refill::{Update, Verdict};
 
 use super::Allocator;
 use super::dispenser::{Advanced, Permit};
-use super::parking::{Awaited, Demand};
+use super::parking::{Awaited, LineRequest};
 use super::policy::{self, Ask};
 use crate::lines::LineKey;
 use crate::table::Slot;
@@ -22,11 +22,11 @@ impl Allocator {
     /// must have had their turn. A `busy` leaf also has its credit topped up.
     pub(super) fn allocate(
         &mut self,
-        demand: Demand,
+        demand: LineRequest,
         busy: bool,
         permit: Option<Permit>,
     ) -> Allocation {
-        let Demand { line, reported, .. } = demand;
+        let LineRequest { line, reported, .. } = demand;
         let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
         let ask =
             Ask { advanceable: permit.as_ref().map(Permit::committed_credit), ..self.ask(&demand) };
@@ -77,7 +77,7 @@ impl Allocator {
                 && (units.free > 0 || units.outstanding == 0)
                 && let Some(demand) = self.parking.first_for(Awaited::Count(count))
             {
-                self.serve_parked(Demand { leftover: false, ..demand });
+                self.serve_parked(LineRequest { leftover: false, ..demand });
             }
         }
         // Only lines that hold units are passed over, so the work does not grow with the queue.
@@ -85,7 +85,7 @@ impl Allocator {
         while let Some(demand) = self.parking.next_for(Awaited::Window(slot), &mut tickets) {
             let Ask { window, held, need, .. } = self.ask(&demand);
             if need == 0 || policy::room(window, held, need, leftover) > 0 {
-                leftover |= self.serve_parked(Demand { leftover, ..demand });
+                leftover |= self.serve_parked(LineRequest { leftover, ..demand });
             } else if held == 0 {
                 break;
             }
@@ -94,7 +94,7 @@ impl Allocator {
     }
 
     /// Says whether the line got any unit.
-    fn serve_parked(&mut self, demand: Demand) -> bool {
+    fn serve_parked(&mut self, demand: LineRequest) -> bool {
         let Allocation { units, verdict, .. } = self.allocate(demand, false, None);
         if units > 0 || verdict == Verdict::Exhausted {
             let update = self.update(demand.line, verdict);
@@ -103,7 +103,7 @@ impl Allocator {
         units > 0
     }
 
-    fn ask(&self, demand: &Demand) -> Ask {
+    fn ask(&self, demand: &LineRequest) -> Ask {
         let (caps, LineKey { leaf, run, .. }) = (&self.ledger.caps, demand.line);
         let credit = self.ledger.own_credit(leaf).unwrap_or(0);
         let totals = self.ledger.line_totals(demand.line, demand.reported);
@@ -158,7 +158,7 @@ impl Allocator {
 
     /// Only the first to wait looks for units to recall. While the wait lasts, a line that reports
     /// or gets units is recalled by the same update.
-    fn park(&mut self, demand: Demand, units: u64) {
+    fn park(&mut self, demand: LineRequest, units: u64) {
         let (caps, leaf) = (&self.ledger.caps, demand.line.leaf);
         let dry = caps.drawn_on(leaf).find(|count| caps[*count].units().free == 0);
         let awaited = dry.map_or(Awaited::Window(leaf), Awaited::Count);

@@ -26,14 +26,14 @@ use crate::lines::LineKey;
 use crate::steps::{Effects, Refused, Request, Step, Steps};
 use crate::table::{Found, Slot};
 use dispenser::Dispenser;
-use outbox::{Out, Outbox};
+use outbox::{Out, Pending};
 use parking::Parking;
 use sharing::Sharing;
 
 #[derive(Clone)]
 pub struct Allocator {
     ledger: Ledger,
-    outbox: Outbox,
+    outbox: Pending,
     dispenser: Dispenser,
     parking: Parking,
     /// What has yet to be followed up.
@@ -56,7 +56,7 @@ impl Allocator {
     /// The keys of its seals come from `secret`, which must be random and stored nowhere.
     pub fn new(ledger: Ledger, secret: [u8; 32]) -> Self {
         let mut allocator = Self {
-            outbox: Outbox::new(ledger.epoch(), ledger.devices.removed.len() as u64),
+            outbox: Pending::new(ledger.epoch(), ledger.devices.removed.len() as u64),
             dispenser: Dispenser::new(secret),
             parking: Parking::default(),
             effects: Effects::default(),

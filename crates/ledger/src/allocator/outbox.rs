@@ -18,7 +18,7 @@ const ENTRY_BYTES: usize = 256 << 10;
 pub type Out = Vec<(DeviceId, Notice)>;
 
 #[derive(Clone, Debug)]
-pub struct Outbox {
+pub struct Pending {
     epoch: Epoch,
     /// Uncommitted entries, oldest first. The first `taken` have gone to the log, and the last is
     /// still being filled.
@@ -68,7 +68,7 @@ struct Recipient {
     logged: u64,
 }
 
-impl Outbox {
+impl Pending {
     pub fn new(epoch: Epoch, removals: u64) -> Self {
         let (runs, early) = Default::default();
         let entries = [Entry::default()].into();

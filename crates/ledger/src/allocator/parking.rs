@@ -20,7 +20,7 @@ const TURN: u64 = MIN_LEFTOVER;
 
 /// What a line last asked for, as granted totals.
 #[derive(Clone, Copy, Debug)]
-pub struct Demand {
+pub struct LineRequest {
     pub line: LineKey,
     pub run: RunId,
     pub reported: LineTotals,
@@ -39,7 +39,7 @@ pub enum Awaited {
 
 #[derive(Clone, Debug)]
 pub struct Parked {
-    pub demand: Demand,
+    pub demand: LineRequest,
     pub awaited: Awaited,
     /// Lower tickets are served first.
     ticket: u64,
@@ -89,14 +89,14 @@ impl Parking {
     }
 
     /// The first line that waits for `awaited` with one of `tickets`, which then begin after it.
-    pub fn next_for(&self, awaited: Awaited, tickets: &mut Range<u64>) -> Option<Demand> {
+    pub fn next_for(&self, awaited: Awaited, tickets: &mut Range<u64>) -> Option<LineRequest> {
         let mut queued = self.queue.range((awaited, tickets.start)..(awaited, tickets.end));
         let ((_, ticket), line) = queued.next()?;
         tickets.start = ticket + 1;
         Some(self.lines[line].demand)
     }
 
-    pub fn first_for(&self, awaited: Awaited) -> Option<Demand> {
+    pub fn first_for(&self, awaited: Awaited) -> Option<LineRequest> {
         self.next_for(awaited, &mut self.tickets())
     }
 
@@ -113,13 +113,13 @@ impl Parking {
     }
 
     /// Replaces the demand of a line that is parked, and says whether it is.
-    pub fn renew(&mut self, demand: &Demand) -> bool {
+    pub fn renew(&mut self, demand: &LineRequest) -> bool {
         self.lines.get_mut(&demand.line).map(|parked| parked.demand = *demand).is_some()
     }
 
     /// Parks a line that has just had `units`. One that is parked already keeps its ticket, unless
     /// it waits for a window and has had a whole turn.
-    pub fn park(&mut self, demand: Demand, awaited: Awaited, units: u64) {
+    pub fn park(&mut self, demand: LineRequest, awaited: Awaited, units: u64) {
         self.last_ticket += 1;
         let (demand, mut ticket, mut in_turn) = match self.remove(demand.line) {
             Some(parked) => (parked.demand, parked.ticket, parked.in_turn + units),
