@@ -42,7 +42,7 @@ pub struct PeerConfig {
     pub group: Group,
     pub source: Arc<dyn Source>,
     pub listen: String,
-    /// The [`Ways`] that holders are told. If they name no address, the one that was bound is added.
+    /// The `Ways` that holders are told. If they name no address, the one that was bound is added.
     pub advertise: Option<String>,
     pub location: RunLocation,
 }
