@@ -89,12 +89,12 @@ So the tail is the window's: it is made of reads that wait for a top-up.
 
 ## Checks
 
-The searches drive the production code, and found no hole. The ordinary ones have 500 to 9,000 states each. The longer ones had up to 143,000, with two lies or two faults. They find seven planted bugs in 7 to 11 steps.
+The searches drive the production code, and found no hole. The ordinary ones have 500 to 15,000 states each. The longer ones had up to 143,000, with two lies or two faults. They find seven planted bugs in 7 to 12 steps.
 At first they found none: credit that the leader had kept from the warm-up covered every missing unit.
 
 The simulation found two bugs in its first 300 seeds. With both fixed, 1,200 seeds with 35,000 faults passed.
 After new jobs began to get credit before they ask, 2 of 600 seeds failed: such a job forfeited the leader's credit, which the checker did not yet know of (`a835f98`). No dispenser had those leaves,
-and 3 of 900 seeds without dispensers failed in the same way.
+and 3 of 900 seeds without dispensers failed in the same way. With that mended, the 600 pass.
 
 | Bug | Fix |
 |---|---|
@@ -108,7 +108,7 @@ Thirteen rules were then taken out of the code itself, one at a time.
 | The searches | Waiting for guests of the share; for a leaf that is owed; a dispenser's end is not a peer's; clearing only when empty; closing a retired budget; served is not returned |
 | The simulation, in 40 seeds | A guest's run is not forgotten |
 | A story | Lending only for a guest's shares |
-| None of these, so each now has a test of its own | The version that a guest has cleared; no loans after a release; two rules against old lists; the run named in a visit |
+| None of these (one simulation did not finish). Each now has a test of its own, which fails without it | The version that a guest has cleared; no loans after a release; two rules against old lists; the run named in a visit |
 
 Of the first six the simulation caught only the last. It sees replies, and so misses a window that is freed a few milliseconds early.
 
