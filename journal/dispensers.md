@@ -114,6 +114,6 @@ Of the first six the simulation caught only the last. It sees replies, and so mi
 
 ## Left
 
-- Time the sixth on an idle host, and dispensers on separate machines. `scripts/fault-audit` and the fuzz targets have none.
+- Time the sixth on an idle host, and dispensers on separate machines. The fuzz targets have none. The [fifth audit](fifth-audit.md#with-dispensers) ran them twice.
 - The lab's `not_stranded` does not excuse a retirement's forfeits.
 - A dispenser has no metrics, and a reply that is stuck at a guest holds up a retirement for up to 60 s.

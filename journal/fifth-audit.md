@@ -35,13 +35,28 @@ Debug builds, up to three side by side on 32 cores with a load of 50 to 90. Each
 | 65 | 322,437 | 967 | 52 | 56 | 52; 73 | 34,713; 418 | 207; 79 | 4:23 |
 | 66 | 280,685 | 946 | 40 | 55 | 22; 34 | 16,672; 264 | 203; 64 | 4:25 |
 | 68 | 332,649 | 938 | 49 | 55 | 18; 30 | 15,764; 1,331 | 184; 180 | 3:50 |
+| 64 | 508,237 | 949 | 53 | 56 | 28; 53 | 90,320; 1,366 | 184; 179 | 3:13 |
 
-Seed 61 ran on 3e1d23d with a few later commits, 62 to 66 on the commits just before 3000f0d, and 68 on 269aada. The audit changed between them:
+Seed 61 ran on 3e1d23d with a few later commits, 62, 63, 65 and 66 on the commits just before 3000f0d, 68 on 269aada, and 64 on d8dbe38. The audit changed between them:
 
 - **Seed 61 first failed the check of lies, which was wrong.** It counted eight reads of revoked capabilities, sent 9 s or more after the last liar's turn while a later round restarted the peers.
-  It now judges reads that began among the lies, and the same record passes. The other runs passed all 13 checks on their first try.
+  It now judges reads that began among the lies, and the same record passes. The other runs passed every check on their first try.
 - Seed 61 spent 50 s waiting for a misrouted batch, which needs two members at one merger. The liar now prefers that lie while it has two.
 - Before seed 68, a refused reader kept its old version for too long, and so read few of them.
+
+### With dispensers
+
+Dispensers have since been [taken out](dispensers.md), so this variant of the audit was not committed. It ran two all through, and left out the four rounds of mergers.
+Just before each round's own fault, up to both were killed, paused, stopped or cut off from the grantors.
+At d8dbe38 both runs passed every check, each in 2:31 or less.
+
+| Seed | Served | Receipts | Worst leak | Most without a majority | Units at dispensers, summed over 22 rounds |
+|---|---|---|---|---|---|
+| 67 | 291,540 | 736 | 45 | 63 | 20,121 |
+| 69 | 217,186 | 736 | 41 | 52 | 20,968 |
+
+**Their first runs, on a draft of dispensers, failed the check of promise 4**, with up to 396 reads of a leaf. The rounds were wrong: the cut-off peers still reached a dispenser, and it
+reached the majority. With no majority anywhere, the most was 50. Those rounds then cut each dispenser off from the peers or from the grantors, and the draft passed both seeds too.
 
 ## It can fail
 
@@ -98,3 +113,4 @@ Lines are put in doubt before the same notice can mark their reports as logged, 
 
 The [third audit's list](third-audit.md#what-a-pass-does-not-show) still holds, except for its one share. Beyond it: relays fail but do not lie, and no router is in the way.
 Liars do not flood, and are not combined with other faults. How soon a follower hears of a version is not judged, and no version is pruned.
+No bug was planted in dispensers, and none of their guests lied.
