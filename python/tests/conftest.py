@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -49,6 +50,17 @@ class Cluster:
     def pid(self, node):
         nodes = json.loads((self.folder / "homes/cluster.json").read_text())["nodes"]
         return next(each["pid"] for each in nodes if each["name"] == node)
+
+    def pause(self, node: str) -> None:
+        """Stops a node, and waits for its threads, which work on until one takes the signal."""
+        pid = self.pid(node)
+        os.kill(pid, signal.SIGSTOP)
+
+        def stopped() -> None:
+            for status in Path(f"/proc/{pid}/task").glob("*/status"):
+                assert "\nState:\tT" in status.read_text()
+
+        self.eventually(stopped, (AssertionError, FileNotFoundError, ProcessLookupError))
 
     @staticmethod
     def eventually(attempt, passing_error):

@@ -72,7 +72,7 @@ def test_another_devices_capability_is_denied(cluster, share):
 
 def test_a_sleeping_peer_is_a_connection_error_until_it_wakes(cluster, share, fs):
     path = f"{share({'f': b'x'}, owner='peer-1')}/f"
-    os.kill(cluster.pid("peer-1"), signal.SIGSTOP)
+    cluster.pause("peer-1")
     try:
         with pytest.raises(UnavailableError):
             fs.exists(path)

@@ -94,7 +94,7 @@ fn a_peer_that_sleeps_past_every_timeout_comes_back_and_honours_a_revocation() {
     let (kept, revoked, agent) = (cluster.grant(100), cluster.grant(100), cluster.agent(1));
     agent.bytes(&format!("cat {revoked} f"));
 
-    cluster.signal("admin", Signal::STOP);
+    cluster.pause("admin");
     let receipt = cluster.admin().json(&format!("revoke {revoked}"));
     agent.refused(6, &format!("cat {kept} f"));
     cluster.signal("admin", Signal::CONT);
@@ -118,7 +118,7 @@ fn units_on_a_dead_peer_stay_outstanding_until_it_is_declared_destroyed() {
         let show = || agent.json(&format!("show {cap}"));
         let on_peer = || show()["held_by"][0]["units"].as_u64().unwrap_or(0);
         (0..20).find(|_| on_peer() > 0)?;
-        cluster.signal("peer-1", Signal::STOP);
+        cluster.pause("peer-1");
         // A report that it had already sent commits before this does.
         cluster.admin().ok("invite guest");
         assert!(show()["outstanding"].as_u64().unwrap() <= 64);

@@ -192,7 +192,7 @@ async fn a_follower_hears_of_versions_whichever_grantor_is_lost() {
     let (_, capability) = library(&cluster, &cap);
     let mut version = capability.fixed().await.unwrap();
     for (take, grantor) in (2..).zip(["grantor-1", "grantor-2", "grantor-3"]) {
-        cluster.signal(grantor, Signal::STOP);
+        cluster.pause(grantor);
         write(cluster.path("reel/shot"), shot(take));
         assert_eq!(cluster.admin().once_available("share reel --name reel").code, 0);
         version = version.newer().await.unwrap();

@@ -2,7 +2,7 @@
 
 use rustix::process::{Signal, kill_process};
 
-use crate::common::{BINARY, Device, Process, Ran, Sandbox, eventually, noise, write};
+use crate::common::{BINARY, Device, Process, Ran, Sandbox, eventually, noise, pause, write};
 
 #[test]
 fn a_group_is_founded_joined_and_restarted_by_the_documented_commands() {
@@ -60,7 +60,7 @@ fn founding_waits_for_a_grantor_that_is_slow_to_answer() {
     let admin = sandbox.device("admin");
     let grantors = start_grantors(&sandbox, &admin, 41..=43);
     let slow = grantors[0].pid();
-    kill_process(slow, Signal::STOP).unwrap();
+    pause(slow);
     // Longer than members give each other to answer.
     let waker = std::thread::spawn(move || {
         std::thread::sleep(std::time::Duration::from_secs(3));
@@ -282,7 +282,7 @@ fn strand_units(sandbox: &Sandbox, admin: &Device, peer: &mut Process) -> String
     eventually("the paused peer holds units", || {
         kill_process(peer.pid(), Signal::CONT).unwrap();
         admin.bytes(&format!("cat {cap} long"));
-        kill_process(peer.pid(), Signal::STOP).unwrap();
+        pause(peer.pid());
         // A report that it had already sent commits before this does.
         admin.ok("grant reel --to admin --reads 1");
         (admin.json(&format!("show {cap}"))["held_by"][0]["units"].as_u64() > Some(0)).then_some(())

@@ -343,7 +343,7 @@ fn a_sleeping_peer_is_eio_and_the_mount_recovers_when_it_wakes() {
     let mount =
         Mount::of(&cluster, cluster.device("peer-1").ok("grant reel --to agent-1 --reads 99"));
     let file = File::open(mount.path("f")).unwrap();
-    cluster.signal("peer-1", Signal::STOP);
+    cluster.pause("peer-1");
     let asleep = file.read_at(&mut [0; 10], 2 * MIB as u64);
     cluster.signal("peer-1", Signal::CONT);
     assert_eq!(errno(asleep), Errno::IO);

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Device, Process, Ran, eventually, noise, write};
+use crate::common::{Cluster, Device, Process, Ran, eventually, noise, pause, write};
 
 /// `peer-1` shares `work`, which `peer-2` mirrors. Returns a grant to `agent-1`.
 fn contractors_share(cluster: &Cluster) -> String {
@@ -121,7 +121,7 @@ fn a_peer_closes_the_connections_of_a_removed_device() {
     for gateway in &gateways {
         assert_eq!(status_at(gateway, "f"), b"200");
         // So that only the peer can close the connection.
-        kill_process(gateway.pid(), Signal::STOP).unwrap();
+        pause(gateway.pid());
     }
     await_connections(2);
 
@@ -146,7 +146,7 @@ fn a_removed_devices_serve_says_so_and_exits_4_whether_busy_idle_or_asleep() {
             cluster.agent(1).ok(&format!("cat {cap} f"));
         }
         if state == "asleep" {
-            kill_process(serving.pid(), Signal::STOP).unwrap();
+            pause(serving.pid());
         }
         cluster.admin().ok(&format!("remove agent-{number}"));
         if state == "asleep" {

@@ -210,7 +210,7 @@ fn peers_that_have_served_a_share_let_go_of_its_disk_and_serve_its_successor() {
     let (admin, agent) = (cluster.admin(), cluster.agent(1));
     let read_from_each = |take| {
         for away in ["admin", "peer-1"] {
-            cluster.signal(away, Signal::STOP);
+            cluster.pause(away);
             let cap = cluster.grant(99);
             assert_eq!(agent.once_available(&format!("cat {cap} shot")).stdout, shot(take));
             cluster.signal(away, Signal::CONT);

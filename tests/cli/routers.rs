@@ -6,7 +6,9 @@ use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
 use crate::common::internet::{Host, Internet, Router, STUDIO};
-use crate::common::{Cluster, Device, MIB, Process, assert_same_folders, eventually, noise, write};
+use crate::common::{
+    Cluster, Device, MIB, Process, assert_same_folders, eventually, noise, pause, write,
+};
 
 const METRICS: &str = "127.0.0.1:9100";
 const PLATE_BYTES: usize = 3 * MIB;
@@ -280,7 +282,7 @@ fn a_laptop_serves_on_after_roaming_a_silent_change_of_address_and_sleep() {
     hotspot.renumber();
     is_read_again();
 
-    kill_process(artist.serve.pid(), Signal::STOP).unwrap();
+    pause(artist.serve.pid());
     laptop.sh("ip link delete eth");
     reader.refused(6, &format!("cat {cap} plate"));
     hotspot.plug_in(&laptop);

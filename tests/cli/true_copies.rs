@@ -253,7 +253,7 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     assert!(!cluster.path(TREE).join("unchanged/f").exists());
 
     // Nor after a version that could not be had.
-    cluster.signal("admin", Signal::STOP);
+    cluster.pause("admin");
     shell(&cluster, "echo third > reel/changed/f");
     cluster.admin().ok("share reel --name reel");
     shell(&cluster, "echo overwritten > reel/changed/f");

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 
 use super::internet::Host;
-use super::{Device, Process, Sandbox, eventually, noise, write};
+use super::{Device, Process, Sandbox, eventually, noise, pause, write};
 
 /// Three grantors, a serving `admin`, `relay-1`, `peer-N` and `agent-N`.
 pub struct Cluster {
@@ -58,6 +58,10 @@ impl Cluster {
     /// Grants all of `reel` to `agent-1`.
     pub fn grant(&self, reads: u64) -> String {
         self.admin().ok(&format!("grant reel --to agent-1 --reads {reads}"))
+    }
+
+    pub fn pause(&self, node: &str) {
+        pause(self.pid(node));
     }
 
     pub fn signal(&self, node: &str, signal: Signal) {

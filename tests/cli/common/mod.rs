@@ -8,6 +8,8 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
+
 pub use cluster::Cluster;
 pub use device::{BINARY, Device, Process, Ran, Sandbox};
 
@@ -27,6 +29,18 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Stops a process. The signal goes to one thread, and the others work on until that one gets a
+/// processor, so this waits for them all.
+#[track_caller]
+pub fn pause(pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    eventually("every thread has stopped", || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+        states.all(|status| status.contains("\nState:\tT")).then_some(())
+    });
 }
 
 /// `length` bytes that depend on `seed` and never repeat.
