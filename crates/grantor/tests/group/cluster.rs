@@ -112,6 +112,12 @@ impl Cluster {
             .await;
     }
 
+    /// All that it has received reaches its disk first.
+    pub async fn stop(&mut self, index: usize) {
+        self.members[index].running.take().unwrap().stop().await;
+        self.kill(index).await;
+    }
+
     pub async fn cut_power(&mut self, index: usize) {
         self.kill(index).await;
         self.members[index].drive.power_loss();

@@ -17,15 +17,18 @@ async fn misspell(cluster: &mut Cluster, group: &Group, wrong: &[u8; 7]) -> [usi
     command(group, Command::Publish { share: name("trailer"), version }).await;
     cluster.agree().await;
     let [_, victim, other] = cluster.by_role().await;
-    cluster.kill(victim).await;
-    cluster.kill(other).await;
+    // A follower may apply an entry before it has stored it, so a crash could lose the name.
+    cluster.stop(victim).await;
+    cluster.stop(other).await;
 
     let (store, _) = Store::open(cluster.members[victim].drive.mount()).await.unwrap();
     let range = store.range();
     let entries = store.read(range.clone(), usize::MAX).await.unwrap();
+    let name_in = |entry: &[u8]| entry.windows(7).position(|text| text == b"trailer");
+    assert!(entries.iter().any(|entry| name_in(entry).is_some()), "the name was not stored");
     let changed = entries.iter().map(|entry| {
         let mut entry = entry.to_vec();
-        if let Some(at) = entry.windows(7).position(|text| text == b"trailer") {
+        if let Some(at) = name_in(&entry) {
             entry[at..at + 7].copy_from_slice(wrong);
         }
         entry.into()
