@@ -386,6 +386,26 @@ fn the_command_returns_when_mounted_and_a_killed_mount_clears_itself() {
 }
 
 #[test]
+fn a_mount_that_is_stopped_after_unmount_ends_well_and_leaves_its_successor() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let lingering = || {
+        let mount = Mount::start(&cluster, 10);
+        let open = File::open(mount.path("f")).unwrap();
+        cluster.agent(1).ok("unmount mnt");
+        (mount, open)
+    };
+    let (mut first, _open) = lingering();
+    assert!(first.process.stop());
+    let (mut second, _open) = lingering();
+    let mut third = Mount::start(&cluster, 10);
+    assert!(second.process.stop());
+    assert_eq!(third.read("f").unwrap(), noise("f", 10));
+    assert!(third.process.stop());
+    assert_eq!(third.names("").unwrap(), [""; 0]);
+}
+
+#[test]
 fn a_mount_that_died_with_its_janitor_is_replaced_or_unmounted() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10)]);

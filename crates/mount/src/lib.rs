@@ -36,8 +36,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::filesystem::Filesystem;
-use crate::point::Unmounter;
 pub use crate::point::{MountPoint, unmount};
+use crate::point::{Unmounter, mounted_at};
 pub use crate::refusals::Refused;
 use crate::state::State;
 use crate::views::View;
@@ -53,6 +53,8 @@ pub struct Mount {
     state: Arc<State>,
     unmounter: Unmounter,
     dates: Dates,
+    point: MountPoint,
+    device: Option<Vec<u8>>,
 }
 
 /// Which modification times a mount shows.
@@ -90,7 +92,8 @@ impl Mount {
         let unmounter = Unmounter::spawn(point)?;
         let state = Arc::new(State::new(blocks));
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
-        Ok(Self { session, state, unmounter, dates: Dates::default() })
+        let (point, device) = (point.clone(), mounted_at(point.path())?);
+        Ok(Self { session, state, unmounter, dates: Dates::default(), point, device })
     }
 
     /// Chooses the times that it shows.
@@ -100,7 +103,7 @@ impl Mount {
 
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut session, state, unmounter, dates } = self;
+        let Self { mut session, state, unmounter, dates, point, device } = self;
         let version = state.blocks.capability().fixed().await.map_err(io::Error::other)?;
         let date = match dates {
             // For a version that keeps no times.
@@ -114,13 +117,17 @@ impl Mount {
         state.inodes.lock().refer(INodeNo::ROOT, top, kind, view.stamp);
         state.views.show(view);
         let mut detacher = session.unmount_callable();
+        // An open file keeps it running after `unmount`, when the folder may be another's.
+        let detach = move || {
+            if mounted_at(point.path())? == device { detacher.unmount() } else { Ok(()) }
+        };
         let tasks = [
             tokio::spawn(kernel::follow(state.clone(), session.notifier())),
             tokio::spawn(kernel::purge_when_revoked(state, session.notifier())),
         ];
         let ended = tokio::select! {
             biased;
-            () = stop => spawn_blocking(move || detacher.unmount()).await,
+            () = stop => spawn_blocking(detach).await,
             ended = spawn_blocking(move || session.run()) => ended,
         };
         tasks.iter().for_each(|task| task.abort());

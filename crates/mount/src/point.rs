@@ -114,8 +114,12 @@ fn detach_words() -> [&'static str; 2] {
     if rustix::process::geteuid().is_root() { ["umount", "-l"] } else { ["fusermount3", "-uz"] }
 }
 
-/// Whether the topmost mount at `folder` is a capability's.
 fn is_mounted(folder: &Path) -> io::Result<bool> {
+    Ok(mounted_at(folder)?.is_some())
+}
+
+/// The device number of the topmost mount at `folder`, if that is a capability's.
+pub fn mounted_at(folder: &Path) -> io::Result<Option<Vec<u8>>> {
     let mut spelled = Vec::new();
     for &byte in folder.as_os_str().as_bytes() {
         match byte {
@@ -123,12 +127,15 @@ fn is_mounted(folder: &Path) -> io::Result<bool> {
             _ => spelled.push(byte),
         }
     }
-    let table = fs::read("/proc/self/mounts")?;
+    let table = fs::read("/proc/self/mountinfo")?;
     let topmost = table.rsplit(|&byte| byte == b'\n').find_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ');
-        fields.nth(1).filter(|point| *point == spelled).and(fields.next())
+        let device = fields.nth(2)?;
+        fields.nth(1).filter(|point| *point == spelled)?;
+        Some((device, fields.skip_while(|field| *field != b"-").nth(1)?))
     });
-    Ok(topmost.and_then(|kind| kind.strip_prefix(b"fuse.")) == Some(SUBTYPE.as_bytes()))
+    let ours = topmost.filter(|(_, kind)| kind.strip_prefix(b"fuse.") == Some(SUBTYPE.as_bytes()));
+    Ok(ours.map(|(device, _)| device.to_vec()))
 }
 
 /// A dead mount cannot be looked into, as a trailing slash would ask.
