@@ -10,6 +10,21 @@ use crate::common::{
 };
 
 #[test]
+fn get_empties_no_disk_that_is_mounted_in_its_destination() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let cap = cluster.grant(10);
+    for (copy, folder, option) in [("swept", "extra", "--delete"), ("replaced", "f", "--replace")] {
+        fs::create_dir_all(cluster.path(copy).join(folder)).unwrap();
+        let disk = Disk::mount(&cluster, &format!("{copy}/{folder}/disk"));
+        fs::write(disk.outside.join("work"), "mine").unwrap();
+        let ran = Ran::of(&mut disk.command("agent-1", &format!("get {cap} {copy} {option}")), "");
+        assert_eq!(ran.code, 1, "{}", ran.stderr);
+        assert_eq!(fs::read(disk.outside.join("work")).unwrap(), b"mine");
+    }
+}
+
+#[test]
 fn a_receiver_with_a_full_disk_says_so_stops_spending_and_resumes_for_no_extra_unit() {
     let cluster = Cluster::new();
     let names: Vec<String> = (0..20).map(|number| format!("{number}.exr")).collect();

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -226,7 +226,7 @@ impl Destination {
     pub fn replace(&self, folder: &OwnedFd, from: &str, to: &str) -> io::Result<()> {
         match renameat(folder, from, folder, to) {
             Err(Errno::ISDIR) => {
-                fs::remove_dir_all(format!("/proc/self/fd/{}/{to}", folder.as_raw_fd()))?;
+                super::sweep::remove(folder, to.as_ref())?;
                 Ok(renameat(folder, from, folder, to)?)
             }
             renamed => Ok(renamed?),

@@ -3,16 +3,16 @@
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::{self, TryLockError};
+use std::fs::TryLockError;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::Entry;
 use countdown_model::{Refusal, Scope, SharePath};
-use rustix::fs::{AtFlags, Dir, OFlags, statat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::destination::{Destination, WORKING_PREFIX, open_in};
@@ -118,13 +118,22 @@ fn is_in_use(folder: &OwnedFd, stem: &str) -> bool {
     file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
-/// It follows no link.
-fn remove(folder: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    match unlinkat(folder, name, AtFlags::empty()) {
+/// It follows no link, and fails at a mount point before it has deleted anything on that disk.
+pub(super) fn remove(folder: &OwnedFd, name: &OsStr) -> io::Result<()> {
+    let removed = match unlinkat(folder, name, AtFlags::empty()) {
+        Err(Errno::ISDIR) => unlinkat(folder, name, AtFlags::REMOVEDIR),
+        removed => removed,
+    };
+    match removed {
         Ok(()) | Err(Errno::NOENT) => Ok(()),
-        Err(Errno::ISDIR) => fs::remove_dir_all(
-            Path::new(&format!("/proc/self/fd/{}", folder.as_raw_fd())).join(name),
-        ),
+        Err(Errno::NOTEMPTY | Errno::EXIST) => {
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let inner = openat(folder, name, flags, Mode::empty())?;
+            let names = Dir::read_from(&inner)?.collect::<Result<Vec<_>, _>>()?;
+            let names = names.iter().map(|entry| OsStr::from_bytes(entry.file_name().to_bytes()));
+            names.filter(|it| *it != "." && *it != "..").try_for_each(|it| remove(&inner, it))?;
+            Ok(unlinkat(folder, name, AtFlags::REMOVEDIR)?)
+        }
         Err(error) => Err(error.into()),
     }
 }
