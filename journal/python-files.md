@@ -20,3 +20,8 @@ are overridden. Its `get_file` writes straight to the final name, which would le
 **A gateway's life.** fsspec keeps an instance for each thread, so gateways belong to the process
 instead. Linux's parent-death signal follows the *thread* that started a child, so each gateway is
 started by a thread of its own that lasts as long as it does.
+
+**A folder of several versions.** Each request to the gateway gets the newest version, so a recursive `get` under a capability that follows
+could copy one file from before a publication and the next from after it, and return. A test that publishes from the callback shows it.
+Pinning with `delegate` would need a free leaf and reserved units, and a version in the URL is a new part of the gateway; neither was built.
+`get` now lists its source before and after, and raises if the two differ. A folder that did not change is not paid for again.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster
+from fsspec.callbacks import Callback
 
 import countdown
 from countdown import CountdownFileSystem, ReplacedError
@@ -76,3 +77,24 @@ def test_a_pinned_job_stays_where_its_lender_was(
     ):
         publish(b"2")
         assert [fs.cat_file(f"{job}/shot", 0, 1) for job in (pinned, following)] == [b"1", b"2"]
+
+
+def test_a_folder_that_changes_while_it_is_copied_raises(
+    show: tuple[str, Publish], fs: CountdownFileSystem, source: Path, tmp_path: Path
+) -> None:
+    cap, publish = show
+    copy = tmp_path / "copy"
+    (source / "sound").write_bytes(b"2")
+    publish(b"2")
+
+    class PublishesBetweenFiles(Callback):
+        def branched(self, path_1: str, path_2: str, **_: object) -> Callback:
+            if path_1.endswith("sound"):
+                (source / "sound").write_bytes(b"3")
+                publish(b"3")
+            return Callback()
+
+    with pytest.raises(ReplacedError):
+        fs.get(f"{cap}/", copy, recursive=True, callback=PublishesBetweenFiles())
+    fs.get(f"{cap}/", f"{copy}/", recursive=True)
+    assert [(copy / name).read_bytes()[:1] for name in ("shot", "sound")] == [b"3", b"3"]

@@ -138,12 +138,35 @@ class CountdownFileSystem(AbstractFileSystem):
         with ThreadPoolExecutor(RANGES_AT_ONCE) as pool:
             return list(pool.map(fetch, jobs))
 
-    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
-        """As in fsspec, but never writes through a link that leads out of ``lpath``."""
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """As in fsspec, but never writes through a link that leads out of ``lpath``.
+
+        A recursive copy raises ``ReplacedError`` if a new version changed its source meanwhile.
+        """
+
+        def contents() -> dict[str, Info | None]:
+            """Without the times of folders, as the top's is unknown until it is listed."""
+            return {
+                path: None if info["type"] == "directory" else info
+                for top in (self.expand_path(rpath) if recursive else [])
+                for path, info in self.find(top, maxdepth, withdirs=True, detail=True).items()
+            }
+
         within = None if isinstance(lpath, list) else Path(lpath).expanduser()
         lpath = lpath if within is None else os.fspath(lpath)
-        folders = Folders(self.ls)
-        super().get(rpath, lpath, *arguments, within=within, folders=folders, **options)
+        folders, before = Folders(self.ls), contents()
+        options |= {"within": within, "folders": folders}
+        super().get(rpath, lpath, recursive, callback, maxdepth, **options)
+        if contents() != before:
+            raise ReplacedError(errno.EIO, f"{rpath!r} changed meanwhile; get it again")
         folders.finish()
 
     def get_file(
