@@ -3,7 +3,7 @@
 Release 097e837 (old) and 1618ee5 (new) were timed alternately, three runs each, on an otherwise idle virtual machine of 32 AMD EPYC cores.
 Each used its own programs and scripts. The commands are in [docs/performance.md](../docs/performance.md). Waits are in ms, and *late* is over 200.
 
-Mergers end the collapse at the full load. They do not reach its p99 of 7 ms, and the model still collapses at twice that load and with hopping agents.
+Mergers end the collapse at the full load, and do not reach its p99 of 7 ms. The model still collapsed at twice that load and with hopping agents, until [the changes at the end](#after-the-forecast).
 
 ## The host
 
@@ -81,3 +81,24 @@ The runs of `45d8358` were on a machine that had just been busy. The first colla
 The second is not the leader's packets: its round trip stayed under 5 ms at the median. Nearly every read waited for a logged refill, so the leaves were parked from the start, and the readers' machines were behind as well.
 Which of those came first is not known. An 8 s cut of that load had no miss and a p99 of 20 in the [trials](mergers.md#settings-that-were-tried), when a member had four batches in flight and the
 client's waiting reads did not yet take turns. Those two changes are the first to try.
+
+## After the forecast
+
+`a8b4632` against `0b901a1`, which has [the forecast's changes](forecast.md), alternately. The host's waits were 21, 178 and 126 s before, and 44, 88 and 151 after.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| `hopping-sixth.toml` | Reads missed | 2.10, 2.51, 2.82 M | 0, 0, 0 |
+| | Read p99 | Missed | 20, 59, 17 |
+| `--weight 12` | Reads missed | 3.83, 2.39, 3.82 M | 0, 0, 0 |
+| | Read p99 | Missed | 26, 19, 39 |
+| `model 6` | Read p99 | 15, 19, 33 | **32, 38, 35** |
+| | An advance's p99 | 12, 14, 18 | 12, 14, 10 |
+| | The generator's lateness at p99 | 1.7, 2.4, 4.4 | 4.4, 7.0, 6.3 |
+| | Packets a second at the leader | 10,029; 9,432; 8,951 | 7,405; 6,951; 7,378 |
+| The leader paused | Late | 2.4, 4.2, 2.5% | **2.4, 4.5, 7.5%** |
+| | The generator's lateness at p99 | 26, 56, 25 | 56, 100, 131 |
+| `bursts 1` | Read p99 | 2.50, 2.62, 2.43 | 2.56, 2.69, 2.50 |
+| `refill --rate 100000` | p99 | 13, 11, 13 | 13, 13, 14 |
+
+Both collapses are gone. Two rows are worse, with a later generator each time and advances that are no slower. So the readers' machines were behind, but why was not traced. Other changes to the client came in between.

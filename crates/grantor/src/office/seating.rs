@@ -37,8 +37,11 @@ pub enum Merging {
     /// While it has more batches than it can take directly.
     #[default]
     WhenCrowded,
-    /// For tests and measurements, as is `Never`.
+    /// Saves packets at a leader that is not crowded too, but costs each refill a second
+    /// round trip. So it is only for tests and measurements. See `journal/mergers.md`.
     Always,
+    /// Keeps peers from dialling each other, for tests that cut them off. At the full load the median
+    /// read then waits ten times as long. See `journal/timing-mergers.md`.
     Never,
 }
 
