@@ -69,7 +69,7 @@ A profile showed wake-ups and little else. Each answered probe woke all of a cli
 In a shortened run that took the late reads from 64 to 55%, so it was not the main cause.
 
 The record then showed that almost no read is refused in the outage. The limit of 64 waiting reads applies only once a read has tried every peer, and with 4 to 12 mirrors it is still trying
-when the outage ends. **This is not fixed.** The next thing to try is to count a peer that is already known to be unable as no new hope. `fan-out.toml` also misses after its outage, and was not traced.
+when the outage ends. **This is not fixed.** Counting a peer that is already known to be unable as no new hope [was tried, and was not enough](waiting-reads.md#an-outage-with-many-mirrors-tried-and-not-kept). `fan-out.toml` also misses after its outage, and was not traced.
 
 ## Not done
 
