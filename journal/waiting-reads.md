@@ -47,7 +47,7 @@ never reached.
 The group still answers the client, so every 375 ms each read considers one more mirror. That mirror's refusal counts as news, and starts
 anew the 750 ms after which only 64 reads may wait. So a read meets the limit only after its last mirror.
 
-**The attempt** had three rules, for a read that some peer has already told "no majority":
+**The attempt** (`cc2d5ad`) had three rules, for a read that some peer has already told "no majority":
 
 1. It asks a peer that other reads found unable only in that peer's turn.
 2. A refusal in such a turn does not start its wait anew.

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::Refusal;
 use tokio::time::Instant;
 
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::{RELAYED_DISTANCE, SECOND_OPINION, TOLERATED_DISTANCE};
+use crate::timing::{RELAYED_DISTANCE, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them. Those that
-/// are known to fail while others serve, or while the group answers, do not count.
+/// are known to fail while others serve do not count.
 pub const FIRST_CANDIDATES: usize = 3;
 /// More peers would split a leaf's window too finely.
 const MAX_LANE_PEERS: usize = 4;
@@ -30,7 +31,7 @@ pub(crate) enum Preference {
 pub struct Candidate {
     pub peer: Arc<Peer>,
     pub standing: Standing,
-    /// It has refused this read, or others in the same outage, and has served nothing since.
+    /// It has refused this read, and has served nothing since.
     pub has_refused: bool,
     /// `None` if it is not known, or does not matter.
     distance: Option<Duration>,
@@ -121,17 +122,12 @@ impl Failover<'_> {
     /// Considers one more peer for each sign that the fault is with these peers and not with the
     /// grantors: the client was served another read, or the group answered.
     pub(super) fn widen_if_grantors_work(&mut self, now: Instant) {
-        let doubted = self.doubts_majority();
+        let doubted = self.refusals.iter().any(|refused| refused.refusal == Refusal::NoMajority);
         let seen_at = doubted.then(|| self.capability.status_cache().majority_seen_at(now));
         let signs = (self.capability.pool().served(), seen_at.flatten());
         if self.signs_of_life.replace(signs).is_some_and(|before| before != signs) {
             self.max_candidates += 1;
         }
-    }
-
-    /// Whether the group has answered lately, as of the last review.
-    fn group_answers(&self, now: Instant) -> bool {
-        matches!(self.signs_of_life, Some((_, Some(at))) if now < at + SECOND_OPINION)
     }
 
     /// Offers candidates in the route's order while `wants_more`. Refreshes the routes in the
@@ -155,9 +151,7 @@ impl Failover<'_> {
                 stale = true;
                 continue;
             }
-            let is_passed_over = self.capability.pool().fails_alone(peer, standing)
-                || (self.group_answers(now) && self.would_refuse(peer, now));
-            answering += usize::from(!is_passed_over);
+            answering += usize::from(!self.capability.pool().fails_alone(peer, standing));
             if answering > self.max_candidates {
                 break;
             }

@@ -58,8 +58,6 @@ struct Attempt {
     ticket: Ticket,
     peer: Arc<Peer>,
     chosen_as: Standing,
-    /// The peer was expected to refuse, so that would be no news.
-    is_check: bool,
     /// How long the read had left when it came to this peer.
     time_left: Duration,
     late: Option<Lateness>,
@@ -186,7 +184,6 @@ impl<'a> Failover<'a> {
             ticket,
             peer,
             chosen_as,
-            is_check: to.has_refused,
             time_left,
             late: None,
             stalled: false,
@@ -217,11 +214,6 @@ impl<'a> Failover<'a> {
                 if attempt.withdrawn =>
             {
                 self.capability.pool().on_unable(&attempt.peer, Instant::now());
-            }
-            Event::Answered(Err(Refusal::NoMajority)) if attempt.is_check => {
-                let stuck_since = self.stuck_since;
-                self.on_refusal(&attempt.peer, Refusal::NoMajority)?;
-                self.stuck_since = stuck_since;
             }
             Event::Answered(Err(refusal)) => return self.on_refusal(&attempt.peer, refusal),
             Event::Stalled => self.current = Some(Attempt { stalled: true, ..attempt }),

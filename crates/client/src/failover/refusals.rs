@@ -20,12 +20,12 @@ pub struct Refused {
     served: u64,
 }
 
-/// Whether a peer may be asked, going by its refusals.
+/// Whether a peer may be asked, going by what it has told this read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retry {
     /// It has not refused, or it has served other reads since.
     Freely,
-    /// It could not serve this read or another a moment ago, and may be asked again as a last resort.
+    /// It could not serve a moment ago, and may be asked again as a last resort.
     Due,
     Later,
     Never,
@@ -33,30 +33,18 @@ pub enum Retry {
 
 impl Failover<'_> {
     pub(super) fn may_retry(&self, peer: &Arc<Peer>, now: Instant) -> Retry {
-        let in_turn = || if peer.is_check_due(now) { Retry::Due } else { Retry::Later };
-        let Some(refused) = self.refusal_by(peer) else {
-            return if self.would_refuse(peer, now) { in_turn() } else { Retry::Freely };
-        };
+        let Some(refused) = self.refusal_by(peer) else { return Retry::Freely };
         if refused.is_final {
             Retry::Never
         } else if now < refused.at + REVIEW_INTERVAL {
             Retry::Later
         } else if peer.served() != refused.served {
             Retry::Freely
+        } else if peer.is_check_due(now) {
+            Retry::Due
         } else {
-            in_turn()
+            Retry::Later
         }
-    }
-
-    /// Whether a peer has told this read that it has no majority.
-    pub(super) fn doubts_majority(&self) -> bool {
-        self.refusals.iter().any(|refused| refused.refusal == Refusal::NoMajority)
-    }
-
-    /// In an outage a read takes other reads' word for a peer. If each asked every mirror itself,
-    /// the requests and the backlog would grow with their number.
-    pub(super) fn would_refuse(&self, peer: &Peer, now: Instant) -> bool {
-        self.doubts_majority() && peer.is_unable(now)
     }
 
     pub(super) fn on_bad_proof(&mut self, peer: &Arc<Peer>) {
@@ -175,9 +163,7 @@ impl Failover<'_> {
     fn may_recover(&self, stuck_since: Instant, now: Instant) -> bool {
         let pool = self.capability.pool();
         now < stuck_since + RESTART_WAIT
-            || self.unheard().any(|peer| {
-                !self.would_refuse(peer, now) && pool.standing(peer, now) != Standing::Down
-            })
+            || self.unheard().any(|peer| pool.standing(peer, now) != Standing::Down)
     }
 
     fn refusal_by(&self, peer: &Arc<Peer>) -> Option<&Refused> {

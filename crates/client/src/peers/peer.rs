@@ -104,11 +104,6 @@ impl Peer {
         self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable).is_some()
     }
 
-    /// Whether it is avoided because it could not serve a read.
-    pub fn is_unable(&self, now: Instant) -> bool {
-        matches!(self.state.lock().standing(now), Standing::Avoided(Fault::Unable, _))
-    }
-
     /// Whether a waiting read may check on the peer now. One does it for all, by a request or a
     /// ping, so a peer in trouble gets no more of those however many reads wait.
     pub fn is_check_due(&self, now: Instant) -> bool {

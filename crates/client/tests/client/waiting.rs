@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use countdown_model::{Refusal, Scope};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::failover::{read, warm};
 use crate::world::{Mood, World, endpoint, path};
@@ -49,15 +49,11 @@ async fn a_mirror_behind_many_that_are_cut_off_has_to_be_found_only_once() {
     let (ranking, capability) = (world.ranking().await, world.capability());
     ranking[..5].iter().for_each(|peer| world.set(*peer, Mood::Dark));
     read(&capability).await.unwrap();
-    let mut delayed = 0;
-    for count in 0..200 {
+    for _ in 0..10 {
         let wait = read(&capability).await.unwrap();
-        assert!(wait < if count == 0 { 10 * MS } else { 50 * MS }, "{count}: {wait:?}");
-        delayed += u32::from(wait >= 10 * MS);
+        assert!(wait < 10 * MS, "{wait:?}");
         sleep(50 * MS).await;
     }
-    // In these 10 s each of the five is given two more chances.
-    assert!(delayed <= 10, "{delayed} reads waited");
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,48 +94,6 @@ async fn waiting_reads_take_turns_to_ask_again_and_all_follow_the_first_that_is_
     let (waits, asked) = tokio::join!(join_all((0..50).map(|_| read(&capability))), rejoin);
     assert!(asked <= 1 + 2 * (50 + 21), "{asked} requests");
     assert!(waits.into_iter().all(|wait| wait.unwrap() < 2_160 * MS));
-}
-
-/// Starts a read every 2 ms while the group answers and all peers are cut off from it, for 5 s.
-/// Returns the requests for each read, and how many reads still wait at the end.
-async fn outage(mirrors: usize) -> (f64, usize) {
-    let world = World::new(mirrors, &[("f", 10)]);
-    let capability = world.capability();
-    (0..mirrors).for_each(|peer| world.set(peer, Mood::LongDark));
-    let mut reads = Vec::new();
-    for _ in 0..2_500 {
-        let capability = capability.clone();
-        reads.push(tokio::spawn(async move { read(&capability).await }));
-        sleep(2 * MS).await;
-    }
-    let asked = requests(&world) as f64 / reads.len() as f64;
-    reads.retain(|read| !read.is_finished());
-    let (backlog, healed_at) = (reads.len(), Instant::now());
-    (0..mirrors).for_each(|peer| world.set(peer, Mood::Well));
-    join_all(reads).await;
-    assert!(healed_at.elapsed() <= 210 * MS, "{:?}", healed_at.elapsed());
-    (asked, backlog)
-}
-
-#[tokio::test(start_paused = true)]
-async fn in_an_outage_reads_skip_most_mirrors_and_more_mirrors_make_no_longer_backlog() {
-    for mirrors in [2, 4, 12] {
-        let (asked, backlog) = outage(mirrors).await;
-        assert!(asked < 1.0 + mirrors as f64 / 4.0, "{mirrors} mirrors: {asked} requests a read");
-        // A read may wait 750 ms, a review and a peer's answer: 450 start meanwhile. 64 wait longer.
-        assert!(backlog <= 450 + 64, "{mirrors} mirrors: {backlog} reads wait");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crowd_of_reads_finds_the_one_mirror_that_is_not_cut_off() {
-    for mood in [Mood::Dark, Mood::LongDark, Mood::Refusing(Refusal::NoMajority)] {
-        let world = World::new(12, &[("f", 10)]);
-        let (ranking, capability) = (world.ranking().await, world.capability());
-        ranking[..11].iter().for_each(|peer| world.set(*peer, mood.clone()));
-        let waits = join_all((0..500).map(|_| read(&capability))).await;
-        assert_eq!(waits.iter().filter(|wait| wait.is_ok()).count(), 500);
-    }
 }
 
 #[tokio::test(start_paused = true)]

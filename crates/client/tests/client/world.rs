@@ -85,8 +85,6 @@ pub enum Mood {
     Slow(Duration),
     /// Cut off from the grantors: answers pings, and holds each request in vain.
     Dark,
-    /// The same, for so long that it holds a request only for a moment.
-    LongDark,
     Refusing(Refusal),
     Lying,
     /// Ends the connection at each request.
@@ -235,10 +233,8 @@ impl World {
                 Mood::Dead => return Ok(()),
                 Mood::Slow(delay) => delay,
                 Mood::Dark => Duration::from_millis(1_500),
-                Mood::LongDark => Duration::from_millis(50),
                 _ => Duration::ZERO,
             };
-            let is_dark = matches!(self.mood(peer), Mood::Dark | Mood::LongDark);
             match message {
                 Some(ToPeer::Request { id, operation, .. }) => {
                     self.state().peers[peer].requests.push(operation.clone());
@@ -248,11 +244,12 @@ impl World {
                     waiting.push((Instant::now() + delay, id, operation));
                 }
                 Some(ToPeer::Ping) => {
-                    connection.writer.push(&FromPeer::Pong { cut_off: is_dark })?;
+                    let cut_off = self.mood(peer) == Mood::Dark;
+                    connection.writer.push(&FromPeer::Pong { cut_off })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;
-                    if is_dark {
+                    if self.mood(peer) == Mood::Dark {
                         waiting.retain(|(_, other, _)| *other != id);
                         let refusal = Refusal::Unavailable("cancelled".into());
                         connection.writer.push(&FromPeer::Refused { id, refusal })?;
@@ -276,7 +273,7 @@ impl World {
         let mood = self.mood(peer);
         let mut state = self.state();
         let served = out.push_with(&FromPeer::Served { id }, |body| match mood {
-            Mood::Dark | Mood::LongDark => Err(Refusal::NoMajority.into()),
+            Mood::Dark => Err(Refusal::NoMajority.into()),
             Mood::Refusing(refusal) => Err(refusal.into()),
             _ if state.revoked => Err(Refusal::Revoked.into()),
             _ if state.units == 0 => Err(Refusal::Exhausted.into()),
