@@ -85,8 +85,9 @@ fn things_that_come_and_go_during_a_scan_are_no_error() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             for round in (0..).take_while(|_| !done.load(Relaxed)) {
-                // Written elsewhere, so that no file is seen while it grows.
-                (0..20).for_each(|n| write(top.join(format!("made/{n}/f")), "scratch"));
+                // Written elsewhere, so that no file is seen while it grows. No name comes back,
+                // as a file that is replaced while it is hashed is rightly refused.
+                (0..20).for_each(|n| write(top.join(format!("made/{n}/{round}")), "scratch"));
                 let folder = top.join(format!("reel/tmp{}", round % 3));
                 fs::rename(top.join("made"), &folder).unwrap();
                 fs::remove_dir_all(folder).unwrap();

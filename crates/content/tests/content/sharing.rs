@@ -148,6 +148,32 @@ fn control_characters_are_served_as_they_are_and_escaped_in_messages() {
 }
 
 #[test]
+fn a_file_that_is_deleted_while_it_is_hashed_is_left_out_but_one_that_is_replaced_is_named() {
+    let device = Device::with(&[("stays", b""), ("scratch", &noise(1, MIB))]);
+    let share = |meanwhile: &(dyn Fn() + Sync)| {
+        let once = std::sync::Once::new();
+        device.library.share(&reel(), &device.folder, |progress| {
+            if progress.bytes > 0 {
+                once.call_once(|| {
+                    // A coarse clock must tick, or the stamp stays the same.
+                    std::thread::sleep(std::time::Duration::from_millis(20));
+                    meanwhile();
+                });
+            }
+        })
+    };
+    let delete = || fs::remove_file(device.folder.join("scratch")).unwrap();
+    let replace = || {
+        delete();
+        device.write("scratch", b"new");
+    };
+    let error = share(&replace).unwrap_err();
+    assert!(error.to_string().contains("scratch`: it changed while"), "{error}");
+    assert_eq!(share(&delete).unwrap().version.files, 1);
+    assert_eq!(device.publish().1.names(""), ["stays"]);
+}
+
+#[test]
 fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_of_it_is_stored() {
     let device = Device::with(&[("growing", &noise(1, 9 * MIB))]);
     let file = File::options().append(true).open(device.folder.join("growing")).unwrap();
