@@ -102,3 +102,21 @@ client's waiting reads did not yet take turns. Those two changes are the first t
 | `refill --rate 100000` | p99 | 13, 11, 13 | 13, 13, 14 |
 
 Both collapses are gone. Two rows are worse, with a later generator each time and advances that are no slower. So the readers' machines were behind, but why was not traced. Other changes to the client came in between.
+
+## Against the release with vouchers
+
+`8d05549` against `e2681df`, alternately. The host's waits were 3.5, 2.6 and 2.5 s in the old runs of 63 s, and 136, 221 and 42 in the new ones of 276. No run missed a read.
+
+| Load | Figure | `8d05549` | `e2681df` |
+|---|---|---|---|
+| `model 6`, with nothing added to a sync | Read p50 | 0.69, 0.70, 0.69 | 1.9, 3.7, 1.3 |
+| | Read p99 | 22, 14, 14 | 15, 24, 11 |
+| | Refill p99 | 25, 21, 22 | 10, 14, 9.5 |
+| `refill` | M a second | 1.65, 1.64, 1.71 | 0.92, 0.94, 1.02 |
+| `refill --rate 100000` | p99 | 12, 13, 12 | 11, 11, 13 |
+| `model 6` | Read p99; the generator's lateness at p99 | | 26, 20, 13; 3.7, 2.9, 1.7 |
+| `hopping-sixth.toml` | The same | | 16, 36, 16; 1.3, 2.8, 1.3 |
+| `--weight 12` | The same | | 17, 40, 15; 2.4, 5.1, 2.0 |
+| All mergers killed | The same | | 74, 107, 44; 10, 22, 3.1 |
+
+So the p99 is level with vouchers, which could be forged, and the median and the peak are behind. The worse p99 of `model 6` in the last section did not last; [reads had since become cheaper](cost-of-a-read.md) for the client.
