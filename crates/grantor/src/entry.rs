@@ -15,13 +15,18 @@ pub enum Proposal {
     Unused1(Never),
     /// Only an earlier release writes these.
     Format2(Vec<Bundle>),
-    /// A leader of an earlier release took office.
+    /// A leader of format 3 took office.
     Format3Epoch {
         token: u64,
         key: [u8; 32],
     },
     Steps(Steps),
     Removal(Removal),
+    /// A leader of format 4 took office.
+    Format4Epoch {
+        token: u64,
+        at_unix_ms: u64,
+    },
     /// A leader takes office, and puts this release's rules in force. `token` tells it that the
     /// entry is its own.
     Epoch {

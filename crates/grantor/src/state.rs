@@ -90,6 +90,11 @@ impl State {
             Proposal::Format3Epoch { key, .. } => {
                 self.ledger.upgrade().replay_epoch(position, *key)
             }
+            Proposal::Format4Epoch { at_unix_ms, .. } => {
+                let ledger = self.ledger.upgrade_here();
+                ledger.replay_format4_epoch(position);
+                ledger.date_unlogged_rows(position, *at_unix_ms);
+            }
             Proposal::Epoch { at_unix_ms, .. } => {
                 let ledger = self.ledger.upgrade_here();
                 ledger.begin_epoch(position);

@@ -22,7 +22,7 @@ pub type SealKey = [u8; 32];
 pub struct Credits {
     pub epoch: Epoch,
     /// Format 3 sealed every advance with this.
-    format3_key: Option<SealKey>,
+    pub format3_key: Option<SealKey>,
     pub enrolled: Index,
     /// Leaves that have credit, even of no units.
     pub leaves: Index,
@@ -60,10 +60,13 @@ fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = S
 impl Ledger {
     /// Begins a leader's time in office, with the entry at `position`.
     pub fn begin_epoch(&mut self, position: Epoch) {
-        if self.replays_format3() {
-            self.leave_format3();
-            self.credits.format3_key = None;
-        }
+        self.leave_earlier_formats();
+        self.replay_format4_epoch(position);
+    }
+
+    /// Begins an epoch as a leader of format 4 did, which puts no later rules in force.
+    pub fn replay_format4_epoch(&mut self, position: Epoch) {
+        self.leave_format3();
         let fallen = self.epoch();
         self.orphan_credit(position);
         let epochs = BTreeSet::from_iter(self.credits.enrolled.iter().map(|it| it.1));

@@ -30,14 +30,17 @@ pub struct Added {
 }
 
 impl Ledger {
-    /// Whether an earlier release wrote every entry so far, so that its rules still apply.
+    /// Whether releases before format 4 wrote every entry so far, so that their rules still apply.
     pub fn replays_format3(&self) -> bool {
         !self.added.in_force
     }
 
-    /// Puts the present rules in force. Runs once in a group's life, at the same entry on every
-    /// replica. A new or restored group runs it before its first entry.
+    /// Puts the rules of format 4 in force, if they are not yet.
     pub(crate) fn leave_format3(&mut self) {
+        if !self.replays_format3() {
+            return;
+        }
+        self.credits.format3_key = None;
         self.added = Added::default();
         self.added.in_force = true;
         // These hold each build's own words, and no program that could ask for them can connect.

@@ -22,6 +22,7 @@ mod fair;
 mod fates;
 mod following;
 mod format4;
+mod format5;
 mod held;
 mod ids;
 mod issue;
@@ -80,8 +81,9 @@ pub struct Ledger {
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
-    /// Stays last. New state goes inside it.
     added: format4::Added,
+    /// Stays last. New state goes inside it.
+    format5: format5::Added,
 }
 
 /// What the group makes of a key.
@@ -134,7 +136,7 @@ impl Ledger {
     pub fn found(group: GroupId, admin: DeviceId, admin_name: Name) -> Self {
         let mut ledger = Self::empty(group);
         ledger.devices.admit(admin, admin_name, true, None);
-        ledger.leave_format3();
+        ledger.leave_earlier_formats();
         ledger
     }
 
@@ -155,7 +157,8 @@ impl Ledger {
             ledger.scopes.release(cap.scope);
         }
         ledger.scopes.trim();
-        ledger.leave_format3();
+        ledger.leave_earlier_formats();
+        ledger.format5 = self.format5.restored();
         ledger.added.unlogged = self.added.unlogged.clone();
         ledger.added.fates.copy_forfeits(&self.added.fates);
         ledger.added.held = self.added.held.clone();
@@ -229,6 +232,7 @@ impl Ledger {
             audit: Default::default(),
             totals: Default::default(),
             added: Default::default(),
+            format5: Default::default(),
         }
     }
 }

@@ -53,8 +53,8 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "e7134b576414d662d6901b887e05541d61e0131c92c921c143a862f492352862",
-        "the state or a replayed rule has changed. While format 4 is unreleased, pin the new \
+        "50ddcf1b3e3717974ff34cd90d59ac0061106985ed92aec4c3ab09cb17560301",
+        "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
 }

@@ -51,13 +51,14 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         let mut flipped = good.clone();
         flipped[at] ^= 1;
         let kind = |bad: &[u8]| Ledger::read_from(bad).err().unwrap().kind();
-        let in_version = (8..12).contains(&at);
-        let expected = if in_version { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
+        // A flip of the first byte gives format 4.
+        let is_unknown = (9..12).contains(&at);
+        let expected = if is_unknown { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
     let mut newer = good;
-    newer[8] = 5;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 5"));
+    newer[8] = 6;
+    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 6"));
 }
 
 #[test]
