@@ -52,7 +52,6 @@ fn one_run_names_all_that_cannot_be_shared_and_each_way_to_leave_it_out_works() 
     let excluded = share("--exclude lost+found");
     assert!(!excluded.contains("skipped") && excluded.ends_with("exit 0\n"), "{excluded}");
     assert_eq!(names(&cluster, ""), ".countdownignore good");
-    assert!(share("--exclude 'a{'").ends_with("exit 2\n"));
     shell(&cluster, "chmod 700 reel/lost+found");
 }
 

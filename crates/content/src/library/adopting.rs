@@ -151,7 +151,7 @@ fn hash(
     let few = (missing.len() <= MAX_SOUGHT).then(|| missing.keys().cloned().collect());
     let few = few.and_then(|paths| Scope::new(paths, Vec::new()).ok());
     let scope = few.as_ref().unwrap_or(scope);
-    let items = run.scan(scope, &Excludes::none())?.folders.into_iter().flat_map(|it| it.items);
+    let items = run.scan(scope, &Excludes::default())?.folders.into_iter().flat_map(|it| it.items);
     let is_wanted = |item: &Item| {
         item.is_file() && missing.get(&item.path).is_some_and(|it| it.size == item.status.size)
     };

@@ -1,49 +1,109 @@
 //! What an owner leaves out of a share on purpose.
 
-use std::io::{ErrorKind, Read};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
-use countdown_model::{Refusal, escape};
-use ignore::gitignore::{Gitignore, GitignoreBuilder};
-use unicode_normalization::UnicodeNormalization;
+use countdown_model::Refusal;
+use rustix::fs::{Mode, OFlags};
 
-use super::LibraryError;
-use super::disk::Tree;
+use super::patterns::Patterns;
+use super::{LibraryError, shown};
 
-/// Patterns as `.gitignore` has them, which match a name in either Unicode form.
-pub struct Excludes(Gitignore);
+const FILE_BYTES: u64 = 32 << 20;
+const FILE_LINES: usize = 1_000_000;
+
+/// Decides which paths a version leaves out.
+#[derive(Debug, Default)]
+pub struct Excludes {
+    /// From `--exclude`. These have the last word.
+    given: Patterns,
+    listed: Patterns,
+    /// Earlier texts of the ignore file.
+    former: Vec<Patterns>,
+}
+
+/// Whether a path goes into a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Choice {
+    Shared,
+    Excluded,
+    /// Only an earlier text of the ignore file leaves it out.
+    Withheld,
+}
 
 impl Excludes {
     /// The file in a share's top folder that holds its patterns.
     pub const FILE: &str = ".countdownignore";
 
-    /// The patterns in `folder`'s [`Self::FILE`], and then `more`.
-    pub fn of(folder: &Path, more: &[String]) -> Result<Self, LibraryError> {
-        let (mut listed, path) = (String::new(), folder.join(Self::FILE));
-        let file = Tree::open(folder).and_then(|tree| tree.entry(Self::FILE));
-        match file.and_then(|mut file| file.read_to_string(&mut listed)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                return Err(LibraryError::unreadable(&path)(error));
-            }
-            _ => {}
-        }
-        let bad = |error: ignore::Error| {
-            Refusal::BadInput(format!("cannot use an exclude: {}", escape(&error.to_string())))
-        };
-        let mut patterns = GitignoreBuilder::new(".");
-        for line in listed.trim_start_matches('\u{feff}').lines().chain(more.iter().map(|it| &**it))
-        {
-            patterns.add_line(None, &line.nfc().collect::<String>()).map_err(bad)?;
-        }
-        Ok(Self(patterns.build().map_err(bad)?))
+    /// The patterns in `folder`'s [`Self::FILE`], and then `given`.
+    pub fn of(folder: &Path, given: &[String]) -> Result<Self, LibraryError> {
+        Ok(Self::new(&Self::read(folder)?, given, &[]))
     }
 
-    pub(super) fn none() -> Self {
-        Self(Gitignore::empty())
+    /// `listed` is the text of the ignore file. What one of its `former` texts left out stays out.
+    pub fn new(listed: &str, given: &[String], former: &[String]) -> Self {
+        Self {
+            given: Patterns::new(&given.join("\n")),
+            listed: Patterns::new(listed),
+            former: former.iter().map(|text| Patterns::new(text)).collect(),
+        }
+    }
+
+    /// The text of `folder`'s [`Self::FILE`], with `\n` after each line. Empty if there is none.
+    pub fn read(folder: &Path) -> Result<String, LibraryError> {
+        let path = folder.join(Self::FILE);
+        let refused = |why: &str| {
+            LibraryError::from(Refusal::BadInput(format!("cannot use `{}`: {why}", shown(&path))))
+        };
+        let bytes = match read_at_most(&path, FILE_BYTES + 1) {
+            Ok(Some(bytes)) => bytes,
+            Ok(None) => return Err(refused("it is not a file")),
+            Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => {
+                return Err(refused("it is a link to a file that is missing"));
+            }
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                return Ok(String::new());
+            }
+            Err(error) => return Err(LibraryError::unreadable(&path)(error)),
+        };
+        let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+        let lines = || text.split(['\r', '\n']).filter(|line| !line.is_empty());
+        if bytes.len() as u64 > FILE_BYTES || lines().count() > FILE_LINES {
+            return Err(refused("it has over 32 MiB or a million lines; use wider patterns"));
+        }
+        if is_malformed || text.contains('\0') {
+            return Err(refused("its text is in an unknown encoding; save it as UTF-8"));
+        }
+        Ok(lines().flat_map(|line| [line, "\n"]).collect())
     }
 
     /// Whether the canonical `path` is left out, given that the folder above it is not.
     pub fn exclude(&self, path: impl AsRef<Path>, is_folder: bool) -> bool {
-        self.0.matched(path, is_folder).is_ignore()
+        self.choose(path.as_ref(), is_folder) != Choice::Shared
     }
+
+    pub(super) fn choose(&self, path: &Path, is_folder: bool) -> Choice {
+        let path = path.as_os_str().as_encoded_bytes();
+        let leaves_out = |patterns: &Patterns| patterns.leaves_out(path, is_folder) == Some(true);
+        match self.given.leaves_out(path, is_folder) {
+            Some(true) => Choice::Excluded,
+            None if leaves_out(&self.listed) => Choice::Excluded,
+            None if self.former.iter().any(leaves_out) => Choice::Withheld,
+            _ => Choice::Shared,
+        }
+    }
+}
+
+/// Follows links, and does not wait for a pipe. `None` if `path` is no regular file.
+fn read_at_most(path: &Path, most: u64) -> io::Result<Option<Vec<u8>>> {
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let (file, mut bytes) = (File::from(rustix::fs::open(path, flags, Mode::empty())?), Vec::new());
+    if !file.metadata()?.is_file() {
+        return Ok(None);
+    }
+    file.take(most).read_to_end(&mut bytes)?;
+    Ok(Some(bytes))
 }

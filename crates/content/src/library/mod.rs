@@ -14,6 +14,7 @@ mod format1;
 mod hashing;
 mod layout;
 mod manifests;
+mod patterns;
 mod problems;
 mod run;
 mod scan;

@@ -2,6 +2,7 @@
 
 mod adopting;
 mod damage;
+mod excludes;
 mod listings;
 mod manifests;
 mod reads;
