@@ -13,7 +13,8 @@ pub struct Owners {
     /// Make these devices owners
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     add: Vec<Name>,
-    /// End the ownership of these devices. What they granted stays
+    /// End the ownership of these devices. They stop mirroring and following the share. What they
+    /// granted to others stays
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     remove: Vec<Name>,
 }

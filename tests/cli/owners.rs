@@ -98,6 +98,28 @@ fn owners_grant_and_publish_until_they_are_removed_from_the_share() {
 }
 
 #[test]
+fn a_former_owner_gets_no_later_version() {
+    let cluster = Cluster::with(2, 2);
+    let (admin, contractor) = (cluster.admin(), cluster.device("peer-1"));
+    contractors_share(&cluster);
+    contractor.ok("owners work --add admin");
+    let own = contractor.ok("grant work --to peer-1 --follow --reads 100");
+    let passed_on = contractor.ok(&format!("delegate {own} --to agent-2 --reads 5"));
+    let artists = contractor.ok("grant work --to agent-1 --follow --reads 100");
+    write(cluster.path("studio/a/f"), "second");
+    admin.ok("share studio --name work --wait");
+
+    admin.ok("owners work --remove peer-1");
+    write(cluster.path("studio/a/f"), "third");
+    admin.ok("share studio --name work --wait");
+    assert!(!admin.ok("mirror list work").contains("peer-1"));
+    assert_eq!(fs::read(cluster.path("homes/peer-1/mirrors/work/newest/a/f")).unwrap(), b"second");
+    contractor.refused(4, &format!("cat {own} a/f"));
+    cluster.agent(2).refused(4, &format!("cat {passed_on} a/f"));
+    assert_eq!(cluster.agent(1).ok(&format!("cat {artists} a/f")), "third");
+}
+
+#[test]
 fn a_peer_closes_the_connections_of_a_removed_device() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10), ("g", 10)]);

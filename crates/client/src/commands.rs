@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
+use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::following::NEWEST;
 use countdown_model::mirror::CopyReport;
 use countdown_model::query::Reach;
@@ -78,7 +79,23 @@ impl Client {
 
     /// Creates a share, or makes `version` the newest of one that this device owns.
     pub async fn publish(&self, share: Name, version: Version) -> Result<ShareId, Refusal> {
-        match self.group().command(Command::Publish { share, version }).await? {
+        self.publishing(Command::Publish { share, version }).await
+    }
+
+    /// Like [`Self::publish`], and sets the share's excludes. Refused if the share has changed since
+    /// [`Self::basis`] gave `basis`.
+    pub async fn publish_on(
+        &self,
+        share: Name,
+        basis: Basis,
+        version: Version,
+        excludes: ShareExcludes,
+    ) -> Result<ShareId, Refusal> {
+        self.publishing(Command::PublishOn { share, basis: basis.into(), version, excludes }).await
+    }
+
+    async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {
+        match self.group().command(command).await? {
             Done::Published(id) => Ok(id),
             _ => Err(unexpected()),
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use countdown_model::command::Receipt;
+use countdown_model::excludes::Basis;
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
@@ -80,6 +81,11 @@ impl Client {
     /// A share as it stands.
     pub async fn share(&self, name: Name) -> Result<ShareView, Refusal> {
         ask!(self.group(), Query::Share(name), Share)
+    }
+
+    /// What the share's next version must build on. For owners.
+    pub async fn basis(&self, share: Name) -> Result<Basis, Refusal> {
+        ask!(self.group(), Query::Basis(share), Basis)
     }
 
     /// A share's newest version, and the earlier ones that a peer holds, newest first. For owners.

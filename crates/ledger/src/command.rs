@@ -107,6 +107,9 @@ impl Ledger {
                 self.remove_device(call, name, *destroyed, heir.as_ref())
             }
             Command::Publish { share, version } => self.publish(call, share, *version),
+            Command::PublishOn { share, basis, version, excludes } => {
+                self.publish_on(call, share, basis, *version, excludes)
+            }
             Command::ChangeOwners { share, add, remove } => {
                 self.change_owners(call, share, add, remove)
             }

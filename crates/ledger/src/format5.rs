@@ -9,12 +9,13 @@ use crate::Ledger;
 pub struct Added {
     /// Whether the rules of format 5 are in force.
     in_force: bool,
+    pub excludes: crate::excludes::Excludes,
 }
 
 impl Added {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
-        Self { in_force: true }
+        Self { in_force: true, excludes: self.excludes.clone() }
     }
 }
 

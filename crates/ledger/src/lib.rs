@@ -18,6 +18,7 @@ mod copies;
 mod counts;
 mod credit;
 mod devices;
+mod excludes;
 mod fair;
 mod fates;
 mod following;

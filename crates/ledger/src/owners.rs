@@ -11,12 +11,13 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::table::Slot;
 
 impl Ledger {
-    /// Safe to repeat. What a former owner granted stays, as does an appointment that it has.
+    /// Safe to repeat. What a former owner granted to others stays.
     pub(crate) fn change_owners(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         name: &Name,
         add: &[Name],
         remove: &[Name],
@@ -45,8 +46,23 @@ impl Ledger {
             return Err(Refusal::over_limit("owners of a share", OWNERS));
         }
         added.into_iter().for_each(|device| self.set_owner(call, share, device, true));
-        removed.into_iter().for_each(|device| self.set_owner(call, share, device, false));
+        for device in removed {
+            if self.shares[share].is_owner(device) && !self.replays_format4() {
+                self.end_new_versions(call, share, device);
+            }
+            self.set_owner(call, share, device, false);
+        }
         Ok(Done::Ok)
+    }
+
+    /// Ends both ways in which `device` gets a share's later versions without asking an owner.
+    fn end_new_versions(&mut self, call: &mut Call, share: ShareId, device: DeviceRef) {
+        // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
+        if self.shares[share].publisher != device {
+            self.dismiss_peer(call, share, device);
+        }
+        let follows = |slot: &Slot| self.caps[*slot].share == share && self.caps[*slot].follows();
+        self.revoke_all(call, self.caps.held_by(device, 0).filter(follows).collect());
     }
 
     /// The share of that name, if `by` owns it.

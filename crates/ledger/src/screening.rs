@@ -29,10 +29,12 @@ impl Ledger {
             (Command::Invite { name, .. } | Command::InviteRelay { name, .. }, Standing::Admin) => {
                 self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
             }
-            (Command::Publish { version, .. }, _) if version.root == NEWEST => {
+            (Command::Publish { version, .. } | Command::PublishOn { version, .. }, _)
+                if version.root == NEWEST =>
+            {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
-            (Command::Publish { share, .. }, _) => {
+            (Command::Publish { share, .. } | Command::PublishOn { share, .. }, _) => {
                 self.shares.lookalikes.require_distinct(share, "share", &ORDERS)
             }
             _ => Ok(()),

@@ -239,7 +239,7 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+    pub(crate) fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
         if self.shares.appointment(share, peer).is_some() {
             self.end_appointment(call, share, peer);
             self.revoke_beyond_appointment(call, share, peer);

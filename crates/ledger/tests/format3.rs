@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "50ddcf1b3e3717974ff34cd90d59ac0061106985ed92aec4c3ab09cb17560301",
+        "9d22491620c30dd23e2b4771398ce2782ef09a35e7b1e65f59f9cd71db26bcad",
         "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

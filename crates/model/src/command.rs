@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::CopyReport;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
 
@@ -28,7 +29,8 @@ pub enum Command {
     /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
     /// The caller becomes its publisher.
     Publish { share: Name, version: Version },
-    /// `Ok`. For the share's owners and administrators. At least one owner must be left.
+    /// `Ok`. For the share's owners and administrators. At least one owner must be left. A former
+    /// owner stops mirroring the share, and the followers of it that it holds are revoked.
     ChangeOwners { share: Name, add: Vec<Name>, remove: Vec<Name> },
     /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment. Revokes
     /// the capabilities that it has for copying anything else.
@@ -83,6 +85,9 @@ pub enum Command {
     InviteRelay { name: Name, secret_hash: Hash },
     /// `Ok`. A relay says where it listens. It stays listed until it is removed.
     StartRelay { address: String },
+    /// `Published`. Like `Publish`, and sets the share's excludes. Refused if the share has changed
+    /// since its publisher saw `basis`.
+    PublishOn { share: Name, basis: Box<Basis>, version: Version, excludes: ShareExcludes },
 }
 
 /// One version of a share.

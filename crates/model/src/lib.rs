@@ -4,6 +4,7 @@
 //! Within a format version, only append variants.
 
 pub mod command;
+pub mod excludes;
 pub mod following;
 pub mod group;
 pub mod limits;

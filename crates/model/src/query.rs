@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Holding, Receipt, Version};
+use crate::excludes::Basis;
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
@@ -69,6 +70,8 @@ pub enum Query {
     Relays,
     /// `Keys`: those of these, up to a page, that are members'.
     Members(Vec<DeviceId>),
+    /// `Basis`: what the share's next version must build on. For its owners.
+    Basis(Name),
 }
 
 /// The reply to a [`Query`].
@@ -94,6 +97,7 @@ pub enum Answer {
     Keys(Page<DeviceId>),
     Roots(Vec<Option<Hash>>),
     Relays(Vec<RelayView>),
+    Basis(Basis),
 }
 
 /// Part of a long answer. Always fits one frame.

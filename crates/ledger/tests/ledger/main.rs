@@ -6,6 +6,7 @@ mod backlogs;
 mod capabilities;
 mod copies;
 mod devices;
+mod excludes;
 mod floods;
 mod following;
 mod histories;

@@ -1,0 +1,46 @@
+//! What each share leaves out, and publishing only on top of what the publisher has seen.
+
+use countdown_model::command::{Done, Version};
+use countdown_model::excludes::{Basis, ShareExcludes};
+use countdown_model::{Name, Refusal, ShareId};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::command::Call;
+use crate::devices::DeviceRef;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Excludes(
+    #[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<ShareId, ShareExcludes>,
+);
+
+impl Ledger {
+    pub(crate) fn publish_on(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        basis: &Basis,
+        version: Version,
+        excludes: &ShareExcludes,
+    ) -> Result<Done, Refusal> {
+        excludes.require_within_limits()?;
+        if self.basis(call.by, name)? != *basis {
+            return Err(Refusal::Unavailable(format!(
+                "somebody else published `{name}` meanwhile; share it again"
+            )));
+        }
+        let done = self.publish(call, name, version)?;
+        self.format5.excludes.0.insert(self.shares.named(name)?, excludes.clone());
+        Ok(done)
+    }
+
+    /// What the next version of the share must build on. Patterns can name secrets, so only owners may ask.
+    pub(crate) fn basis(&self, by: DeviceRef, name: &Name) -> Result<Basis, Refusal> {
+        if !self.shares.by_name.contains_key(name) {
+            return Ok(Basis::default());
+        }
+        let share = self.owned_share(by, name, "publish a version of it")?;
+        let excludes = self.format5.excludes.0.get(&share).cloned();
+        Ok(Basis { newest: Some(self.shares[share].newest.root), excludes })
+    }
+}
