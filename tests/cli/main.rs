@@ -33,3 +33,4 @@ mod strangers;
 mod thin_disk;
 mod true_copies;
 mod usage;
+mod watching;

@@ -47,7 +47,7 @@ mod verify;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use library::{
     Adopted, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem, Progress,
-    ShareOptions, Shared, Unshareable,
+    ShareOptions, Shared, Unshareable, Watched,
 };
 pub use manifest::Manifest;
 pub use manifest_copy::{Earlier, ManifestCopy};

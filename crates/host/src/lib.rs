@@ -1,9 +1,10 @@
 //! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
-//! boot's identity, locks in the runtime folder, and dedicated threads.
+//! boot's identity, locks in the runtime folder, dedicated threads, and who is writing to a file.
 
 pub mod durable;
 pub mod files;
 pub mod machine;
+pub mod writers;
 
 mod runtime_file;
 mod thread;

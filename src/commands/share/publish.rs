@@ -1,16 +1,15 @@
 //! One publication: makes a version of the folder, tells the group, and reports it.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Library, LibraryError, Loss, ShareOptions, Shared};
+use countdown_content::{Library, LibraryError, Loss, ShareOptions, Shared, Watched};
 use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning};
 use countdown_model::command::Version;
 use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::ways::Ways;
-use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope};
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -27,21 +26,21 @@ use crate::reach;
 #[derive(Default)]
 pub(super) struct Round {
     pub only: Option<Scope>,
-    /// Under `--watch`, the files that are being written.
-    pub unsettled: Option<BTreeSet<SharePath>>,
+    /// Under `--watch`, what it has seen of the files that were written lately.
+    pub watched: Option<Watched>,
     /// The version that `--watch` published last, and all that has changed since.
     pub changes: Option<(Hash, Option<Scope>)>,
 }
 
 impl Share {
-    /// Returns the root of the version.
+    /// Returns the version, and what was not taken into it.
     pub(super) async fn publish(
         &self,
         context: &Context,
         client: &Client,
         library: &Library,
         round: Round,
-    ) -> Result<Hash> {
+    ) -> Result<Shared> {
         let unpruned = hold_off_pruning(&context.home, &self.name).await?;
         let last = round.changes.as_ref().map(|(root, _)| *root);
         let (myself, earlier) = self.standing(client, last.is_some()).await?;
@@ -49,7 +48,7 @@ impl Share {
         let shared = self.make_version(context, library, newest, round)?;
         let version = shared.version;
         if last == Some(version.root) && newest == Some(version) {
-            return Ok(version.root);
+            return Ok(shared);
         }
         self.announce(context, client, library, &myself.name, earlier.as_ref(), version).await?;
         drop(unpruned);
@@ -62,7 +61,7 @@ impl Share {
         } else {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
-        Ok(version.root)
+        Ok(shared)
     }
 
     /// This device, and the share if it exists. Fails if this device may not publish it.
@@ -100,7 +99,7 @@ impl Share {
         let options = ShareOptions {
             newest,
             only: changes.or(round.only),
-            unsettled: round.unsettled,
+            watched: round.watched,
             excludes: self.excludes.clone(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink,
@@ -210,9 +209,8 @@ impl Share {
 }
 
 fn shrunk(folder: &Path, loss: Loss) -> Refusal {
-    let holds = |now, before| {
-        format!("`{}` holds {now}, but the newest version has {before}", shown(folder))
-    };
+    let holds =
+        |now, before| format!("`{}` holds {now}, but a recent version has {before}", shown(folder));
     let loss = match loss {
         Loss::Files { before, now } => holds(counted(now, "file"), number(before)),
         Loss::Bytes { before, now } => {

@@ -17,6 +17,7 @@ use tempfile::NamedTempFile;
 
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::{Status, Tree};
+use super::finished::Writers;
 use super::layout::{self, ShareDir, TREES};
 use super::scan::Item;
 use super::{LibraryError, Origin, Progress};
@@ -54,19 +55,26 @@ pub(super) struct Job<'a> {
 pub(super) struct Failure {
     pub path: SharePath,
     pub place: PathBuf,
-    /// `None` if it changed while it was being hashed.
-    pub cause: Option<io::Error>,
+    pub cause: Cause,
+}
+
+pub(super) enum Cause {
+    BeingWritten,
+    /// While it was being hashed.
+    Changed,
+    Unreadable(io::Error),
 }
 
 /// Why hashing a file ended early.
 enum Stop {
-    Changed,
-    Unreadable(io::Error),
+    File(Cause),
     Library(LibraryError),
 }
 
 pub(super) struct Hasher<'a> {
     origin: Origin,
+    /// Without this, files are taken as they are.
+    writers: Option<Writers<'a>>,
     pack: NamedTempFile,
     pack_number: u32,
     pack_path: PathBuf,
@@ -91,6 +99,7 @@ impl<'a> Hasher<'a> {
             layout::draft(&pack_path, &TREES.format).map_err(LibraryError::store(&pack_path))?;
         Ok(Self {
             origin,
+            writers: None,
             pack,
             pack_number,
             pack_path,
@@ -103,8 +112,13 @@ impl<'a> Hasher<'a> {
         })
     }
 
-    /// Gives each job's item its copy. Returns the bytes that took, and the files that changed
-    /// meanwhile or gave a `tolerated` error. Any other error ends the work.
+    /// Hashes only the files that `writers` have finished.
+    pub fn heeding(self, writers: Writers<'a>) -> Self {
+        Self { writers: Some(writers), ..self }
+    }
+
+    /// Gives each job's item its copy. Returns the bytes that took, and the files that were being
+    /// written or gave a `tolerated` error. Any other error ends the work.
     pub fn run(
         mut self,
         jobs: Vec<Job>,
@@ -126,11 +140,10 @@ impl<'a> Hasher<'a> {
                         job.item.copy = copy.map(Box::new);
                         return Ok(());
                     }
-                    Err(Stop::Changed) => None,
-                    Err(Stop::Unreadable(error)) if tolerated(&error) => Some(error),
-                    Err(Stop::Unreadable(error)) => {
+                    Err(Stop::File(Cause::Unreadable(error))) if !tolerated(&error) => {
                         return Err(LibraryError::unreadable(&place())(error));
                     }
+                    Err(Stop::File(cause)) => cause,
                     Err(Stop::Library(error)) => return Err(error),
                 };
                 failures.lock().push(Failure {
@@ -146,7 +159,7 @@ impl<'a> Hasher<'a> {
             layout::commit(self.pack, &self.pack_path)
                 .map_err(LibraryError::store(&self.pack_path))?;
         }
-        Ok((self.totals.total_bytes, failures.into_inner()))
+        Ok((self.bytes.into_inner(), failures.into_inner()))
     }
 
     /// Takes the file as it is now, whatever the scan saw. `None` if it is no longer there.
@@ -158,9 +171,18 @@ impl<'a> Hasher<'a> {
         };
         let file = match opened {
             Err(error) if is_gone(&error) => return Ok(None),
+            // Another process has a write lease on it, as Samba takes for its clients.
+            Err(error) if error.kind() == ErrorKind::WouldBlock && self.writers.is_some() => {
+                return Err(Stop::File(Cause::BeingWritten));
+            }
             opened => opened?,
         };
-        let status = Status::of(&file)?;
+        let status = match &self.writers {
+            Some(writers) => {
+                writers.finished(&item.path, &file)?.ok_or(Stop::File(Cause::BeingWritten))?
+            }
+            None => Status::of(&file)?,
+        };
         if status.kind != FileType::RegularFile {
             return Ok(None);
         }
@@ -176,7 +198,7 @@ impl<'a> Hasher<'a> {
         };
         let hash = hash_file(&file, size, Stop::from, keep)?;
         if Status::of(&file)?.stamp != status.stamp {
-            return Err(Stop::Changed);
+            return Err(Stop::File(Cause::Changed));
         }
         let spot = Spot {
             site: site.spelled(item.spelling.as_deref()),
@@ -216,9 +238,9 @@ impl<'a> Hasher<'a> {
 impl From<io::Error> for Stop {
     fn from(error: io::Error) -> Self {
         if error.kind() == ErrorKind::UnexpectedEof {
-            Self::Changed
+            Self::File(Cause::Changed)
         } else {
-            Self::Unreadable(error)
+            Self::File(Cause::Unreadable(error))
         }
     }
 }

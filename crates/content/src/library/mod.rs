@@ -9,6 +9,7 @@ mod copies;
 mod copy;
 mod disk;
 mod excludes;
+mod finished;
 mod forgetting;
 mod format1;
 mod hashing;
@@ -25,7 +26,7 @@ mod shrink;
 mod stored_folder;
 mod stored_version;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,6 +40,7 @@ pub use self::catalog::Catalog;
 pub use self::check::Pass;
 use self::contents::Contents;
 pub use self::excludes::Excludes;
+pub use self::finished::Watched;
 use self::layout::Layout;
 pub use self::problems::Problem;
 pub use self::sharing::ShareOptions;
@@ -77,6 +79,9 @@ pub struct Shared {
     pub skipped: Vec<Unshareable>,
     /// The first item of [`ShareOptions::only`] that is not on disk and was not in the share.
     pub unmatched: Option<String>,
+    /// The files that stay as they were, as they are being written. Empty without
+    /// [`ShareOptions::watched`].
+    pub unfinished: BTreeSet<SharePath>,
     /// The bytes that were new or changed.
     pub hashed_bytes: u64,
 }

@@ -9,7 +9,8 @@ use rustix::fs::FileType;
 
 use super::copy::is_gone;
 use super::disk::blames_the_path;
-use super::hashing::Job;
+use super::finished::{Watched, Writers};
+use super::hashing::{Cause, Job};
 use super::run::Run;
 use super::scan::{Item, Scan, ScannedFolder};
 use super::stored_folder::{Address, Below, FolderWriter, Held, StoredFolder};
@@ -34,9 +35,9 @@ pub struct ShareOptions {
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
     pub allow_shrink: bool,
-    /// For a caller that will come back for them: the files that are being written. They stay as
-    /// they were, and so do any that change while they are hashed.
-    pub unsettled: Option<BTreeSet<SharePath>>,
+    /// For a caller that will come back for the files that are being written. They then stay as
+    /// they were. Without this they cannot be shared.
+    pub watched: Option<Watched>,
 }
 
 impl Library {
@@ -75,8 +76,7 @@ impl Library {
             }
             None => None,
         };
-        let unsettled = options.unsettled.clone().unwrap_or_default();
-        let mut rest = Rest { earlier: earlier.as_ref(), only: &only, unsettled };
+        let mut rest = Rest { earlier: earlier.as_ref(), only: &only, unfinished: BTreeSet::new() };
         let mut scan = run.scan(&only, &Excludes::of(&run.folder, &options.excludes)?)?;
         let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let unmatched = rest.unmatched(&scan).map_err(unusable)?;
@@ -102,6 +102,7 @@ impl Library {
         let (top, address) = done[&SharePath::root()];
         let (root, Totals { files, bytes, .. }) = (Hash(top.value()), address.stored().1);
         run.finish(writer, root, address)?;
+        let unfinished = rest.unfinished;
         // Freeing a million rows takes a while.
         rayon::spawn(|| drop(earlier));
         require_shareable(&mut scan, options)?;
@@ -111,6 +112,7 @@ impl Library {
             left_out,
             skipped,
             unmatched,
+            unfinished,
             hashed_bytes,
         })
     }
@@ -123,7 +125,7 @@ type Done = HashMap<SharePath, (FolderRef, Address)>;
 struct Rest<'a> {
     earlier: Option<&'a StoredVersion>,
     only: &'a Scope,
-    unsettled: BTreeSet<SharePath>,
+    unfinished: BTreeSet<SharePath>,
 }
 
 impl<'a> Rest<'a> {
@@ -192,7 +194,7 @@ impl<'a> Rest<'a> {
         // Whatever is wrong with the earlier version, such a file can wait for its turn.
         let earlier = self.folder(&scanned.path).ok().flatten();
         let waiting =
-            scanned.items.iter().filter(|it| it.is_file() && self.unsettled.contains(&it.path));
+            scanned.items.iter().filter(|it| it.is_file() && self.unfinished.contains(&it.path));
         let waiting = waiting.filter_map(|item| {
             let (earlier, at) = (earlier?, earlier?.folder.position(item.path.name())?);
             earlier.copy(at).map(|copy| (earlier.folder.rows[at].clone(), Held::File(copy.spot)))
@@ -227,8 +229,7 @@ fn hash(
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<u64, LibraryError> {
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
-    let mut files: Vec<_> =
-        items.filter(|it| it.is_file() && !rest.unsettled.contains(&it.path)).collect();
+    let mut files: Vec<_> = items.filter(|it| it.is_file()).collect();
     if let Some(earlier) = rest.earlier {
         run.recognise(&mut files, earlier);
     }
@@ -236,18 +237,25 @@ fn hash(
     let jobs: Vec<_> =
         unknown.map(|item| Job { site: &run.site, tree: Some(&run.tree), item }).collect();
     let count = jobs.len();
-    let (bytes, failures) = run.hasher(Origin::Owner, progress)?.run(jobs, blames_the_path)?;
+    let writers = Writers::new(options.watched.as_ref());
+    let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
+    let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < count;
     for failure in failures {
-        if failure.cause.is_none() && options.unsettled.is_some() {
-            rest.unsettled.insert(failure.path);
+        if options.watched.is_some() && !matches!(failure.cause, Cause::Unreadable(_)) {
+            rest.unfinished.insert(failure.path);
             continue;
         }
         let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
         scan.unshareable.extend(match failure.cause {
             _ if has_gone => None,
-            Some(error) => Some(Unshareable::unreadable(failure.place, &error)),
-            None => Some(Unshareable::new(failure.place, "it changed while it was being hashed")),
+            Cause::BeingWritten => {
+                Some(Unshareable::new(failure.place, "it is still being written"))
+            }
+            Cause::Unreadable(error) => Some(Unshareable::unreadable(failure.place, &error)),
+            Cause::Changed => {
+                Some(Unshareable::new(failure.place, "it changed while it was being hashed"))
+            }
         });
     }
     // A run that is refused is stored only to spare the next its hashing.

@@ -176,10 +176,10 @@ fn a_file_that_is_deleted_while_it_is_hashed_is_left_out_but_one_that_is_replace
 #[test]
 fn a_file_that_grows_while_it_is_hashed_is_named_and_nothing_of_it_is_stored() {
     let device = Device::with(&[("growing", &noise(1, 9 * MIB))]);
-    let file = File::options().append(true).open(device.folder.join("growing")).unwrap();
     let grow = |progress: Progress| {
         if progress.bytes > 0 {
-            (&file).write_all(b"more").unwrap();
+            let file = File::options().append(true).open(device.folder.join("growing"));
+            file.unwrap().write_all(b"more").unwrap();
         }
     };
     let error = device.library.share(&reel(), &device.folder, grow).unwrap_err();

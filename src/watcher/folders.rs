@@ -1,0 +1,320 @@
+//! The kernel's watches, one on each folder, and the walk that keeps them true.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsStr;
+use std::fs::{DirEntry, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use countdown_content::{Excludes, Watched};
+use countdown_model::{Refusal, Scope, SharePath};
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::io::Errno;
+
+use super::Hints;
+use super::anchor::Anchor;
+use super::writes::{FileKey, Write, Writes};
+use crate::input::shown;
+
+/// The least time between two walks. A long walk is followed by a rest [`REST_FACTOR`] times as long.
+const WALK_EVERY: Duration = Duration::from_secs(10);
+const REST_FACTOR: u32 = 100;
+/// As many as the kernel queues by default. A flood of events holds up the other work no longer.
+const EVENTS_AT_ONCE: usize = 16_384;
+
+const EVENTS: WatchFlags = WatchFlags::CREATE
+    .union(WatchFlags::DELETE)
+    .union(WatchFlags::MOVE)
+    .union(WatchFlags::MODIFY)
+    .union(WatchFlags::CLOSE_WRITE)
+    .union(WatchFlags::ATTRIB)
+    .union(WatchFlags::ONLYDIR)
+    .union(WatchFlags::DONT_FOLLOW)
+    .union(WatchFlags::EXCL_UNLINK);
+
+/// Paths here are as they are spelled on disk, and start below the top folder.
+pub struct Folders {
+    pub hints: Hints,
+    inotify: Arc<OwnedFd>,
+    /// As the user named it.
+    given: PathBuf,
+    /// The last that `given` stood for.
+    anchor: Anchor,
+    only: Scope,
+    patterns: Vec<String>,
+    excludes: Excludes,
+    folders: BTreeMap<PathBuf, Folder>,
+    /// Where each watch's folder is. `None` if it has gone from there, and is not yet found again.
+    watches: HashMap<i32, Option<PathBuf>>,
+    writes: Writes,
+    walk: Walk,
+}
+
+struct Folder {
+    /// The kernel may have had none to give.
+    watch: Result<i32, Errno>,
+    /// Of the names in it, and its files' sizes and times, when it was last visited.
+    digest: u64,
+}
+
+struct Walk {
+    waiting: Vec<PathBuf>,
+    /// When the next may begin.
+    next: Instant,
+}
+
+impl Folders {
+    pub fn new(given: &Path, only: Scope, patterns: Vec<String>) -> Result<Self, Refusal> {
+        let anchor = Anchor::of(given).map_err(|error| {
+            Refusal::BadInput(format!("cannot watch `{}`: {error}", shown(given)))
+        })?;
+        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
+            .map_err(|error| Refusal::LocalFault(cannot_watch(given, error)))?;
+        let mut folders = Self {
+            hints: Hints::default(),
+            inotify: Arc::new(inotify),
+            given: given.into(),
+            excludes: Excludes::of(&anchor.top, &patterns)?,
+            anchor,
+            only,
+            patterns,
+            folders: BTreeMap::new(),
+            watches: HashMap::new(),
+            writes: Writes::default(),
+            walk: Walk { waiting: Vec::new(), next: Instant::now() + WALK_EVERY },
+        };
+        folders.watch_all_in(PathBuf::new());
+        folders.hints = Hints::default();
+        Ok(folders)
+    }
+
+    pub fn inotify(&self) -> Arc<OwnedFd> {
+        self.inotify.clone()
+    }
+
+    pub fn watched(&mut self) -> Watched {
+        let as_of = SystemTime::now();
+        self.read_events();
+        let mut watched = Watched { as_of, open: Default::default(), closed: Default::default() };
+        for ((watch, name), write) in self.writes.iter() {
+            let files = if write == Write::Open { &mut watched.open } else { &mut watched.closed };
+            files.extend(self.folder_of(*watch).and_then(|folder| path_of(&folder.join(name))));
+        }
+        watched
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.folders.iter().find_map(|(on_disk, folder)| {
+            Some(cannot_watch(&self.anchor.top.join(on_disk), folder.watch.err()?))
+        })
+    }
+
+    pub fn read_events(&mut self) {
+        let mut buffer = [MaybeUninit::uninit(); 16 << 10];
+        let mut reader = inotify::Reader::new(self.inotify.clone(), &mut buffer);
+        let mut count = 0;
+        while (count < EVENTS_AT_ONCE || !reader.is_buffer_empty())
+            && let Ok(event) = reader.next()
+        {
+            let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
+            self.interpret((event.wd(), name.into()), event.events(), event.cookie());
+            count += 1;
+        }
+    }
+
+    /// Starts afresh if the folder's name now stands for something else, and gives back the watches
+    /// of folders that have left.
+    pub fn check(&mut self) {
+        match Anchor::of(&self.given) {
+            // A folder that was made again may have the inode number of the old one.
+            Ok(anchor) if anchor == self.anchor && self.folders.contains_key(Path::new("")) => {}
+            Ok(anchor) => {
+                self.anchor = anchor;
+                self.start_afresh();
+            }
+            // Publishing says what is wrong.
+            Err(_) if self.folders.is_empty() => {}
+            Err(_) => {
+                self.forget_all_in(Path::new(""));
+                self.hints.add(SharePath::root());
+            }
+        }
+        for (watch, _) in self.watches.extract_if(|_, on_disk| on_disk.is_none()) {
+            inotify::remove_watch(&self.inotify, watch).ok();
+        }
+        self.writes.tidy(Instant::now(), |watch| self.watches.contains_key(&watch));
+    }
+
+    /// Visits the next folder of the walk, if one is due. The walk finds the changes that have no
+    /// event: those of other NFS clients, and those made through a hard link.
+    pub fn walk_on(&mut self) -> bool {
+        let started = Instant::now();
+        if self.walk.waiting.is_empty() && self.walk.next <= started {
+            self.walk = Walk { waiting: vec![PathBuf::new()], next: started + WALK_EVERY };
+        }
+        let Some(on_disk) = self.walk.waiting.pop() else { return false };
+        let below = self.visit(on_disk);
+        self.walk.waiting.extend(below);
+        self.walk.next += started.elapsed() * REST_FACTOR;
+        true
+    }
+
+    fn interpret(&mut self, file: FileKey, events: ReadFlags, cookie: u32) {
+        if events.contains(ReadFlags::QUEUE_OVERFLOW) {
+            self.writes = Writes::default();
+            return self.start_afresh();
+        }
+        let folder = self.folder_of(file.0).map(Path::to_owned);
+        if events.contains(ReadFlags::IGNORED) {
+            // It was deleted, or its disk was unmounted. Something else may be there by now.
+            self.watches.remove(&file.0);
+            return folder.into_iter().for_each(|folder| self.look_again(folder));
+        }
+        let on_disk = folder.as_ref().map(|folder| folder.join(&file.1));
+        self.note_write(file, on_disk.as_deref(), events, cookie);
+        let Some((folder, on_disk)) = folder.zip(on_disk) else { return };
+        let is_folder = events.contains(ReadFlags::ISDIR);
+        if on_disk == Path::new(Excludes::FILE) {
+            return self.start_afresh();
+        }
+        let Some(path) = path_of(&on_disk) else {
+            // Sharing its folder names it.
+            if !self.excludes.exclude(&on_disk, is_folder) {
+                self.hints.add(path_of(&folder).unwrap_or_default());
+            }
+            return;
+        };
+        if self.concerns(&path, is_folder) {
+            if is_folder { self.look_again(on_disk) } else { self.hints.add(path) }
+        }
+    }
+
+    fn note_write(
+        &mut self,
+        file: FileKey,
+        on_disk: Option<&Path>,
+        events: ReadFlags,
+        cookie: u32,
+    ) {
+        let is = |test: fn(&Metadata) -> bool| {
+            let metadata = on_disk.and_then(|it| self.anchor.top.join(it).symlink_metadata().ok());
+            metadata.is_some_and(|it| test(&it))
+        };
+        let is_open = match events {
+            ReadFlags::MOVED_FROM => return self.writes.moved_from(&file, cookie),
+            ReadFlags::MOVED_TO => return self.writes.moved_to(file, cookie),
+            ReadFlags::CLOSE_WRITE => {
+                return self.writes.set(file, Some(Write::Closed(Instant::now())));
+            }
+            // A new link is never closed.
+            ReadFlags::CREATE => is(|it| it.is_file() && it.len() == 0 && it.nlink() == 1),
+            // Nor is a file that was only given a date. A write gives it two equal times.
+            ReadFlags::MODIFY => {
+                self.writes.is_open(&file)
+                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
+            }
+            ReadFlags::DELETE => false,
+            _ => return,
+        };
+        self.writes.set(file, is_open.then_some(Write::Open));
+    }
+
+    fn start_afresh(&mut self) {
+        // If they cannot be read, publishing says so.
+        if let Ok(excludes) = Excludes::of(&self.anchor.top, &self.patterns) {
+            self.excludes = excludes;
+        }
+        self.look_again(PathBuf::new());
+    }
+
+    /// Watches whatever is at `on_disk` now. A folder that was only renamed keeps its watch.
+    fn look_again(&mut self, on_disk: PathBuf) {
+        self.forget_all_in(&on_disk);
+        self.hints.add(path_of(&on_disk).unwrap_or_default());
+        self.watch_all_in(on_disk);
+    }
+
+    fn watch_all_in(&mut self, on_disk: PathBuf) {
+        let mut waiting = vec![on_disk];
+        while let Some(on_disk) = waiting.pop() {
+            waiting.extend(self.visit(on_disk));
+        }
+    }
+
+    fn forget_all_in(&mut self, top: &Path) {
+        let from_top = self.folders.range(top.to_owned()..).map(|(on_disk, _)| on_disk);
+        let gone: Vec<_> = from_top.take_while(|it| it.starts_with(top)).cloned().collect();
+        for on_disk in gone {
+            self.forget(&on_disk);
+        }
+    }
+
+    fn forget(&mut self, on_disk: &Path) -> Option<Folder> {
+        let folder = self.folders.remove(on_disk)?;
+        if let Some(place) = folder.watch.ok().and_then(|watch| self.watches.get_mut(&watch)) {
+            place.take_if(|place| place == on_disk);
+        }
+        Some(folder)
+    }
+
+    /// Watches one folder, and hints at it if it is not as it was. Returns the folders in it.
+    fn visit(&mut self, on_disk: PathBuf) -> Vec<PathBuf> {
+        let place = self.anchor.top.join(&on_disk);
+        // The watch comes first, so that whatever the listing misses has an event.
+        let watch = inotify::add_watch(&self.inotify, &place, EVENTS);
+        let entries = match (watch, place.read_dir()) {
+            // It has gone, or publishing will name it.
+            (Err(Errno::NOENT | Errno::NOTDIR), _) | (_, Err(_)) => return Vec::new(),
+            (_, Ok(entries)) => entries,
+        };
+        let (mut digest, mut below) = (0, Vec::new());
+        for entry in entries.flatten() {
+            let inner = on_disk.join(entry.file_name());
+            let is_folder = entry.file_type().is_ok_and(|it| it.is_dir());
+            if path_of(&inner).is_some_and(|path| self.concerns(&path, is_folder)) {
+                digest ^= digest_of(&entry, is_folder);
+                below.extend(is_folder.then_some(inner));
+            }
+        }
+        if self.forget(&on_disk).is_some_and(|it| (it.watch, it.digest) != (watch, digest)) {
+            self.hints.add(path_of(&on_disk).unwrap_or_default());
+        }
+        self.watches.extend(watch.ok().map(|watch| (watch, Some(on_disk.clone()))));
+        self.folders.insert(on_disk, Folder { watch, digest });
+        below
+    }
+
+    fn folder_of(&self, watch: i32) -> Option<&Path> {
+        self.watches.get(&watch)?.as_deref()
+    }
+
+    fn concerns(&self, path: &SharePath, is_folder: bool) -> bool {
+        path.is_root()
+            || (self.only.reveals(path) && !self.excludes.exclude(path.as_str(), is_folder))
+    }
+}
+
+/// A folder's own visit covers what changes inside it.
+fn digest_of(entry: &DirEntry, is_folder: bool) -> u64 {
+    let metadata = (!is_folder).then(|| entry.metadata().ok()).flatten();
+    let stamp = metadata.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((entry.file_name(), stamp))
+}
+
+fn path_of(on_disk: &Path) -> Option<SharePath> {
+    on_disk.to_str()?.parse().ok()
+}
+
+fn cannot_watch(folder: &Path, error: Errno) -> String {
+    let way_out = "raise the limits under `sysctl fs.inotify`, or exclude some folders";
+    match error {
+        Errno::NOSPC | Errno::MFILE => format!("cannot watch `{}`; {way_out}", shown(folder)),
+        _ => format!("cannot watch `{}`: {error}", shown(folder)),
+    }
+}

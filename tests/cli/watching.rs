@@ -1,0 +1,195 @@
+//! `share` and `share --watch` publish only what is true of the folder.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::common::{BINARY, Cluster, Process, eventually, write};
+use crate::true_copies::shell;
+
+const WATCH: &str = "share reel --name reel --watch";
+
+fn show(cluster: &Cluster) {
+    cluster.share(&[("a", 1), ("b", 1), ("c", 1)]);
+}
+
+/// The bytes of `path` in the newest version, if it is there.
+fn published(cluster: &Cluster, path: &str) -> Option<String> {
+    let ran = cluster.agent(1).run(&format!("cat {} {path}", cluster.grant(9)));
+    (ran.code != 3).then(|| String::from_utf8(ran.stdout).unwrap())
+}
+
+#[track_caller]
+fn await_bytes(cluster: &Cluster, path: &str, bytes: &str) {
+    eventually(path, || published(cluster, path).filter(|it| it == bytes));
+}
+
+/// Returns when the watch has published something that happened after all that went before.
+#[track_caller]
+fn catch_up(cluster: &Cluster) {
+    let mark = rand::random::<u64>().to_string();
+    write(cluster.path("reel/a"), &mark);
+    await_bytes(cluster, "a", &mark);
+}
+
+fn half_written(cluster: &Cluster, path: &str) -> File {
+    fs::create_dir_all(cluster.path(path).parent().unwrap()).unwrap();
+    let mut file = File::create(cluster.path(path)).unwrap();
+    file.write_all(b"half").unwrap();
+    file
+}
+
+fn finish(mut file: File) {
+    file.write_all(b" and half").unwrap();
+}
+
+/// Runs `script` as root of new user and mount namespaces. `"$@"` is the admin's `countdown`.
+fn in_namespace(cluster: &Cluster, script: &str) -> Command {
+    let mut command = cluster.command("unshare");
+    command.args(["-Urm", "sh", "-ec", script, "sh", BINARY, "--home", "homes/admin"]);
+    command
+}
+
+fn watches(watch: &Process) -> usize {
+    let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", watch.pid())).unwrap().flatten();
+    let all = descriptors.flat_map(|it| fs::read_to_string(it.path()));
+    all.map(|it| it.matches("inotify wd:").count()).sum()
+}
+
+#[test]
+fn a_plain_share_names_a_file_that_is_open_for_writing() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let frame = half_written(&cluster, "reel/frame");
+    let refusal = cluster.admin().refused(2, "share reel --name reel");
+    assert!(refusal.contains("frame`: it is still being written"), "{refusal}");
+    cluster.admin().ok("share reel --name reel --skip-unshareable");
+    assert_eq!(published(&cluster, "frame"), None);
+    finish(frame);
+    cluster.admin().ok("share reel --name reel");
+    assert_eq!(published(&cluster, "frame").unwrap(), "half and half");
+}
+
+#[test]
+fn no_frame_is_published_half_written_wherever_its_folder_comes_from() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let mut frames = vec![half_written(&cluster, "reel/before/f")];
+    let _watch = cluster.admin().start(WATCH);
+    frames.push(half_written(&cluster, "outside/f"));
+    fs::create_dir(cluster.path("reel/old")).unwrap();
+    catch_up(&cluster);
+    frames.push(half_written(&cluster, "reel/old/f"));
+    shell(&cluster, "mv outside reel/moved-in; mv reel/old reel/renamed");
+    let new: Vec<_> = (0..20).map(|shot| format!("new/sh{shot}/v1")).collect();
+    frames.extend(new.iter().map(|folder| half_written(&cluster, &format!("reel/{folder}/f"))));
+    let folders = ["before", "moved-in", "renamed"].into_iter().chain(new.iter().map(|it| &**it));
+    let paths: Vec<_> = folders.map(|folder| format!("{folder}/f")).collect();
+
+    catch_up(&cluster);
+    paths.iter().for_each(|path| assert_eq!(published(&cluster, path), None, "{path}"));
+    frames.into_iter().for_each(finish);
+    paths.iter().for_each(|path| await_bytes(&cluster, path, "half and half"));
+}
+
+#[test]
+fn a_writer_may_pause_for_as_long_as_it_likes() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let _watch = cluster.admin().start(WATCH);
+    let frame = half_written(&cluster, "reel/frame");
+    std::thread::sleep(Duration::from_secs(32));
+    catch_up(&cluster);
+    assert_eq!(published(&cluster, "frame"), None);
+    finish(frame);
+    await_bytes(&cluster, "frame", "half and half");
+}
+
+#[test]
+fn the_files_of_another_user_are_judged_by_their_events() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make a file for another user");
+    }
+    let cluster = Cluster::new();
+    show(&cluster);
+    fs::create_dir(cluster.path("reel/old")).unwrap();
+    let mut command = cluster.command("setpriv");
+    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
+    let _watch = Process::start(command.args(WATCH.split(' ')));
+    let [seen, unseen] = ["reel/old/f.tmp", "outside/f"].map(|path| half_written(&cluster, path));
+    shell(
+        &cluster,
+        "chown nobody reel/old/f.tmp outside/f; touch -d yesterday outside/done; chown nobody outside/done
+        mv outside reel/moved-in; mv reel/old reel/renamed; mv reel/renamed/f.tmp reel/renamed/f; sleep 4",
+    );
+    catch_up(&cluster);
+    let paths = ["renamed/f", "moved-in/f"];
+    assert_eq!(paths.map(|path| published(&cluster, path)), [None, None]);
+    assert!(published(&cluster, "moved-in/done").is_some());
+    [seen, unseen].into_iter().for_each(finish);
+    catch_up(&cluster);
+    assert_eq!(paths.map(|path| published(&cluster, path).unwrap()), ["half and half"; 2]);
+}
+
+#[test]
+fn a_top_folder_that_is_swapped_or_made_again_is_watched_in_its_turn() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let _watch = cluster.admin().start(WATCH);
+    let swaps = [
+        "mv reel first; mv next reel",
+        "rm -r reel; mkdir reel; cp next/* reel; rm -r next",
+        "mv next linked; rm -r reel; ln -s linked reel",
+        "mv next relinked; ln -sfn relinked reel",
+    ];
+    for swap in swaps {
+        shell(&cluster, &format!("cp -rL reel next; echo -n '{swap}' > next/b; {swap}"));
+        await_bytes(&cluster, "b", swap);
+        catch_up(&cluster);
+    }
+}
+
+#[test]
+fn a_disk_that_is_mounted_again_is_watched_again() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let script = format!("mkdir reel/disk; mount -t tmpfs first reel/disk; exec \"$@\" {WATCH}");
+    let watch = Process::start(&mut in_namespace(&cluster, &script));
+    let inside = |script: &str| {
+        let enter = format!("nsenter -t {} -U -m --wd --preserve-credentials", watch.pid());
+        shell(&cluster, &format!("{enter} sh -ec '{script}'"));
+    };
+    // The peer is outside the namespace, so it can list these files but not read them.
+    let await_names = |names: &str| {
+        let listed = || cluster.agent(1).ok(&format!("ls {} disk", cluster.grant(9)));
+        eventually(names, || (listed() == names).then_some(()));
+    };
+    inside("umount -l reel/disk; sleep 1; mount -t tmpfs second reel/disk; touch reel/disk/f");
+    await_names("f");
+    inside("touch reel/disk/g");
+    await_names("f\ng");
+    inside("mount -t tmpfs over reel/disk; touch reel/disk/h");
+    await_names("h");
+}
+
+#[test]
+fn a_folder_that_is_moved_out_gives_back_its_watches() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    (0..50).for_each(|shot| fs::create_dir_all(cluster.path(format!("reel/sq/{shot}"))).unwrap());
+    let watch = cluster.admin().start(WATCH);
+    assert_eq!(watches(&watch), 52);
+    shell(&cluster, "mv reel/sq archive");
+    eventually("only the top is watched", || (watches(&watch) == 1).then_some(()));
+}
+
+#[test]
+fn a_change_that_has_no_event_is_found() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    fs::hard_link(cluster.path("reel/b"), cluster.path("other-name")).unwrap();
+    let _watch = cluster.admin().start(WATCH);
+    write(cluster.path("other-name"), "retake");
+    await_bytes(&cluster, "b", "retake");
+}
