@@ -1,6 +1,7 @@
 //! What people type: counts, lists of paths and lists of devices.
 
 use std::collections::BTreeSet;
+use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -8,6 +9,8 @@ use std::{fs, io};
 use countdown_model::{Frames, Name, Refusal, Scope, SharePath, escape, limits};
 use futures::{StreamExt, TryStreamExt, stream};
 
+/// Far more than the longest list that any command accepts.
+const MAX_TEXT_MIB: u64 = 16;
 const LOOKUPS_AT_ONCE: usize = 32;
 /// How many lengths of a line's padding are tried on each side, before the whole line is.
 const PADDING_TRIED: usize = 4;
@@ -49,15 +52,22 @@ impl Paths {
         if self.paths.iter().any(String::is_empty) {
             return Err(Refusal::BadInput("--path is empty; type `.` for everything".into()));
         }
-        let mut lines = Vec::new();
-        if let Some(file) = &self.paths_from {
-            lines = read_list(file, |line| Scope::parse([line.trim()]).map(|_| line.to_owned()))?;
+        let list = self.paths_from.as_deref().map(List::read).transpose()?;
+        let lines = || list.iter().flat_map(List::lines);
+        let items = self.paths.iter().map(String::as_str).chain(lines().map(|it| it.1.trim()));
+        let mut taken: usize = 0;
+        let scope = Scope::parse(items.inspect(|_| taken += 1));
+        // The last item that was taken may be the one at fault.
+        if let (Err(_), Some(list), Some(last)) =
+            (&scope, &list, taken.checked_sub(self.paths.len() + 1))
+            && let Some((number, line)) = lines().nth(last)
+        {
+            Scope::parse([line.trim()]).map_err(|error| list.fault(number, &error))?;
         }
-        let listed = lines.iter().map(|line| line.trim());
-        let items: Vec<&str> = self.paths.iter().map(String::as_str).chain(listed).collect();
-        let scope = (!items.is_empty()).then(|| Scope::parse(items)).transpose()?;
-        lines.retain(|line| line != line.trim());
-        Ok(Selection { scope, padded: lines })
+        let scope = (taken > 0).then_some(scope).transpose()?;
+        let padded = lines().map(|(_, line)| line).filter(|line| *line != line.trim());
+        let padded = padded.collect::<BTreeSet<_>>().into_iter().map(String::from).collect();
+        Ok(Selection { scope, padded })
     }
 }
 
@@ -124,12 +134,19 @@ fn paddings(line: &str) -> impl Iterator<Item = &str> {
 impl Recipients {
     /// Each device once, in the order given.
     pub fn names(&self) -> Result<Vec<Name>, Refusal> {
-        let mut names = self.to.clone();
-        if let Some(file) = &self.to_from {
-            names.extend(read_list(file, |line| line.trim().parse())?);
+        let list = self.to_from.as_deref().map(List::read).transpose()?;
+        let listed = list.iter().flat_map(|list| {
+            list.lines()
+                .map(|(number, line)| line.trim().parse().map_err(|it| list.fault(number, &it)))
+        });
+        let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
+        for name in self.to.iter().cloned().map(Ok).chain(listed) {
+            let name: Name = name?;
+            names.extend(seen.insert(name.clone()).then_some(name));
+            if names.len() > limits::HOLDERS_PER_CALL {
+                return Err(Refusal::over_limit("holders in one call", limits::HOLDERS_PER_CALL));
+            }
         }
-        let mut seen = BTreeSet::new();
-        names.retain(|name| seen.insert(name.clone()));
         Ok(names)
     }
 }
@@ -159,9 +176,17 @@ pub fn count(text: &str) -> Result<u64, String> {
 
 /// Reads a text file, or stdin for `-`.
 pub fn read_text(file: &Path) -> Result<String, Refusal> {
-    let text = if file == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(file) };
-    let text = text.map_err(|error| bad_file(file, format_args!("cannot be read: {error}")))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    let unreadable = |error| bad_file(file, format_args!("cannot be read: {error}"));
+    let source: Box<dyn Read> = match file == "-" {
+        true => Box::new(io::stdin()),
+        false => Box::new(fs::File::open(file).map_err(unreadable)?),
+    };
+    let mut source = source.take((MAX_TEXT_MIB << 20) + 1);
+    let text = io::read_to_string(&mut source);
+    if source.limit() == 0 {
+        return Err(bad_file(file, format_args!("is too long: the limit is {MAX_TEXT_MIB} MiB")));
+    }
+    Ok(text.map_err(unreadable)?.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// A local path, safe to print.
@@ -169,22 +194,29 @@ pub fn shown(path: &Path) -> String {
     escape(&path.to_string_lossy()).into_owned()
 }
 
-/// `parse` gets each line that is not blank, with its spaces.
-fn read_list<T>(
-    file: &Path,
-    parse: impl Fn(&str) -> Result<T, Refusal>,
-) -> Result<Vec<T>, Refusal> {
-    let text = read_text(file)?;
-    let text = text.replace("\r\n", "\n");
-    let lines = (1..).zip(text.split(['\n', '\r'])).filter(|(_, line)| !line.trim().is_empty());
-    let items = lines.map(|(number, line)| {
-        parse(line).map_err(|error| bad_file(file, format_args!("line {number}: {error}")))
-    });
-    let items = items.collect::<Result<Vec<T>, Refusal>>()?;
-    if items.is_empty() {
-        return Err(bad_file(file, format_args!("lists nothing; put one item on each line")));
+/// A file with one item on each line.
+struct List<'a> {
+    file: &'a Path,
+    text: String,
+}
+
+impl<'a> List<'a> {
+    fn read(file: &'a Path) -> Result<Self, Refusal> {
+        let list = Self { file, text: read_text(file)?.replace("\r\n", "\n") };
+        if list.lines().next().is_none() {
+            return Err(bad_file(file, format_args!("lists nothing; put one item on each line")));
+        }
+        Ok(list)
     }
-    Ok(items)
+
+    /// Each line that is not blank, with its number and its spaces.
+    fn lines(&self) -> impl Iterator<Item = (usize, &str)> {
+        (1..).zip(self.text.split(['\n', '\r'])).filter(|(_, line)| !line.trim().is_empty())
+    }
+
+    fn fault(&self, line: usize, error: &Refusal) -> Refusal {
+        bad_file(self.file, format_args!("line {line}: {error}"))
+    }
 }
 
 fn bad_file(file: &Path, fault: std::fmt::Arguments) -> Refusal {

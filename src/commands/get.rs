@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_client::{Capability, Existing, Extras, KeptCopy, Progress, Updated};
-use countdown_model::{Backoff, Outcome, Refusal, escape};
+use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
+use countdown_model::{Backoff, Outcome, Refusal, Scope, escape};
 use futures::FutureExt;
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -28,13 +28,13 @@ pub struct Get {
     dest: PathBuf,
     #[command(flatten)]
     paths: Paths,
-    /// Replace whatever in DEST differs from the share, rather than refuse
+    /// Overwrite files in DEST that differ from the share's, even those that you made or changed
     #[arg(long)]
     replace: bool,
-    /// Like --replace, and then delete what the share does not have, under the paths that are fetched
+    /// Update what an earlier get wrote, and delete what of it the share no longer has. Your own work stays
     #[arg(long)]
     delete: bool,
-    /// Like --replace, and keep running to fetch each new version. For a capability that follows
+    /// Keep running, and update the copy to each new version. Your own work stays. For a capability that follows
     #[arg(long, conflicts_with = "dry_run")]
     watch: bool,
     /// Print files, bytes and reads, and change nothing. Listing still costs a unit a page
@@ -46,17 +46,30 @@ impl Get {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (asked, out) = (self.paths.read()?, context.out);
         let capability = context.capability(&self.cap).await?.fixed().await?;
-        self.check(context, &capability)?;
-        let mut scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
+        if self.watch && capability.version().is_none() {
+            let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
+            bail!(Refusal::BadInput(why.into()));
+        }
+        if self.delete {
+            self.refuse_home(context)?;
+        }
+        if self.replace || self.delete || self.watch {
+            self.copy(asked.scope.clone()).recognise(&capability).await?;
+        }
+        let scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;
-        scope.take_if(|scope| *scope == held);
         let listing = out.waiting("listing");
-        // This also refuses a mistyped path, for which `--delete` would empty its namesake.
-        let inventory = capability.walk(scope.as_ref()).await?;
+        let inventory = capability.walk(scope.as_ref().filter(|scope| **scope != held)).await?;
         drop(listing);
-        let extras = if self.delete { Extras::Delete } else { Extras::Keep };
-        let mut copy = KeptCopy::new(self.dest.clone(), scope, extras);
+        if self.delete || self.watch {
+            self.refuse_shared_folder(context, &capability, &inventory).await?;
+        }
+        let mut copy = self.copy(scope);
+        // A watch waits for a granted path to come back, but one that was typed may be a mistake.
+        if !self.watch || asked.scope.is_some() {
+            copy.require_paths(&capability, &inventory).await?;
+        }
         if self.dry_run {
             let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
             doomed.iter().for_each(|it| out.note(format_args!("would delete `{}`", escape(it))));
@@ -68,30 +81,59 @@ impl Get {
             drop(inventory);
             return watch(copy, capability, stop, out).await;
         }
-        if self.delete {
+        let updated = if self.delete {
             drop(inventory);
-            let updated = copy.update(&capability, downloading(out), stop).await?;
-            return out.result(&updated, summary(&updated));
-        }
-        let existing = if self.replace { Existing::Replace } else { Existing::Refuse };
-        let progress = capability
-            .download_until(&self.dest, inventory, existing, downloading(out), stop)
-            .await?;
-        out.result(&progress, summary(&Updated { progress, deleted: Vec::new() }))
+            copy.update(&capability, downloading(out), stop).await?
+        } else {
+            copy.download(&capability, inventory, downloading(out), stop).await?
+        };
+        updated.shortfall.check()?;
+        updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
+        let value = if self.delete { json!(updated) } else { json!(updated.progress) };
+        out.result(&value, summary(&updated))
     }
 
-    fn check(&self, context: &Context, capability: &Capability) -> Result<(), Refusal> {
-        if self.watch && capability.version().is_none() {
-            let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
-            return Err(Refusal::BadInput(why.into()));
+    fn copy(&self, scope: Option<Scope>) -> KeptCopy {
+        let extras = if self.delete { Extras::Delete } else { Extras::Keep };
+        let edits = if self.replace { Existing::Replace } else { Existing::Refuse };
+        KeptCopy::new(self.dest.clone(), scope, extras).with_edits(edits)
+    }
+
+    fn refuse_home(&self, context: &Context) -> Result<(), Refusal> {
+        match (context.home.path().canonicalize(), self.dest.canonicalize()) {
+            (Ok(home), Ok(dest)) if home.starts_with(&dest) => Err(Refusal::BadInput(format!(
+                "`{}` holds this device's own data; choose another destination for --delete",
+                shown(&self.dest)
+            ))),
+            _ => Ok(()),
         }
-        if self.delete
-            && let (Ok(home), Ok(dest)) =
-                (context.home.path().canonicalize(), self.dest.canonicalize())
-            && home.starts_with(dest)
-        {
-            return Err(Refusal::BadInput(format!(
-                "`{}` holds this device's own data, which --delete would remove; choose another destination",
+    }
+
+    /// The originals have the share's bytes, so a copy would take them for its own.
+    async fn refuse_shared_folder(
+        &self,
+        context: &Context,
+        capability: &Capability,
+        inventory: &Inventory,
+    ) -> Result<()> {
+        let (Ok(dest), true) = (self.dest.canonicalize(), context.home.library_dir().is_dir())
+        else {
+            return Ok(());
+        };
+        let (library, terms) = (context.library()?, capability.terms().await?);
+        let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
+        let roots = [Some(terms.root), newest].into_iter().flatten();
+        let mut tops =
+            roots.flat_map(|root| library.catalog(terms.share, root)).filter_map(|catalog| {
+                inventory.files.iter().find_map(|(path, _)| {
+                    let place = catalog.place_of(path).ok()??;
+                    place.ancestors().nth(path.parts().count())?.canonicalize().ok()
+                })
+            });
+        if tops.any(|top| dest.starts_with(top)) {
+            bail!(Refusal::BadInput(format!(
+                "this device serves the share from `{}`, so --delete and --watch would change the \
+                 originals; choose another destination",
                 shown(&self.dest)
             )));
         }
@@ -106,21 +148,27 @@ async fn watch(
     stop: impl Future<Output = ()>,
     out: Output,
 ) -> Result<()> {
-    let (stop, mut backoff) = (stop.shared(), RETRY);
+    let (stop, mut backoff, mut absent) = (stop.shared(), RETRY, Vec::new());
     loop {
         let number = version.version().unwrap_or_default();
-        let updated = copy.update(&version, downloading(out), stop.clone()).await;
-        let retry = match updated {
-            Ok(updated) => {
-                let mut value = json!(updated);
-                value["version"] = number.into();
-                out.result(&value, format_args!("version {number}: {}", summary(&updated)))?;
-                backoff.reset();
-                None
-            }
+        let updated = match copy.update(&version, downloading(out), stop.clone()).await {
             Err(_) if stop.peek().is_some() => return Ok(()),
             Err(refusal) if matches!(refusal.outcome(), Outcome::Denied | Outcome::BadInput) => {
                 bail!(refusal)
+            }
+            updated => updated.and_then(|it| it.shortfall.check().map(|()| it)),
+        };
+        let retry = match updated {
+            Ok(updated) => {
+                let newly_absent =
+                    updated.shortfall.absent.iter().filter(|it| !absent.contains(*it));
+                newly_absent.for_each(|item| note_absent(item, out));
+                let mut value = json!(updated);
+                value["version"] = number.into();
+                out.result(&value, format_args!("version {number}: {}", summary(&updated)))?;
+                absent = updated.shortfall.absent;
+                backoff.reset();
+                None
             }
             Err(refusal) => {
                 out.note(format_args!("version {number} is not complete yet: {refusal}"));
@@ -136,6 +184,10 @@ async fn watch(
     }
 }
 
+fn note_absent(item: &str, out: Output) {
+    out.note(format_args!("`{item}` is granted, but is not in this version; any copy of it stays"));
+}
+
 fn downloading(out: Output) -> impl FnMut(&Progress) {
     let bar = out.progress("downloading");
     move |so_far| {
@@ -144,7 +196,7 @@ fn downloading(out: Output) -> impl FnMut(&Progress) {
     }
 }
 
-fn summary(Updated { progress, deleted }: &Updated) -> String {
+fn summary(Updated { progress, deleted, .. }: &Updated) -> String {
     let (files, bytes) = (counted(progress.files, "file"), HumanBytes(progress.bytes));
     let fetched = format!("{files}, {bytes}; fetched {}", HumanBytes(progress.bytes_fetched));
     match deleted.len() as u64 {

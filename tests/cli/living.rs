@@ -17,7 +17,7 @@ const WEEK: [&str; 6] = [
     "rm -r nothing/in sh010/v003; ln -sf nothing empty",
 ];
 
-fn follower(cluster: &Cluster, options: &str) -> String {
+pub fn follower(cluster: &Cluster, options: &str) -> String {
     cluster.admin().ok(&format!("grant reel --to agent-1 --follow {options}"))
 }
 
@@ -26,14 +26,14 @@ fn mount(cluster: &Cluster, cap: &str) -> Process {
 }
 
 /// Its lines go to the file `watch.log`.
-fn watch(cluster: &Cluster, line: &str) -> Process {
+pub fn watch(cluster: &Cluster, line: &str) -> Process {
     let log = File::create(cluster.path("watch.log")).unwrap();
     let mut command = cluster.agent(1).command(&format!("get {line} --watch"));
     Process::spawn(command.stdout(log.try_clone().unwrap()).stderr(log))
 }
 
 #[track_caller]
-fn await_line(cluster: &Cluster, start: &str) -> String {
+pub fn await_line(cluster: &Cluster, start: &str) -> String {
     eventually(start, || {
         let log = fs::read_to_string(cluster.path("watch.log")).unwrap();
         log.split_inclusive('\n')
@@ -43,7 +43,7 @@ fn await_line(cluster: &Cluster, start: &str) -> String {
 }
 
 /// Gives the version's number.
-fn publish(cluster: &Cluster, change: &str) -> u64 {
+pub fn publish(cluster: &Cluster, change: &str) -> u64 {
     shell(cluster, &format!("cd reel; {change}"));
     cluster.admin().json("share reel --name reel --allow-shrink --wait")["number"].as_u64().unwrap()
 }
@@ -229,7 +229,9 @@ fn a_watched_copy_fetches_a_renamed_file_only_if_its_own_was_altered() {
     await_line(&cluster, "version 1:");
     write(cluster.path("out/sh1/altered"), "0123456789");
     publish(&cluster, "mv sh1 sh2; cp sh2/movie again");
-    assert!(await_line(&cluster, "version 2:").contains("fetched 10 B; deleted 1 name"));
+    assert!(await_line(&cluster, "version 2:").contains("fetched 10 B; deleted 2 names"));
+    assert_eq!(shell(&cluster, "ls out/sh1; cat out/sh1/altered"), "altered\n0123456789");
+    shell(&cluster, "rm -r out/sh1; touch -r reel out");
     assert_true_copy(&cluster, "out");
 }
 
@@ -272,36 +274,33 @@ fn deleting_takes_only_what_the_capability_and_the_paths_cover() {
     cluster.share(&[
         ("sq1/sh1/f", 1),
         ("sq2/sh1/f", 1),
+        ("sq2/sh1/cut/f", 1),
         ("sq2/sh2/f", 1),
+        ("p.9.exr", 1),
         ("p.1.exr", 1),
         ("p.2.exr", 1),
     ]);
     let agent = cluster.agent(1);
     agent.ok(&format!("get {} out", cluster.grant(100)));
     let cap = follower(&cluster, "--reads 100 --path sq1/sh1 --path sq2/sh1 --path p.%d.exr@1-5");
-    publish(&cluster, "rm -r sq1 sq2/sh2 p.2.exr");
+    publish(&cluster, "rm -r sq1 sq2/sh1/cut sq2/sh2 p.2.exr p.9.exr");
     shell(
         &cluster,
-        r#"mkdir mine; : > mine/f; cd out; : > notes; : > p.9.exr; : > sq1/notes
+        r#"mkdir mine; : > mine/f; cd out; : > notes; : > sq1/notes
         cd sq2/sh1; ln -s ../../../mine link; mkdir -p x/y; ln -s $PWD/link x/y/z; : > "$(printf '\351')""#,
     );
     let names = || shell(&cluster, "find mine out ! -type d | LC_ALL=C sort | tr -cd '\\0-~'");
     let before = names();
     let told = agent.run(&format!("get {cap} out --delete --dry-run")).stderr;
-    assert!(told.contains("would delete `sq1/sh1`") && told.lines().count() == 5, "{told}");
+    assert!(told.contains("would delete `sq2/sh1/cut`") && told.lines().count() == 2, "{told}");
     agent.refused(3, &format!("get {cap} out --delete --path sq2/sh1/x"));
     assert!(agent.refused(2, &format!("get {cap} homes --delete")).contains("own data"));
     assert_eq!(names(), before);
 
     let deleted = |paths| agent.json(&format!("get {cap} out --delete{paths}"))["deleted"].take();
-    assert_eq!(
-        deleted(" --path sq2"),
-        serde_json::json!(["sq2/sh1/link", "sq2/sh1/x", "sq2/sh1/\u{fffd}"])
-    );
-    assert_eq!(deleted(""), serde_json::json!(["p.2.exr", "sq1/sh1"]));
-    let left =
-        "mine/f out/notes out/p.1.exr out/p.9.exr out/sq1/notes out/sq2/sh1/f out/sq2/sh2/f ";
-    assert_eq!(names().replace('\n', " "), left);
+    assert_eq!(deleted(" --path sq2"), serde_json::json!(["sq2/sh1/cut"]));
+    assert_eq!(deleted(""), serde_json::json!(["p.2.exr"]));
+    assert_eq!(names(), before.replace("out/p.2.exr\n", "").replace("out/sq2/sh1/cut/f\n", ""));
 }
 
 #[test]

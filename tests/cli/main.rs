@@ -19,6 +19,7 @@ mod mirror_upkeep;
 mod mirrors;
 mod mount;
 mod operating;
+mod own_work;
 mod owners;
 mod pruning;
 mod publishing;

@@ -162,10 +162,10 @@ fn a_link_widens_no_scope_and_none_leads_out() {
     agent.refused(3, &format!("cat {cap} open/top/closed/plan"));
     assert!(agent.refused(2, &format!("cat {cap} open/loop")).contains("loop of symbolic links"));
     cluster.admin().refused(3, "grant reel --to agent-1 --reads 9 --path open/top/closed");
-    agent.ok(&format!("get {cap} out"));
+    assert!(agent.refused(3, &format!("get {cap} out")).contains("`open/peek` is a link"));
     let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
-    for copy in ["out", "mnt"] {
-        assert_eq!(shell(&cluster, &format!("ls {copy}/open")), "loop\npeek\ntop\n");
+    for (copy, names) in [("out", "loop\ntop\n"), ("mnt", "loop\npeek\ntop\n")] {
+        assert_eq!(shell(&cluster, &format!("ls {copy}/open")), names);
         assert!(!cluster.path(copy).join("open/peek").exists());
     }
 }

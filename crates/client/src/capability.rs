@@ -304,6 +304,15 @@ impl Capability {
         Ok(route)
     }
 
+    /// Like [`Self::status`], for another capability of this device.
+    pub(crate) async fn status_of(&self, id: CapId) -> Result<CapView, Refusal> {
+        queries::show(&self.shared.group, id).await
+    }
+
+    pub(crate) fn cache_dir(&self) -> Option<&Path> {
+        self.shared.cache_dir.as_deref()
+    }
+
     pub(crate) fn pool(&self) -> &Pool {
         &self.shared.pool
     }

@@ -4,6 +4,7 @@
 //! the cache needs no fsync, and a page that is torn, tampered with or of another format is simply
 //! fetched again.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,12 @@ pub(crate) struct DiskCache(PathBuf);
 impl DiskCache {
     pub fn new(cache_dir: &Path, cap: CapId) -> Self {
         Self(cache_dir.join("listings").join(cap.to_string()))
+    }
+
+    /// The capabilities that have pages here.
+    pub fn capabilities(cache_dir: &Path) -> Vec<CapId> {
+        let folders = fs::read_dir(cache_dir.join("listings")).into_iter().flatten().flatten();
+        folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok()).collect()
     }
 
     /// The unverified body of a page.
@@ -55,9 +62,25 @@ impl DiskCache {
         tokio::fs::remove_dir_all(&self.0).await.ok();
     }
 
-    fn file(&self, path: &SharePath, cursor: u64) -> PathBuf {
-        self.0.join(format!("{}-{cursor}", blake3::hash(path.as_str().as_bytes())))
+    /// Deletes the pages of `paths`, or with `keep` those of all other paths. It waits for the disk.
+    pub fn thin<'a>(&self, paths: impl Iterator<Item = &'a SharePath>, keep: bool) {
+        let stems: HashSet<String> = paths.map(stem).collect();
+        for page in fs::read_dir(&self.0).into_iter().flatten().flatten() {
+            let name = page.file_name();
+            let its = name.to_str().and_then(|name| name.split_once('-'));
+            if its.is_some_and(|(stem, _)| stems.contains(stem) != keep) {
+                fs::remove_file(page.path()).ok();
+            }
+        }
     }
+
+    fn file(&self, path: &SharePath, cursor: u64) -> PathBuf {
+        self.0.join(format!("{}-{cursor}", stem(path)))
+    }
+}
+
+fn stem(path: &SharePath) -> String {
+    blake3::hash(path.as_str().as_bytes()).to_string()
 }
 
 fn prune(listings: &Path) -> io::Result<()> {

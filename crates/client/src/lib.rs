@@ -56,8 +56,8 @@ pub use commands::Revoked;
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use described::Described;
 pub use download::{
-    Existing, Extras, KeptCopy, Progress, Updated, has_attributes, set_attributes, timestamps,
-    write_sparsely,
+    Existing, Extras, KeptCopy, Progress, Shortfall, Updated, has_attributes, set_attributes,
+    timestamps, write_sparsely,
 };
 pub use invitation::Invitation;
 pub use listing::Listed;

@@ -57,4 +57,4 @@ pub use old_page::upgrade_page;
 pub use range::BLOCK_BYTES;
 pub use source::{Partial, Source, Unserved, Wait};
 pub use survey::Measure;
-pub use verify::{BadProof, Listing, Proven, Verified, verify_page, verify_read};
+pub use verify::{BadProof, Listing, Proven, Verified, read_own_page, verify_page, verify_read};

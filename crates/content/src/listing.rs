@@ -80,14 +80,13 @@ pub(crate) fn count_pages<'a>(
     Ok(pages)
 }
 
-/// Checks what [`write`] appended.
-pub(crate) fn check(
-    root: Hash,
+/// Reads what [`write`] appended, and gives the root that it leads to. The caller must check that.
+pub(crate) fn read(
     scope: &Scope,
     path: &SharePath,
     cursor: u64,
     mut body: Reader,
-) -> Result<Proven, BadProof> {
+) -> Result<(Option<Hash>, Proven), BadProof> {
     let (target, listing) = if let Some(page) = body.0.strip_prefix(&[FOLDER]) {
         body.0 = page;
         let (modified, entries) = (read_time(&mut body)?, Vec::new());
@@ -109,10 +108,10 @@ pub(crate) fn check(
         }
     };
     let mut spelled = Vec::new();
-    path_proof::check(root, path, &target, &mut body, |name| spelled.push(name.into()))?;
+    let root = path_proof::root_of(path, &target, &mut body, |name| spelled.push(name.into()))?;
     body.finish()?;
     spelled.reverse();
-    Ok(Proven { listing, spelled, digest: target.digest() })
+    Ok((root, Proven { listing, spelled, digest: target.digest() }))
 }
 
 struct Page<'a> {

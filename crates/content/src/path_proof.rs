@@ -45,8 +45,25 @@ pub(crate) fn check(
     path: &SharePath,
     target: &Target,
     proof: &mut Reader,
-    mut spelled: impl FnMut(&str),
+    spelled: impl FnMut(&str),
 ) -> Result<(), BadProof> {
+    require_root(root_of(path, target, proof, spelled)?, root)
+}
+
+pub(crate) fn require_root(found: Option<Hash>, root: Hash) -> Result<(), BadProof> {
+    if found != Some(root) {
+        return Err(BadProof("its entries do not lead to the capability's root"));
+    }
+    Ok(())
+}
+
+/// The root that a proof leads to.
+pub(crate) fn root_of(
+    path: &SharePath,
+    target: &Target,
+    proof: &mut Reader,
+    mut spelled: impl FnMut(&str),
+) -> Result<Option<Hash>, BadProof> {
     let mut folder = if let Target::Folder(folder) = target { Some(folder.value()) } else { None };
     for name in path.parts().rev() {
         let name = match str::from_utf8(proof.text()?) {
@@ -69,8 +86,5 @@ pub(crate) fn check(
         }
         folder = Some(value);
     }
-    if folder != Some(root.0) {
-        return Err(BadProof("its entries do not lead to the capability's root"));
-    }
-    Ok(())
+    Ok(folder.map(Hash))
 }

@@ -88,5 +88,12 @@ pub fn verify_page(
     cursor: u64,
     body: impl AsRef<[u8]>,
 ) -> Result<Proven, BadProof> {
-    listing::check(root, scope, path, cursor, Reader(body.as_ref()))
+    let (found, page) = listing::read(scope, path, cursor, Reader(body.as_ref()))?;
+    path_proof::require_root(found, root).map(|()| page)
+}
+
+/// Reads a page that this device verified and stored earlier, in a version that it no longer knows.
+/// It proves nothing, so it is not for a peer's reply.
+pub fn read_own_page(scope: &Scope, path: &SharePath, cursor: u64, body: &[u8]) -> Option<Proven> {
+    listing::read(scope, path, cursor, Reader(body)).ok().map(|(_, page)| page)
 }

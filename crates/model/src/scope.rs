@@ -10,6 +10,8 @@ use crate::{Refusal, SharePath, escape, limits, notation};
 
 /// About the most work that [`Scope::meets`] does for frame ranges.
 const FRAME_COMPARISONS: usize = 1 << 16;
+/// The most items that [`Scope::parse`] holds before it merges them and checks the limits.
+const UNMERGED_ITEMS: usize = 16 * limits::SCOPE_ITEMS;
 
 /// Files, folders and frame ranges of one share. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,6 +84,11 @@ impl Scope {
             match notation::listed_frames(&path) {
                 Some(ranges) => frames.extend(ranges?),
                 None => paths.push(path),
+            }
+            // One item can stand for thousands of frames, so the limit must not wait for the end.
+            if paths.len() + frames.len() > UNMERGED_ITEMS {
+                let so_far = Self::new(paths, frames)?;
+                (paths, frames) = (so_far.paths().to_vec(), so_far.frames().to_vec());
             }
         }
         Self::new(paths, frames)

@@ -2,6 +2,7 @@
 //! open folder, following no link, so that nothing can redirect a write.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -20,6 +21,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::attributes::{has_attributes, set_attributes};
+use super::guard::Guard;
 use super::{Existing, disk_refusal};
 use crate::Inventory;
 
@@ -29,7 +31,7 @@ const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 #[derive(Clone)]
 pub(super) struct Destination {
     top: Arc<OwnedFd>,
-    shown: Arc<PathBuf>,
+    pub shown: Arc<PathBuf>,
     version: Hash,
     /// Whether a file's partial copy outlasts that version.
     follows: bool,
@@ -38,6 +40,8 @@ pub(super) struct Destination {
     /// The last name of each path that is not spelled in the canonical form.
     pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
     pub existing: Existing,
+    /// Limits what is replaced. A mirror has none, as its folder holds nothing of a user's.
+    pub guard: Option<Arc<Guard>>,
     /// The largest file that stays in the page cache.
     pub max_cached: u64,
 }
@@ -54,6 +58,8 @@ pub(super) enum Found {
     Other {
         inode: u64,
     },
+    /// Something of the user's, which stays.
+    Foreign,
     /// The right bytes, on disk.
     Identical,
 }
@@ -78,6 +84,7 @@ impl Destination {
             done: None,
             spellings,
             existing,
+            guard: None,
             max_cached,
         })
     }
@@ -129,6 +136,10 @@ impl Destination {
             let opened = open().or_else(|error| match error {
                 Errno::NOENT => make(),
                 Errno::LOOP | Errno::NOTDIR if self.existing == Existing::Replace => {
+                    let may_replace = |above| self.may_replace(&folder, &above).unwrap_or(false);
+                    if !above.parse().is_ok_and(may_replace) {
+                        return Err(error);
+                    }
                     match unlinkat(&folder, name, AtFlags::empty()) {
                         Ok(()) | Err(Errno::NOENT | Errno::ISDIR) => make(),
                         Err(error) => Err(error),
@@ -199,10 +210,16 @@ impl Destination {
                 _ => {}
             }
         }
-        if self.existing == Existing::Replace {
-            return Ok(other);
+        if self.existing == Existing::Refuse {
+            return Err(taken(path));
         }
-        Err(taken(path))
+        let may_replace = self.may_replace(folder, path).map_err(|it| self.refusal(path, it))?;
+        Ok(if may_replace { other } else { Found::Foreign })
+    }
+
+    /// Whether the guard lets `path` in `folder` be replaced.
+    pub fn may_replace(&self, folder: &OwnedFd, path: &SharePath) -> io::Result<bool> {
+        self.guard.as_ref().map_or(Ok(true), |it| it.may_replace(folder, self.spelled(path), path))
     }
 
     /// Whether `file` can stay as the copy of `entry`. If so, it gets the entry's attributes.
@@ -222,15 +239,24 @@ impl Destination {
         }
     }
 
-    /// Renames `from` to `to` in `folder`, whatever has that name.
-    pub fn replace(&self, folder: &OwnedFd, from: &str, to: &str) -> io::Result<()> {
-        match renameat(folder, from, folder, to) {
-            Err(Errno::ISDIR) => {
-                super::sweep::remove(folder, to.as_ref())?;
-                Ok(renameat(folder, from, folder, to)?)
-            }
-            renamed => Ok(renamed?),
+    /// Renames `from` in `folder` to `path`. The guard is asked again, as a download can take hours.
+    pub fn replace(&self, folder: &OwnedFd, from: &str, path: &SharePath) -> Result<(), Refusal> {
+        let (to, failed) = (self.spelled(path), |error| self.refusal(path, error));
+        if !self.may_replace(folder, path).map_err(failed)? {
+            return Err(changed_meanwhile(path));
         }
+        let mut renamed = renameat(folder, from, folder, to);
+        if renamed == Err(Errno::ISDIR) {
+            let removed = match &self.guard {
+                Some(guard) => guard.remove_own(folder, to.as_ref(), path, true, &mut Vec::new()),
+                None => super::sweep::remove(folder, to.as_ref()).map(|()| true),
+            };
+            if !removed.map_err(failed)? {
+                return Err(changed_meanwhile(path));
+            }
+            renamed = renameat(folder, from, folder, to);
+        }
+        renamed.map_err(|error| failed(error.into()))
     }
 
     /// The start of the names under which `path` is assembled. It depends on the version's root
@@ -257,7 +283,7 @@ impl Destination {
         let to = self.spelled(path);
         let renamed = match self.existing {
             Existing::Replace => {
-                self.replace(folder, from, to).map_err(|it| self.refusal(path, it))?;
+                self.replace(folder, from, path)?;
                 Ok(())
             }
             Existing::Refuse => {
@@ -295,9 +321,20 @@ fn working_name(key: Hash, path: &SharePath) -> String {
 }
 
 /// Opens `name` in `folder`, unless it is a link.
-pub(super) fn open_in(folder: &OwnedFd, name: &str, flags: OFlags) -> io::Result<File> {
+pub(super) fn open_in(
+    folder: &OwnedFd,
+    name: impl AsRef<OsStr>,
+    flags: OFlags,
+) -> io::Result<File> {
     let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK;
-    Ok(openat(folder, name, flags, Mode::from_raw_mode(0o666))?.into())
+    Ok(openat(folder, name.as_ref(), flags, Mode::from_raw_mode(0o666))?.into())
+}
+
+/// For a name that the user changed after the download had looked at it.
+pub(super) fn changed_meanwhile(path: &SharePath) -> Refusal {
+    Refusal::LocalFault(format!(
+        "`{path}` was changed in the destination during the download, and is left as it is"
+    ))
 }
 
 pub(super) fn taken(path: &SharePath) -> Refusal {

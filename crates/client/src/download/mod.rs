@@ -2,11 +2,17 @@
 
 mod attributes;
 mod destination;
+mod drift;
+mod earlier;
+mod guard;
 mod kept;
+mod known;
 mod lanes;
 mod names;
 mod partial;
+mod record;
 mod reuse;
+mod shortfall;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +38,7 @@ pub use self::kept::{Extras, KeptCopy, Updated};
 use self::lanes::Lanes;
 use self::names::HardLinks;
 use self::partial::{Opened, Partial};
+pub use self::shortfall::Shortfall;
 use crate::cache::interrupted;
 use crate::{Capability, Inventory};
 
@@ -174,13 +181,13 @@ impl Capability {
         let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
         destination.adapt_to(&inventory, self.version().is_some());
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
-        let hard_links = HardLinks::of(&inventory);
+        let mut hard_links = HardLinks::default();
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
         let (missing, further) = tokio::select! {
             biased;
             () = &mut stop => return Err(stopped()),
-            found = survey(&destination, inventory, &hard_links, &mut progress, &mut report) => found?,
+            found = survey(&destination, inventory, &mut hard_links, &mut progress, &mut report) => found?,
         };
 
         let mut lanes = Lanes::new(self, width as usize, progress, report);
@@ -274,7 +281,7 @@ fn stopped() -> Refusal {
 async fn survey(
     destination: &Destination,
     inventory: Inventory,
-    hard_links: &HardLinks,
+    hard_links: &mut HardLinks,
     progress: &mut Progress,
     report: &mut impl FnMut(&Progress),
 ) -> Result<(Files, Files), Refusal> {
@@ -300,8 +307,8 @@ async fn survey(
         .buffered(BATCHES_AT_ONCE);
     let (mut missing, mut further) = (Vec::new(), Vec::new());
     while let Some(batch) = examined.try_next().await? {
-        for file in batch {
-            if hard_links.first_name(&file).is_some() {
+        for file in batch.into_iter().filter(|file| file.found != Found::Foreign) {
+            if hard_links.is_further_name(&file) {
                 further.push(file);
                 continue;
             }
@@ -321,7 +328,7 @@ async fn check_names(destination: Destination, inventory: Inventory) -> Result<I
     blocking(move || {
         // A version without times keeps no spellings either.
         if destination.existing == Existing::Replace && inventory.is_dated() {
-            destination.respell(inventory.paths().chain(destination.spellings.keys()))?;
+            destination.respell(inventory.paths().chain(inventory.spellings.keys()))?;
         }
         let (links, mut last) = (&inventory.links, LastFolder::default());
         links

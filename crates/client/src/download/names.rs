@@ -13,20 +13,16 @@ use rustix::io::Errno;
 use super::attributes::{timestamps, where_possible};
 use super::destination::{Destination, Found, LastFolder, taken};
 use super::{Existing, Files, Wanted};
-use crate::Inventory;
 
 /// The first name of each file that has several.
+#[derive(Default)]
 pub(super) struct HardLinks(HashMap<FileEntry, SharePath>);
 
 impl HardLinks {
-    pub fn of(inventory: &Inventory) -> Self {
-        let linked = inventory.files.iter().rev().filter(|(_, it)| it.attributes.hard_linked);
-        Self(linked.map(|(path, entry)| (*entry, path.clone())).collect())
-    }
-
-    /// The name under which the bytes of `file` are fetched, unless that is its own.
-    pub fn first_name(&self, file: &Wanted) -> Option<&SharePath> {
-        self.0.get(&file.entry).filter(|first| **first != file.path)
+    /// Whether the bytes of `file` come under a name that was given here before.
+    pub fn is_further_name(&mut self, file: &Wanted) -> bool {
+        file.entry.attributes.hard_linked
+            && *self.0.entry(file.entry).or_insert_with(|| file.path.clone()) != file.path
     }
 
     /// Links each of `files` to its first name, which has its bytes by now. Returns those that the
@@ -116,17 +112,25 @@ impl Destination {
     ) -> Result<(), Refusal> {
         let (folder, name) = (self.folder_of(path, last)?, self.spelled(path));
         let failed = |error: io::Error| self.refusal(path, error);
+        let not_made = |error| match error {
+            // What FAT, exFAT and SMB answer. A lack of rights is EACCES.
+            Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS => Refusal::BadInput(format!(
+                "`{path}` is a symbolic link, and the destination's disk cannot hold links; choose \
+                 a destination on another disk"
+            )),
+            error => failed(error.into()),
+        };
         if !self.has_link(path, link, last)? {
             let made = symlinkat(link.target(), &folder, name);
             // It may be another download that has just made it.
             if made == Err(Errno::EXIST) && !self.has_link(path, link, last)? {
                 let working = format!("{}.link", self.working_name(path));
                 unlinkat(&folder, &working, AtFlags::empty()).ok();
-                symlinkat(link.target(), &folder, &working)
-                    .map_err(|error| failed(error.into()))?;
-                self.replace(&folder, &working, name).map_err(failed)?;
+                symlinkat(link.target(), &folder, &working).map_err(not_made)?;
+                let replaced = self.replace(&folder, &working, path);
+                replaced.inspect_err(|_| _ = unlinkat(&folder, &working, AtFlags::empty()))?;
             } else if made != Err(Errno::EXIST) {
-                made.map_err(|error| failed(error.into()))?;
+                made.map_err(not_made)?;
             }
         }
         let dated = utimensat(&folder, name, &timestamps(link.modified), AtFlags::SYMLINK_NOFOLLOW);

@@ -25,7 +25,7 @@ use rustix::io::Errno;
 
 use super::Wanted;
 use super::attributes::{is_sparse, set_attributes, write_sparsely};
-use super::destination::{Destination, Found, LastFolder, open_in};
+use super::destination::{Destination, Found, LastFolder, changed_meanwhile, open_in};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
@@ -84,14 +84,17 @@ impl Partial {
             (destination.folder_of(&path, last)?, destination.partial_name(&path, entry));
         let failed = |error| destination.refusal(&path, error);
         let create = |kind| {
-            open_in(&folder, &format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
+            open_in(&folder, format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
                 .map_err(failed)
         };
         let (data, working) = (create("part")?, format!("{stem}.part"));
         let Some(found) = lock(&folder, &working, &data).map_err(failed)? else {
             return Ok(Opened::Busy(wanted));
         };
-        let named = destination.examine(&folder, &path, entry, wanted.found);
+        let named = match destination.examine(&folder, &path, entry, wanted.found) {
+            Ok(Found::Foreign) => Err(changed_meanwhile(&path)),
+            named => named,
+        };
         if let Ok(Found::Identical) | Err(_) = named {
             if named.is_ok() || found.len() == 0 {
                 unlinkat(&folder, working, AtFlags::empty()).ok();

@@ -1,4 +1,4 @@
-//! Deletes from a destination what a version does not have.
+//! Deletes from a destination what a version does not have, if the copy put it there.
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
@@ -7,7 +7,6 @@ use std::fs::TryLockError;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::Entry;
@@ -16,12 +15,17 @@ use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::destination::{Destination, WORKING_PREFIX, open_in};
+use super::guard::{Guard, child_of};
+use super::shortfall::Scopes;
 use crate::listing::find;
 
 pub(super) struct Sweep {
     pub destination: Destination,
-    /// Only what all of these cover is deleted. Another capability may have brought the rest.
-    pub scopes: Option<[Scope; 2]>,
+    pub guard: Arc<Guard>,
+    /// Only what these cover is deleted. Another capability may have brought the rest.
+    pub scopes: Option<Scopes>,
+    /// The items of those scopes that the version lacks. Nothing is deleted there.
+    pub absent: Vec<Scope>,
     /// Working names that go in any case.
     pub abandoned: HashSet<String>,
 }
@@ -31,69 +35,60 @@ impl Sweep {
         self.scopes.is_some() || !self.abandoned.is_empty()
     }
 
-    /// Gives the paths in `folders` that are not among their entries, and deletes them if `for_real`.
+    /// Gives the copy's own paths in `folders` that are not among their entries, and deletes them
+    /// if `for_real`.
     pub fn run(
         &self,
         folders: &[(SharePath, Arc<[Entry]>)],
         for_real: bool,
     ) -> Result<Vec<String>, Refusal> {
-        let (mut waiting, mut extras) = (folders.to_vec(), Vec::new());
-        while self.has_work()
-            && let Some((path, wanted)) = waiting.pop()
-        {
-            let failed = |error| self.destination.refusal(&path, error);
-            let Some(folder) = self.destination.existing_folder(&path).map_err(failed)? else {
-                continue;
-            };
-            let names = Dir::read_from(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let (mut has_deleted, folded) = (false, LazyCell::new(|| by_lower_case(&wanted)));
-            for entry in names.map_err(|error| failed(error.into()))? {
-                let name = OsStr::from_bytes(entry.file_name().to_bytes());
-                let child = name
-                    .to_str()
-                    .and_then(|name| format!("{}/{name}", path.as_str()).parse::<SharePath>().ok());
-                let is_wanted = |child: &SharePath| {
-                    find(&wanted, child.name()).is_some_and(|entry| name == entry.spelled())
-                        || folded
-                            .get(&child.name().to_lowercase())
-                            .is_some_and(|other| is_one_file(&folder, name, other))
-                };
-                if name == "." || name == ".." || child.as_ref().is_some_and(is_wanted) {
-                    continue;
-                }
-                let covers = |scope: &Scope| scope.covers(child.as_ref().unwrap_or(&path));
-                let is_extra = self.scopes.as_ref().is_some_and(|all| all.iter().all(covers));
-                let stem = name.to_str().and_then(working_stem);
-                let is_doomed = match stem {
-                    Some(stem) => {
-                        (is_extra || self.abandoned.contains(stem)) && !is_in_use(&folder, stem)
-                    }
-                    None => is_extra,
-                };
-                if !is_doomed {
-                    // A folder on the way to what is covered may have left the share with it.
-                    let leads_on = |child: &SharePath| {
-                        self.scopes
-                            .as_ref()
-                            .is_some_and(|all| all.iter().all(|it| it.reveals(child)))
-                    };
-                    waiting.extend(child.filter(leads_on).map(|child| (child, Arc::default())));
-                    continue;
-                }
-                if stem.is_none() {
-                    extras.push(Path::new(path.as_str()).join(name).to_string_lossy().into());
-                }
-                if for_real {
-                    remove(&folder, name).map_err(failed)?;
-                    has_deleted = true;
-                }
-            }
-            if has_deleted {
-                self.destination.sync_folder(&path)?;
+        let mut extras = Vec::new();
+        for (path, wanted) in folders.iter().filter(|_| self.has_work()) {
+            let swept = self.sweep(path, wanted, for_real, &mut extras);
+            if swept.map_err(|error| self.destination.refusal(path, error))? && for_real {
+                self.destination.sync_folder(path)?;
             }
         }
         extras.sort();
-        Ok(extras)
+        Ok(extras.iter().map(|path| path.as_str().into()).collect())
+    }
+
+    /// Gives whether the folder had anything to delete.
+    fn sweep(
+        &self,
+        path: &SharePath,
+        wanted: &[Entry],
+        for_real: bool,
+        extras: &mut Vec<SharePath>,
+    ) -> io::Result<bool> {
+        let Some(folder) = self.destination.existing_folder(path)? else { return Ok(false) };
+        let (mut has_deleted, folded) = (false, LazyCell::new(|| by_lower_case(wanted)));
+        for entry in Dir::read_from(&folder)?.collect::<Result<Vec<_>, _>>()? {
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            let Some(child) = child_of(path, name).filter(|child| child != path) else { continue };
+            let is_wanted = find(wanted, child.name()).is_some_and(|entry| name == entry.spelled())
+                || folded
+                    .get(&child.name().to_lowercase())
+                    .is_some_and(|other| is_one_file(&folder, name, other));
+            if is_wanted {
+                continue;
+            }
+            let is_extra = self.scopes.as_ref().is_some_and(|scopes| scopes.cover(&child))
+                && !self.absent.iter().any(|item| item.covers(&child));
+            match name.to_str().and_then(working_stem) {
+                Some(stem) if !is_extra && !self.abandoned.contains(stem) => {}
+                Some(stem) if for_real && !is_in_use(&folder, stem) => {
+                    remove(&folder, name)?;
+                    has_deleted = true;
+                }
+                None if is_extra => {
+                    has_deleted |=
+                        self.guard.remove_own(&folder, name, &child, for_real, extras)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(has_deleted)
     }
 }
 
@@ -108,13 +103,13 @@ fn is_one_file(folder: &OwnedFd, name: &OsStr, other: &str) -> bool {
 }
 
 /// What the working files of one download have in common, if `name` is one of them.
-fn working_stem(name: &str) -> Option<&str> {
+pub(super) fn working_stem(name: &str) -> Option<&str> {
     let (stem, kind) = name.rsplit_once('.')?;
     (stem.starts_with(WORKING_PREFIX) && matches!(kind, "part" | "blocks")).then_some(stem)
 }
 
-fn is_in_use(folder: &OwnedFd, stem: &str) -> bool {
-    let file = open_in(folder, &format!("{stem}.part"), OFlags::RDWR);
+pub(super) fn is_in_use(folder: &OwnedFd, stem: &str) -> bool {
+    let file = open_in(folder, format!("{stem}.part"), OFlags::RDWR);
     file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }
 

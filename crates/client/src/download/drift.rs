@@ -1,0 +1,62 @@
+//! Finds the names in a copy that no longer look as they were written.
+
+use std::collections::HashMap;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use countdown_content::{Entry, Kind, Modified};
+use countdown_model::{Scope, SharePath};
+use rayon::prelude::*;
+use rustix::fs::{CWD, FileType, Mode, OFlags, openat, readlinkat};
+
+use super::guard::{is_folder, look};
+
+/// Some file systems round a file's time down, by up to this many nanoseconds.
+const COARSEST_TIME: i64 = 2_000_000_000;
+
+/// The paths of `scope` that `folders` list, and that are missing below `top` or have another
+/// kind, size or time. It costs one `stat` for each name, and reads no file.
+pub(super) fn drifted(
+    top: &Path,
+    scope: &Scope,
+    folders: &HashMap<SharePath, Arc<[Entry]>>,
+) -> Vec<SharePath> {
+    let (mut drifted, mut level) = (Vec::new(), vec![(SharePath::root(), top.to_owned())]);
+    while !level.is_empty() {
+        let check = |(path, place): (SharePath, PathBuf)| {
+            let entries = folders.get(&path).map_or(&[][..], |entries| entries);
+            let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let folder = openat(CWD, &place, flags, Mode::empty()).ok();
+            let child = |entry: &Entry| {
+                let is_wanted = if entry.kind.is_folder() { Scope::reveals } else { Scope::covers };
+                path.join(&entry.name).ok().filter(|child| is_wanted(scope, child))
+            };
+            let differs = |it: &&Entry| !folder.as_ref().is_some_and(|at| is_as_written(at, it));
+            let below = entries.iter().filter(|entry| entry.kind.is_folder());
+            let below = below.filter_map(|it| Some((child(it)?, place.join(it.spelled()))));
+            let differing: Vec<_> = entries.par_iter().filter(differs).filter_map(child).collect();
+            (differing, below.collect::<Vec<_>>())
+        };
+        let (found, below): (Vec<_>, Vec<_>) = level.into_par_iter().map(check).unzip();
+        drifted.extend(found.into_iter().flatten());
+        level = below.into_iter().flatten().collect();
+    }
+    drifted
+}
+
+fn is_as_written(folder: &OwnedFd, entry: &Entry) -> bool {
+    let found = || look(folder, entry.spelled().as_ref()).ok().flatten();
+    match &entry.kind {
+        Kind::Folder(_) => found().as_ref().is_some_and(is_folder),
+        Kind::Link(link) => readlinkat(folder, entry.spelled(), Vec::new())
+            .is_ok_and(|target| target.as_bytes() == link.target().as_bytes()),
+        Kind::File(file) => found().is_some_and(|found| {
+            let time = Modified::new(found.st_mtime, found.st_mtime_nsec as u32);
+            let is_its = |own: Modified| (0..COARSEST_TIME).contains(&own.0.saturating_sub(time.0));
+            FileType::from_raw_mode(found.st_mode) == FileType::RegularFile
+                && found.st_size as u64 == file.size
+                && file.attributes.modified.is_none_or(is_its)
+        }),
+    }
+}

@@ -1,0 +1,80 @@
+//! Recognises a copy that has no record: one that release 0.3 made, or one that was moved.
+//!
+//! The listings that this device has cached show which bytes the share had at each path. A file
+//! that has just those bytes holds none of the user's work.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use countdown_content::{Kind, Listing, Proven, read_own_page};
+use countdown_model::{Refusal, Scope, SharePath};
+
+use super::record::Mark;
+use crate::Capability;
+use crate::disk_cache::DiskCache;
+
+impl Capability {
+    /// A mark for each name in `folder` that a cached listing of this share has, whichever
+    /// capability it came from. A download of `asked` may have listed nothing above those paths.
+    pub(super) async fn earlier_marks(
+        &self,
+        folder: &Path,
+        asked: &Scope,
+    ) -> Result<Vec<(SharePath, Mark)>, Refusal> {
+        let is_used = folder.read_dir().is_ok_and(|mut names| names.next().is_some());
+        let Some(cache_dir) = self.cache_dir().filter(|_| is_used) else { return Ok(Vec::new()) };
+        let (share, mut marks) = (self.terms().await?.share, Vec::new());
+        for id in DiskCache::capabilities(cache_dir) {
+            match self.status_of(id).await {
+                Ok(view) if view.terms.share == share => {
+                    let cache = DiskCache::new(cache_dir, id);
+                    marks.extend(listed(&cache, &view.terms.scope, asked, folder).await);
+                }
+                Err(refusal) if refusal.outcome() == countdown_model::Outcome::Unavailable => {
+                    return Err(refusal);
+                }
+                _ => {}
+            }
+        }
+        Ok(marks)
+    }
+}
+
+async fn listed(
+    cache: &DiskCache,
+    held: &Scope,
+    asked: &Scope,
+    top: &Path,
+) -> Vec<(SharePath, Mark)> {
+    let mut seen = BTreeSet::from([SharePath::root()]);
+    for scope in [held, asked] {
+        seen.extend(
+            scope.paths().iter().chain(scope.frames().iter().map(|it| &it.folder)).cloned(),
+        );
+    }
+    let (mut waiting, mut marks) = (Vec::from_iter(seen.iter().map(|it| (it.clone(), 0))), vec![]);
+    while let Some((path, cursor)) = waiting.pop() {
+        let body = cache.load(held, &path, cursor).await;
+        let page = body.and_then(|body| read_own_page(held, &path, cursor, &body));
+        let Some(Proven { listing, spelled, .. }) = page else { continue };
+        let place: PathBuf = spelled.iter().fold(top.to_owned(), |above, it| above.join(&**it));
+        let found = match listing {
+            Listing::File(file) => vec![(path, place, Kind::File(file))],
+            Listing::Link(link) => vec![(path, place, Kind::Link(link))],
+            Listing::Page { entries, next, .. } => {
+                waiting.extend(next.map(|next| (path.clone(), next)));
+                let below = entries.into_iter().filter_map(|entry| {
+                    Some((path.join(&entry.name).ok()?, place.join(entry.spelled()), entry.kind))
+                });
+                below.collect()
+            }
+        };
+        for (path, _, kind) in found.into_iter().filter(|it| it.1.symlink_metadata().is_ok()) {
+            if kind.is_folder() && seen.insert(path.clone()) {
+                waiting.push((path.clone(), 0));
+            }
+            marks.push((path, Mark::of(&kind)));
+        }
+    }
+    marks
+}

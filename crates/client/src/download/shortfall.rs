@@ -1,0 +1,165 @@
+//! The ways in which a copy can differ from its version although every fetch has succeeded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use countdown_model::{Frames, Refusal, Scope, SharePath, escape};
+
+use super::destination::Destination;
+use super::folders_of;
+use super::guard::{is_folder, look};
+use crate::Inventory;
+
+/// What a copy lacks of its version. Everything else has arrived.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
+    /// Names that hold something which the copy did not write, and which was left as it is.
+    pub in_the_way: Vec<SharePath>,
+    /// Links that were not made, each with its target, which lies outside the paths that are fetched.
+    pub dead_links: Vec<(SharePath, String)>,
+    /// Paths and frames that the version does not have, as they are typed. The copy keeps what it
+    /// has there, since a holder cannot tell that they were not just renamed.
+    pub absent: Vec<String>,
+    /// Whether one of those was asked for by name, or the version has nothing else to fetch.
+    pub needs_absent: bool,
+}
+
+/// The paths that were asked for, and those that the capability covers. A copy has what both do.
+#[derive(Clone)]
+pub(super) struct Scopes {
+    pub asked: Scope,
+    pub held: Scope,
+}
+
+impl Shortfall {
+    /// Fails, with the cause, unless the copy is complete.
+    pub fn check(&self) -> Result<(), Refusal> {
+        let others = |count: usize| match count {
+            1 => String::new(),
+            count => format!(" (and {} more)", count - 1),
+        };
+        if let Some(path) = self.in_the_way.first() {
+            return Err(Refusal::BadInput(format!(
+                "`{path}`{} was made or changed in the destination, and is left as it is; move it \
+                 away, or add --replace to overwrite files",
+                others(self.in_the_way.len())
+            )));
+        }
+        if let Some(item) = self.absent.first().filter(|_| self.needs_absent) {
+            return Err(Refusal::NoSuchName(format!(
+                "`{item}`{} is not in this version of the share; if it was renamed, ask for a \
+                 capability for its new name",
+                others(self.absent.len())
+            )));
+        }
+        let Some((link, target)) = self.dead_links.first() else { return Ok(()) };
+        Err(Refusal::NoSuchName(format!(
+            "`{link}`{} is a link to `{}`, which is outside the paths that are fetched, so it was \
+             not made; add that path to --path, or ask for a capability that covers it",
+            others(self.dead_links.len()),
+            escape(target)
+        )))
+    }
+}
+
+impl Scopes {
+    pub fn cover(&self, path: &SharePath) -> bool {
+        self.asked.covers(path) && self.held.covers(path)
+    }
+
+    /// Each path that is an item of one scope and covered by the other, and likewise the frames.
+    fn items(&self) -> (BTreeSet<&SharePath>, Vec<Vec<&Frames>>) {
+        let (mut paths, mut sequences) = (BTreeSet::new(), Vec::new());
+        for (one, other) in [(&self.asked, &self.held), (&self.held, &self.asked)] {
+            paths.extend(one.paths().iter().filter(|it| other.covers(it)));
+            let is_shared = |range: &&Frames| !other.clip(range).is_empty();
+            sequences.extend(one.sequences().filter(|ranges| ranges.iter().any(is_shared)));
+        }
+        (paths, sequences)
+    }
+
+    /// The folders whose entries show which of the items exist.
+    pub fn parents(&self) -> BTreeSet<SharePath> {
+        let (paths, sequences) = self.items();
+        let above = paths.into_iter().filter_map(SharePath::parent);
+        above.chain(sequences.iter().map(|ranges| ranges[0].folder.clone())).collect()
+    }
+
+    /// The items that match none of `names`, and the shortfall that this makes.
+    pub fn absent<'a>(
+        &self,
+        names: impl Iterator<Item = &'a SharePath>,
+    ) -> Result<(Vec<Scope>, Shortfall), Refusal> {
+        let (mut paths, sequences) = self.items();
+        let mut has_some = paths.remove(&SharePath::root());
+        let mut by_folder = BTreeMap::<_, Vec<_>>::new();
+        sequences.into_iter().for_each(|it| by_folder.entry(&it[0].folder).or_default().push(it));
+        for path in names.filter(|path| self.cover(path)) {
+            has_some = true;
+            paths.remove(path);
+            if let Some(sequences) = path.parent().and_then(|it| by_folder.get_mut(&it)) {
+                sequences.retain(|all| all.iter().all(|it| it.number_of(path.name()).is_none()));
+            }
+        }
+        let paths = paths.into_iter().map(|path| Scope::new(vec![path.clone()], Vec::new()));
+        let frames = by_folder.into_values().flatten();
+        let frames =
+            frames.map(|ranges| Scope::new(Vec::new(), ranges.into_iter().cloned().collect()));
+        let absent = paths.chain(frames).collect::<Result<Vec<_>, _>>()?;
+        let was_asked = |item: &Scope| {
+            item.paths().iter().any(|it| self.asked.paths().contains(it))
+                || item.frames().iter().any(|it| self.asked.frames().contains(it))
+        };
+        let mut typed: Vec<_> = absent.iter().filter_map(|item| item.items().next()).collect();
+        typed.dedup();
+        let needs_absent = !has_some || absent.iter().any(was_asked);
+        Ok((absent, Shortfall { absent: typed, needs_absent, ..Shortfall::default() }))
+    }
+}
+
+impl Destination {
+    /// Takes out of `inventory` each link that would lead to nothing because of `scopes`.
+    pub(super) fn withhold_dead_links(
+        &self,
+        inventory: &mut Inventory,
+        scopes: &Scopes,
+    ) -> Vec<(SharePath, String)> {
+        let mut dead = Vec::new();
+        inventory.links.retain(|(path, link)| {
+            let target = link.resolved(path);
+            let is_fetched = |it: SharePath| scopes.asked.reveals(&it) && scopes.held.reveals(&it);
+            // Another capability may have brought it.
+            let is_live = target.parse().is_ok_and(is_fetched) || self.shown.join(&target).exists();
+            dead.extend((!is_live).then(|| (path.clone(), target)));
+            is_live
+        });
+        dead
+    }
+
+    /// Takes out of `inventory` each folder and link whose name holds something of the user's, with
+    /// all below it. Files are looked at later, on many threads.
+    pub(super) fn skip_taken_names(&self, inventory: &mut Inventory) -> Result<(), Refusal> {
+        let folders = folders_of(inventory).into_iter().skip(1).map(|path| (path, true));
+        let links = inventory.links.iter().map(|(path, _)| (path.clone(), false));
+        let mut taken = BTreeSet::new();
+        for (path, wants_folder) in folders.chain(links) {
+            let is_free = || -> io::Result<bool> {
+                let above = self.existing_folder(&path.parent().unwrap_or_default())?;
+                let Some(above) = above else { return Ok(true) };
+                let found = look(&above, self.spelled(&path).as_ref())?;
+                Ok((wants_folder && found.as_ref().is_some_and(is_folder))
+                    || self.may_replace(&above, &path)?)
+            };
+            if !is_free().map_err(|error| self.refusal(&path, error))? {
+                taken.insert(path);
+            }
+        }
+        let is_free = |path: &SharePath| !path.lineage().any(|above| taken.contains(above));
+        inventory.files.retain(|(path, _)| is_free(path));
+        inventory.links.retain(|(path, _)| is_free(path));
+        inventory.dates.retain(|(path, _)| is_free(path));
+        inventory.spellings.retain(|path, _| is_free(path));
+        inventory.folders.retain(is_free);
+        Ok(())
+    }
+}
