@@ -46,7 +46,7 @@ and remembers a file again only once it has its name. Forgetting everything woul
 A trial with a renamed shot fetched its 254 MiB again. Such files are now copied locally and hashed. A partial file's name depended on the root, so a follower
 lost it at each version. It now depends on the file's hash.
 
-`--watch` and `--delete` imply `--replace`. A watch that refused differences could not be started again after a missed version.
+`--watch` and `--delete` implied `--replace`, because a watch that refused differences could not be started again after a missed version. That destroyed users' work, and was [replaced by a record](own-work.md).
 
 ## What a version costs a mirror
 
