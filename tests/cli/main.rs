@@ -3,6 +3,7 @@
 mod common;
 
 mod awkward_inputs;
+mod busy_mirrors;
 mod capabilities;
 mod damage;
 mod divergence;

@@ -11,12 +11,12 @@ use countdown_model::following::Named;
 use countdown_model::{Refusal, SharePath};
 use countdown_wire::Subscription;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
 use crate::listing::EarlierListings;
-use crate::timing::{OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
+use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT};
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct Follower {
@@ -24,11 +24,22 @@ pub(crate) struct Follower {
     /// That of the newest version which was used.
     view: Mutex<Option<Arc<View>>>,
     pub listings: EarlierListings,
+    /// The version whose successor refused reads last waited for, and until when.
+    awaited: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Follower {
     pub fn new(versions: Subscription) -> Self {
-        Self { versions, view: Mutex::default(), listings: EarlierListings::default() }
+        let (view, listings, awaited) = Default::default();
+        Self { versions, view, listings, awaited }
+    }
+
+    /// How long a refused read waits for the version after `number`. Reads share one wait, so that
+    /// a download with many damaged files does not wait for each.
+    fn await_until(&self, number: u64) -> Instant {
+        let (now, mut awaited) = (Instant::now(), self.awaited.lock());
+        awaited.take_if(|(last, until)| *last != number || now > *until + OVERDUE);
+        awaited.get_or_insert((number, now + NEXT_VERSION_WAIT)).1
     }
 }
 
@@ -152,7 +163,10 @@ impl Capability {
                 Ok(number)
             }
             (Ok(Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_))), _)
-                if refusal == Refusal::NotHere =>
+                if matches!(
+                    refusal,
+                    Refusal::NotHere | Refusal::Corrupt(_) | Refusal::Unreadable(_)
+                ) =>
             {
                 Err(Refusal::Replaced(path.clone()))
             }
@@ -165,9 +179,9 @@ impl Capability {
     /// call that `began` then has time to try it.
     async fn after(&self, number: u64, refusal: &Refusal, began: Instant) -> Option<Self> {
         let follower = self.follower().filter(|_| began.elapsed() < OVERDUE)?;
-        if matches!(refusal, Refusal::Replaced(_)) {
-            // The peer has seen the next version before this device.
-            timeout(SECOND_OPINION, follower.versions.after(number)).await.ok();
+        if refusal.concerns_one_file() {
+            // An owner overwrites a file first, and this device hears of the next version last.
+            timeout_at(follower.await_until(number), follower.versions.after(number)).await.ok();
         }
         let may_pass =
             refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer);

@@ -46,8 +46,8 @@ mod verify;
 
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use library::{
-    Adopted, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem, Progress,
-    ShareOptions, Shared, Unshareable, Watched,
+    Adopted, Adoption, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem,
+    Progress, ShareOptions, Shared, Unshareable, Watched,
 };
 pub use manifest::Manifest;
 pub use manifest_copy::{Earlier, ManifestCopy};

@@ -122,6 +122,11 @@ impl Caps {
         grants.map(|(_, count)| count).sum()
     }
 
+    /// Whether a live capability that is not for copying names `root`.
+    pub fn is_granted_to_holders(&self, share: ShareId, root: Hash) -> bool {
+        self.derived.live_grants.contains_key(&(share, root, false))
+    }
+
     /// The roots past `after` that live capabilities name, each with whether those are for copying.
     pub fn granted_roots(
         &self,

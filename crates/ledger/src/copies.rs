@@ -308,6 +308,8 @@ impl Ledger {
             self.copies.histories.get(&id).cloned().unwrap_or_default();
         let progress = self.copies.progress.get(&(id, peer)).cloned().unwrap_or_default();
         let missed = newest.version_number.saturating_sub(progress.next_version);
+        let missed_versions = &replaced[replaced.len().saturating_sub(missed as usize)..];
+        let is_in_use = |version: &&Version| self.caps.is_granted_to_holders(id, version.root);
         Some(Appointment {
             share: share.name.clone(),
             share_id: id,
@@ -315,7 +317,8 @@ impl Ledger {
             endpoint: device.endpoint(&self.relays()),
             scope: scope.clone(),
             newest: share.newest,
-            missed: replaced[replaced.len().saturating_sub(missed as usize)..].to_vec(),
+            missed: missed_versions.to_vec(),
+            missed_in_use: missed_versions.iter().filter(is_in_use).copied().collect(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
             asked: progress.appointed,

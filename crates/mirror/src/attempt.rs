@@ -1,13 +1,13 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_client::{Capability, Inventory};
-use countdown_content::{Adopted, Manifest, Pass, Progress};
+use countdown_content::{Adopted, Adoption, Manifest, Pass, Progress};
 use countdown_model::command::Version;
 use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::store::Store;
-use crate::tended::{Ended, Whole};
+use crate::tended::{Ended, Seen};
 use crate::{Replicator, blocking, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
@@ -35,10 +35,7 @@ pub(crate) struct Attempt<'a> {
     reported: Mutex<Option<CopyReport>>,
     /// This device's capabilities for copying the share.
     caps: Mutex<Vec<HeldCap>>,
-    /// The copy that it builds on, which the tree shows.
-    earlier: Mutex<Option<Whole>>,
-    /// The version that was looked at last. Its complete folders need no further look.
-    looked_at: Mutex<Option<Hash>>,
+    seen: Mutex<Seen>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,20 +60,21 @@ impl<'a> Attempt<'a> {
             bytes_done: Arc::default(),
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
-            earlier: Mutex::default(),
-            looked_at: Mutex::default(),
+            seen: Mutex::new(Seen { checked: appointment.target.revision, ..Seen::default() }),
         }
     }
 
-    /// Works only on the folders that differ from `earlier`.
-    pub fn build_on(&mut self, earlier: Whole) {
-        *self.earlier.get_mut() = Some(earlier);
-        *self.looked_at.get_mut() = Some(earlier.root);
+    /// Works only on the folders that differ from what was `seen`.
+    pub fn build_on(&mut self, seen: Seen) {
+        if seen.looked_at.is_some() {
+            *self.seen.get_mut() = seen;
+        }
     }
 
-    /// Checks the files, fetches what is missing, and reports the result.
-    pub async fn run(&self) -> Result<(), Refusal> {
-        let result = self.with_reports(self.copy_all()).await;
+    /// Checks the files, fetches what is missing, and reports the result. `moved_on` completes when
+    /// the ledger has a later target, for which work on earlier versions makes way.
+    pub async fn run(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
+        let result = self.with_reports(self.copy_all(moved_on)).await;
         let state = match &result {
             Ok(()) => CopyState::Complete,
             Err(refusal) => CopyState::Failed(refusal.to_string()),
@@ -85,11 +83,13 @@ impl<'a> Attempt<'a> {
     }
 
     /// A version that cannot be had, as when its owner has overwritten a file since, leaves the
-    /// earlier copy as it was.
+    /// tree as it was. The next version builds on what did arrive.
     pub fn ended(self, has_succeeded: bool) -> Ended {
-        let whole = Whole { root: self.appointment.newest.root, target: self.appointment.target };
-        let whole = if has_succeeded { Some(whole) } else { self.earlier.into_inner() };
-        Ended { has_succeeded, whole, report: self.reported.into_inner() }
+        let (root, checked) =
+            (Some(self.appointment.newest.root), self.appointment.target.revision);
+        let whole = Seen { looked_at: root, whole: root, checked };
+        let seen = if has_succeeded { whole } else { self.seen.into_inner() };
+        Ended { has_succeeded, seen, report: self.reported.into_inner() }
     }
 
     /// Serves the newest version's files that `folder` has, and fetches only the manifest.
@@ -106,9 +106,9 @@ impl<'a> Attempt<'a> {
         self.look_in(Folder::Adopted(folder), &manifest?, progress).await
     }
 
-    /// Versions go oldest first, because each reuses the unchanged files of the one before.
-    async fn copy_all(&self) -> Result<(), Refusal> {
-        let Appointment { share, newest, missed, .. } = self.appointment;
+    /// The newest version goes first: followers read it, and its files are the next to be overwritten.
+    async fn copy_all(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
+        let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
         // First, since a full disk may be why it was asked for.
@@ -117,27 +117,46 @@ impl<'a> Attempt<'a> {
             return Ok(());
         }
         self.find_caps().await?;
-
-        let mut earlier: Vec<_> = missed.iter().map(|it| (it.root, Some(*it))).collect();
-        for cap in self.caps.lock().iter().rev() {
-            if !earlier.iter().any(|(root, _)| *root == cap.root) {
-                earlier.insert(0, (cap.root, None));
+        // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
+        for version in missed_in_use {
+            if !self.replicator.has_version(self.appointment.share_id, version.root).await {
+                self.capability(version.root, Some(*version)).await.ok();
             }
         }
-        // Copying that version again could give it other files than its tree has.
-        if earlier.iter().any(|(root, _)| Some(*root) == *self.looked_at.lock()) {
-            self.start_afresh();
-        }
-        // Taken now, as the ledger may have forgotten that version by the time that its turn comes.
-        if missed.len() > 1 {
-            self.capability(newest.root, Some(*newest)).await?;
-        }
-        for (root, version) in earlier.into_iter().filter(|(root, _)| *root != newest.root) {
-            // An owner serves in place, so what it has overwritten since may be gone for good.
+        let copied = self.copy_newest().await;
+
+        let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
+        self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
+        let has_copied_missed = tokio::select! {
+            biased;
+            () = moved_on => false,
+            () = self.copy_missed() => true,
+        };
+        copied?;
+        // The next attempt carries on with the capabilities that are left.
+        self.revoke(|cap| has_copied_missed || cap.root == newest.root).await?;
+        // Again, for what the copy was built on.
+        self.prune().await
+    }
+
+    /// Copies what still exists of the earlier versions that holders read, and of those that an
+    /// earlier attempt had begun. An owner serves in place, so some files may be gone for good.
+    async fn copy_missed(&self) {
+        let Appointment { share, newest, missed_in_use, .. } = self.appointment;
+        let mut wanted: BTreeMap<_, _> =
+            self.caps.lock().iter().map(|it| (it.root, None)).collect();
+        wanted.extend(missed_in_use.iter().map(|it| (it.root, Some(*it))));
+        // Copying the tree's version again could give it other files than the tree has.
+        wanted.retain(|root, _| *root != newest.root && Some(*root) != self.seen.lock().whole);
+        for (root, version) in wanted {
             if let Err(refusal) = self.copy(root, version).await {
                 tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
             }
         }
+    }
+
+    async fn copy_newest(&self) -> Result<(), Refusal> {
+        let newest = &self.appointment.newest;
         self.copy(newest.root, Some(*newest)).await?;
         if !self.passes_a_look().await {
             self.start_afresh();
@@ -152,23 +171,20 @@ impl<'a> Attempt<'a> {
                 return Err(Refusal::LocalFault(fault.into()));
             }
         }
-        self.revoke(|_| true).await?;
-        self.update_tree().await?;
-        // Again, for what the copy was built on.
-        self.prune().await
+        self.update_tree().await
     }
 
     /// Looks at the files that were passed over, if somebody has asked for that.
     async fn passes_a_look(&self) -> bool {
         let Appointment { share_id, scope, newest, asked, .. } = self.appointment.clone();
         let library = self.replicator.library.clone();
-        let is_asked = self.earlier.lock().is_some_and(|earlier| earlier.target.revision < asked);
+        let is_asked = self.seen.lock().checked < asked;
         !is_asked || blocking(move || library.holds(share_id, newest.root, &scope)).await
     }
 
     /// Has the rest of the attempt look at every file.
     fn start_afresh(&self) {
-        (*self.earlier.lock(), *self.looked_at.lock()) = (None, None);
+        *self.seen.lock() = Seen { checked: self.appointment.target.revision, ..Seen::default() };
     }
 
     async fn prune(&self) -> Result<(), Refusal> {
@@ -187,7 +203,7 @@ impl<'a> Attempt<'a> {
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
         // From here on the tree is no longer that version's.
-        let since = self.earlier.lock().take().map(|earlier| earlier.root);
+        let since = self.seen.lock().whole.take();
         let update = move || {
             let (manifest, catalog) = (
                 library.manifest_for(share_id, newest.root, &scope, since)?,
@@ -263,7 +279,7 @@ impl<'a> Attempt<'a> {
 
     async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
-        let (scope, since) = (self.appointment.scope.clone(), *self.looked_at.lock());
+        let (scope, since) = (self.appointment.scope.clone(), self.seen.lock().looked_at);
         let stored = move || {
             library
                 .manifest_for(share, root, &scope, since)
@@ -289,16 +305,20 @@ impl<'a> Attempt<'a> {
             bytes_done.fetch_max(before + so_far.bytes, Ordering::Relaxed);
             progress(so_far);
         };
-        let is_last = matches!(folder, Folder::Fetched(_));
-        let adopt = move || match folder {
-            Folder::Adopted(at) => library.adopt(&share, share_id, &manifest, &scope, at, progress),
-            Folder::Fetched(at) => {
-                library.adopt_downloads(&share, share_id, &manifest, &scope, at, progress)
-            }
+        let is_earlier = root != self.appointment.newest.root;
+        let (is_downloaded, at) = match folder {
+            Folder::Adopted(at) => (false, at),
+            Folder::Fetched(at) => (true, at),
+        };
+        let adopt = move || {
+            let (name, manifest, scope) = (&share, &manifest, &scope);
+            let adoption =
+                Adoption { name, share: share_id, manifest, scope, is_downloaded, is_earlier };
+            library.take_up(adoption, at, progress)
         };
         let adopted = blocking(adopt).await?;
-        if is_last {
-            *self.looked_at.lock() = Some(root);
+        if is_downloaded && !is_earlier {
+            self.seen.lock().looked_at = Some(root);
         }
         let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
         self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });

@@ -9,7 +9,7 @@ use countdown_client::Client;
 use countdown_content::{Library, Progress};
 use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
-use countdown_model::{Backoff, Name, Refusal};
+use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
@@ -148,7 +148,10 @@ impl Replicator {
     ) {
         for appointment in appointments {
             let copy = copies.entry(appointment.share.clone()).or_default();
-            if appointment.is_complete() && !self.is_known(appointment).await {
+            // Without that version, the library could not even withdraw a file.
+            if appointment.is_complete()
+                && !self.has_version(appointment.share_id, appointment.newest.root).await
+            {
                 copy.note_damage();
             }
             if let Some(start) = copy.start(appointment, Instant::now()) {
@@ -170,8 +173,8 @@ impl Replicator {
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
         let mut attempt = Attempt::new(&self, &appointment);
-        if let Start::From(earlier) = start {
-            attempt.build_on(earlier);
+        if let Start::From(seen) = start {
+            attempt.build_on(seen);
         }
         if start == Start::MayBeWhole
             && blocking(move || library.holds(share_id, version, &scope)).await
@@ -183,9 +186,13 @@ impl Replicator {
         let is_asked_anew = |it: &Appointment| {
             it.share == share && it.must_verify && it.target.revision > appointment.target.revision
         };
+        let (mut latest, target) = (common.latest.clone(), appointment.target);
+        let has_moved_on =
+            |it: &Appointment| it.share == share && it.target.revision > target.revision;
+        let moved_on = async { drop(latest.wait_for(|all| all.iter().any(has_moved_on)).await) };
         let result = tokio::select! {
             biased;
-            result = attempt.run() => result,
+            result = attempt.run(moved_on) => result,
             _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, Ended::default()),
         };
         match &result {
@@ -195,10 +202,9 @@ impl Replicator {
         (share, attempt.ended(result.is_ok()))
     }
 
-    /// Whether the library has the newest version. Without it, it could not even withdraw a file.
-    async fn is_known(&self, appointment: &Appointment) -> bool {
-        let (library, share, root) =
-            (self.library.clone(), appointment.share_id, appointment.newest.root);
+    /// Whether the library has a record of the version, whatever files it lacks.
+    pub(crate) async fn has_version(&self, share: ShareId, root: Hash) -> bool {
+        let library = self.library.clone();
         blocking(move || library.catalog(share, root).is_ok()).await
     }
 

@@ -13,8 +13,8 @@ pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(1);
 
 /// What this run of the peer knows of one copy.
 pub(crate) struct Tended {
-    /// What this run has last seen whole. The ledger's report may be from before a restart.
-    whole: Option<Whole>,
+    /// What this run has seen of the copy. The ledger's report may be from before a restart.
+    seen: Seen,
     /// The report that this run has left in the ledger.
     report: Option<CopyReport>,
     /// Whether the library has withdrawn a file since the last task began.
@@ -23,24 +23,30 @@ pub(crate) struct Tended {
     is_busy: bool,
     /// Whether the ledger was read meanwhile. It may ask for more than that task knows of.
     was_passed_over: bool,
+    /// That of the last task. A failure delays only another attempt at the same target.
+    target: Target,
+    has_failed: bool,
     backoff: Backoff,
     /// After a failure, when to try again.
     retry: Option<Instant>,
 }
 
-/// A copy at one of its targets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Whole {
-    pub root: Hash,
-    pub target: Target,
+/// What a task need not look at again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Seen {
+    /// The version that was looked at last, whole or not. Its complete folders need no further look.
+    pub looked_at: Option<Hash>,
+    /// The whole version that the tree shows.
+    pub whole: Option<Hash>,
+    /// The revision at which every file was last looked at.
+    pub checked: u64,
 }
 
 /// How a task has left its copy.
 #[derive(Default)]
 pub(crate) struct Ended {
     pub has_succeeded: bool,
-    /// After a failure, that may still be what the task started from.
-    pub whole: Option<Whole>,
+    pub seen: Seen,
     pub report: Option<CopyReport>,
 }
 
@@ -50,19 +56,21 @@ pub(crate) enum Start {
     Afresh,
     /// The ledger says that the copy is complete, and a look at the disk may bear that out.
     MayBeWhole,
-    /// The copy of an earlier version, and its tree, are whole.
-    From(Whole),
+    /// Only the folders that differ from what was seen need work.
+    From(Seen),
 }
 
 impl Default for Tended {
     fn default() -> Self {
         let backoff = Backoff::new(FIRST_RETRY, ROUND);
         Self {
-            whole: None,
+            seen: Seen::default(),
             report: None,
             is_damaged: false,
             is_busy: false,
             was_passed_over: false,
+            target: Target::default(),
+            has_failed: false,
             backoff,
             retry: None,
         }
@@ -76,23 +84,21 @@ impl Tended {
             self.was_passed_over = true;
             return None;
         }
+        if std::mem::replace(&mut self.target, appointment.target) != appointment.target {
+            self.backoff.reset();
+            self.retry = None;
+        }
         if self.retry.is_some_and(|retry| now < retry) {
             return None;
         }
-        let has_failed = !self.backoff.current().is_zero();
         // Any other report is from a process that has looked at the copy since, and found less.
         let is_as_left = appointment.report == self.report;
-        let start = match self.whole {
-            _ if self.is_damaged || (has_failed && appointment.is_complete()) => Start::Afresh,
+        let start = match self.seen.whole {
+            _ if self.is_damaged || (self.has_failed && appointment.is_complete()) => Start::Afresh,
             Some(_) if appointment.is_complete() => return None,
             None if appointment.is_complete() => Start::MayBeWhole,
-            Some(whole)
-                if is_as_left
-                    && whole.root != appointment.newest.root
-                    && !appointment.must_verify =>
-            {
-                Start::From(whole)
-            }
+            Some(whole) if whole == appointment.newest.root => Start::Afresh,
+            _ if is_as_left && !appointment.must_verify => Start::From(self.seen),
             _ => Start::Afresh,
         };
         (self.is_busy, self.is_damaged, self.retry) = (true, false, None);
@@ -101,13 +107,14 @@ impl Tended {
 
     /// The task has ended. Returns whether to look at the ledger again at once.
     pub fn end(&mut self, ended: Ended, now: Instant, random: u64) -> bool {
-        (self.is_busy, self.whole, self.report) = (false, ended.whole, ended.report);
-        if ended.has_succeeded {
-            self.backoff.reset();
-        } else {
+        (self.is_busy, self.seen, self.report) = (false, ended.seen, ended.report);
+        self.has_failed = !ended.has_succeeded;
+        if self.has_failed {
             self.retry = Some(now + self.backoff.next_jittered(random));
+        } else {
+            self.backoff.reset();
         }
-        std::mem::take(&mut self.was_passed_over) && ended.has_succeeded
+        std::mem::take(&mut self.was_passed_over)
     }
 
     pub fn note_damage(&mut self) {

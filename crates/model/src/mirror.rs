@@ -18,6 +18,8 @@ pub struct Appointment {
     pub newest: Version,
     /// The latest versions that were replaced before the mirror had them, oldest first.
     pub missed: Vec<Version>,
+    /// Those of `missed` that a holder's live capability names. Nobody would read the others.
+    pub missed_in_use: Vec<Version>,
     /// The versions, the newest included, since the last one that it reported complete.
     pub versions_behind: u64,
     pub target: Target,

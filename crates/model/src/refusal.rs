@@ -61,10 +61,11 @@ pub enum Refusal {
     /// The peer's copy is missing or gives an I/O error. The client asks another.
     #[error("a peer cannot read its copy of `{0}`; try later, or check `countdown status` there")]
     Unreadable(SharePath),
-    /// No running peer has a good copy, but these are appointed and may have one.
+    /// No running peer has a good copy, but these are appointed and may have one. The list is empty
+    /// if they stopped without telling the group.
     #[error(
         "no running peer has a good copy of `{0}`; start {peers}, or try later",
-        peers = listed(.1)
+        peers = if .1.is_empty() { "those that do not answer".into() } else { listed(.1) }
     )]
     OtherCopiesStopped(SharePath, Vec<Name>),
     /// A fault of the caller's own machine, such as a full disk.

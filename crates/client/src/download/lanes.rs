@@ -10,10 +10,11 @@
 //! Small files are finished in groups: all are synced at once, and then one thread names them.
 //! Threads that each sync and name a file spend most of their time waiting for its folder.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
-use countdown_model::Refusal;
+use countdown_model::{Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 
@@ -45,10 +46,12 @@ pub(super) struct Lanes<R> {
     failure: Option<Refusal>,
     /// The first file with no good copy.
     skipped: Option<Refusal>,
+    /// The files of which a block was refused. Their other blocks would only hold up other files.
+    given_up: HashSet<SharePath>,
 }
 
 enum Event {
-    Stored(Capability, Result<Stored, Refusal>),
+    Stored(Capability, SharePath, Result<Stored, Refusal>),
     Synced(Result<(), Refusal>),
     /// What became of each file of a group.
     Named(Vec<Result<(), Refusal>>),
@@ -78,6 +81,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
             report,
             failure: None,
             skipped: None,
+            given_up: HashSet::new(),
         }
     }
 
@@ -91,11 +95,15 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         }
         for index in blocks {
             self.await_room().await?;
+            if self.given_up.contains(&file.path) {
+                break;
+            }
             let (lane, file) = (self.free.pop().expect("there is room"), file.clone());
             let disk = self.disk.clone();
             self.tasks.spawn(async move {
+                let path = file.path.clone();
                 let stored = store(&lane, file, index, disk).await;
-                Event::Stored(lane, stored)
+                Event::Stored(lane, path, stored)
             });
         }
         Ok(())
@@ -177,9 +185,9 @@ impl<R: FnMut(&Progress)> Lanes<R> {
 
     fn record(&mut self, event: Event) -> Result<(), Refusal> {
         match event {
-            Event::Stored(lane, stored) => {
+            Event::Stored(lane, path, stored) => {
                 self.free.push(lane);
-                let stored = stored?;
+                let stored = stored.inspect_err(|_| _ = self.given_up.insert(path))?;
                 let bytes = stored.room.num_permits() as u64;
                 self.progress.bytes_fetched += bytes;
                 self.progress.bytes_done += bytes;

@@ -134,7 +134,7 @@ impl<'a> Failover<'a> {
                 self.deadline = attempt.extend(self.deadline);
             }
             if now >= self.deadline {
-                return Err(self.best_refusal());
+                return Err(self.verdict());
             }
             if self.route.table.is_replaced() {
                 self.route = Box::pin(self.capability.route_by(self.path, self.deadline)).await?;

@@ -130,12 +130,22 @@ impl Failover<'_> {
             }
             _ => false,
         };
-        if hopeful { Ok(()) } else { Err(best) }
+        if hopeful { Ok(()) } else { Err(self.verdict()) }
     }
 
-    /// What to tell the caller. A copy that could not be asked may be good, so it outranks the
-    /// corrupt ones.
-    pub(super) fn best_refusal(&self) -> Refusal {
+    /// What to tell the caller. A peer that lacks only this file may serve the next, so a download
+    /// must not take it for a lack of peers.
+    pub(super) fn verdict(&self) -> Refusal {
+        match self.best_refusal() {
+            Refusal::NoPeer if self.refusals.iter().any(|it| it.refusal.concerns_one_file()) => {
+                Refusal::OtherCopiesStopped(self.path.clone(), Vec::new())
+            }
+            best => best,
+        }
+    }
+
+    /// A copy that could not be asked may be good, so it outranks the corrupt ones.
+    fn best_refusal(&self) -> Refusal {
         let unheard = self.unheard().next().map(|_| &Refusal::NoPeer);
         let heard = self.refusals.iter().map(|refused| &refused.refusal);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {

@@ -26,6 +26,20 @@ type Missing = BTreeMap<SharePath, FileEntry>;
 /// One sound copy of each content, with the path that it is the copy of.
 type Found = HashMap<(u64, Hash), (SharePath, FileCopy)>;
 
+/// What [`Library::take_up`] is to serve.
+#[derive(Clone, Copy)]
+pub struct Adoption<'a> {
+    pub name: &'a Name,
+    pub share: ShareId,
+    pub manifest: &'a Manifest,
+    pub scope: &'a Scope,
+    /// Whether only downloads write to the folder. Its files are then known to be on disk, and are
+    /// hashed from the page cache.
+    pub is_downloaded: bool,
+    /// Whether the version was replaced by the one that the library has as the newest.
+    pub is_earlier: bool,
+}
+
 impl Library {
     /// Serves, as `share`, those files of `manifest` in `scope` that this device has intact.
     ///
@@ -42,35 +56,29 @@ impl Library {
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Adopted, LibraryError> {
-        let run = Run::start(self, name, folder.as_ref())?;
-        on_own_threads(0, || self.take_up(run, share, manifest, scope, Origin::Unknown, &progress))
+        let adoption =
+            Adoption { name, share, manifest, scope, is_downloaded: false, is_earlier: false };
+        self.take_up(adoption, folder, progress)
     }
 
-    /// Like [`Self::adopt`], for a folder that only downloads write to. Its files are known to be on
-    /// disk, so they are hashed from the page cache.
-    pub fn adopt_downloads(
+    /// [`Self::adopt`], with all its choices.
+    pub fn take_up(
         &self,
-        name: &Name,
-        share: ShareId,
-        manifest: &Manifest,
-        scope: &Scope,
+        adoption: Adoption,
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Adopted, LibraryError> {
-        let run = Run::start(self, name, folder.as_ref())?;
-        on_own_threads(0, || self.take_up(run, share, manifest, scope, Origin::Download, &progress))
+        let run = Run::start(self, adoption.name, folder.as_ref())?;
+        on_own_threads(0, || self.find_and_store(run, adoption, &progress))
     }
 
-    fn take_up(
+    fn find_and_store(
         &self,
         run: Run,
-        share: ShareId,
-        manifest: &Manifest,
-        scope: &Scope,
-        origin: Origin,
+        Adoption { name, share, manifest, scope, is_downloaded, is_earlier }: Adoption,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<Adopted, LibraryError> {
-        let name = &run.share_dir.name;
+        let origin = if is_downloaded { Origin::Download } else { Origin::Unknown };
         let open = |root: Hash| {
             let bound = self.layout.bound(share, root).ok()?;
             bound.filter(|share_dir| share_dir.name == *name).and_then(|_| run.version(root))
@@ -105,10 +113,14 @@ impl Library {
         }
         let (files, bytes) = (copies.len() as u64, copies.values().map(|it| it.entry.size).sum());
         store(&run, manifest, copies, &earlier)?;
-        self.layout.bind(share, manifest.root(), name)?;
-        // A withdrawn file may lie in a folder that was not looked at.
-        if manifest.left_out(scope).next().is_none() {
-            problems::clear(&run.share_dir)?;
+        if is_earlier {
+            self.layout.bind_earlier(share, manifest.root(), name)?;
+        } else {
+            self.layout.bind(share, manifest.root(), name)?;
+            // A withdrawn file may lie in a folder that was not looked at.
+            if manifest.left_out(scope).next().is_none() {
+                problems::clear(&run.share_dir)?;
+            }
         }
         Ok(Adopted { files, bytes, missing: missing.into_iter().collect() })
     }

@@ -11,7 +11,7 @@
 //! shares/NAME/mounts           the disks that were mounted inside its folder
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
-//! bound/ID-newest              the root that was bound last
+//! bound/ID-newest              the newest of those roots
 //! ```
 
 use std::collections::HashSet;
@@ -87,8 +87,18 @@ impl Layout {
     }
 
     pub fn bind(&self, share: ShareId, root: Hash, name: &Name) -> Result<(), LibraryError> {
-        write(&self.binding(share, root), &POINTER, name.as_str().as_bytes())?;
+        self.bind_earlier(share, root, name)?;
         write(&self.binding(share, "newest"), &POINTER, &root.0)
+    }
+
+    /// Leaves the newest version as it is.
+    pub fn bind_earlier(
+        &self,
+        share: ShareId,
+        root: Hash,
+        name: &Name,
+    ) -> Result<(), LibraryError> {
+        write(&self.binding(share, root), &POINTER, name.as_str().as_bytes())
     }
 
     pub fn bound(&self, share: ShareId, root: Hash) -> Result<Option<ShareDir>, LibraryError> {

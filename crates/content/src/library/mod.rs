@@ -36,6 +36,7 @@ use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, ShareId, SharePath, escape};
 use parking_lot::Mutex;
 
+pub use self::adopting::Adoption;
 pub use self::catalog::Catalog;
 pub use self::check::Pass;
 use self::contents::Contents;

@@ -1,0 +1,89 @@
+//! Mirrors and followers of a share whose files are overwritten faster than they can be copied.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::common::{Cluster, MIB, Process, eventually, noise, write};
+
+#[test]
+fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
+    let cluster = mirrored();
+    cluster.stop("peer-1");
+    (0..5).for_each(|take| cluster.share(&[("status", 11 + take)]));
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    let fetched = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().count();
+    assert_eq!(fetched, 3, "the first version, the newest and the tree");
+}
+
+#[test]
+fn an_overwritten_file_holds_up_no_other_though_another_mirror_has_crashed() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("status", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1 peer-2");
+    cluster.stop("peer-1");
+    cluster.kill("peer-2");
+    cluster.share(&[("a-cache", 400 * MIB), ("frame", 10)]);
+    let cap = cluster.grant(999);
+    write(cluster.path("reel/a-cache"), "overwritten");
+
+    cluster.restart("peer-1");
+    eventually("the mirror lacks only that file", || {
+        let listed = cluster.admin().json("mirror list");
+        (listed[0]["state"] == "failing" && listed[0]["missing_files"] == 1).then_some(())
+    });
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} frame")), noise("frame", 10));
+}
+
+#[test]
+fn a_follower_that_reads_between_an_overwrite_and_its_version_gets_that_version() {
+    let cluster = Cluster::new();
+    cluster.share(&[("status", 10)]);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --follow");
+    write(cluster.path("reel/status"), "later");
+    let mut cat = agent.command(&format!("cat {cap} status"));
+    let mut cat = Process::spawn(cat.stdout(fs::File::create(cluster.path("out")).unwrap()));
+    let withdrawn = cluster.path("homes/admin/library/shares/reel/withdrawn");
+    eventually("the read was refused", || fs::read_dir(&withdrawn).unwrap().next());
+    admin.ok("share reel --name reel");
+    assert_eq!(eventually("cat has ended", || cat.exit_code()), 0);
+    assert_eq!(fs::read(cluster.path("out")).unwrap(), b"later");
+}
+
+#[test]
+fn a_mirror_that_fell_behind_completes_versions_while_a_file_is_replaced_without_end() {
+    let (cluster, is_done) = (mirrored(), AtomicBool::new(false));
+    let admin = cluster.admin();
+    let number = || admin.json("shares")[0]["number"].as_u64().unwrap();
+    let _watch = admin.start("share reel --name reel --watch");
+    cluster.stop("peer-1");
+    let (draft, status) = (cluster.path("draft"), cluster.path("reel/status"));
+    std::thread::scope(|threads| {
+        // Bounded, so that a failed test ends.
+        threads.spawn(|| {
+            for take in (0..400).take_while(|_| !is_done.load(Relaxed)) {
+                write(&draft, format!("take {take}"));
+                fs::rename(&draft, &status).unwrap();
+                std::thread::sleep(Duration::from_millis(300));
+            }
+        });
+        eventually("the mirror has missed 16 versions", || (number() > 17).then_some(()));
+        cluster.restart("peer-1");
+        for frame in ["1001", "1002", "1003"] {
+            write(cluster.path("reel").join(frame), frame);
+            let copy = cluster.path("homes/peer-1/mirrors/reel/newest").join(frame);
+            eventually("a whole version has the frame", || copy.exists().then_some(()));
+        }
+        is_done.store(true, Relaxed);
+    });
+}
+
+fn mirrored() -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("status", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster
+}
