@@ -13,6 +13,7 @@ mod locate;
 mod mirror;
 mod mount;
 mod owners;
+mod prune;
 mod read;
 mod relay;
 mod restore;
@@ -63,9 +64,9 @@ pub enum Command {
     /// List a share's versions, with the mirrors and grants of each
     Versions(shares::Versions),
     /// Delete old versions that no live capability names, on mirrors too
-    Prune(shares::Prune),
+    Prune(prune::Prune),
     /// End a share, and delete its mirrors' copies. The shared folder is not touched
-    Unshare(shares::Unshare),
+    Unshare(prune::Unshare),
     /// List or change who may publish, grant, top up and appoint for a share
     Owners(owners::Owners),
     /// Have other peers serve a share

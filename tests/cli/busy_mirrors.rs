@@ -47,7 +47,7 @@ fn a_follower_that_reads_between_an_overwrite_and_its_version_gets_that_version(
     let mut cat = agent.command(&format!("cat {cap} status"));
     let mut cat = Process::spawn(cat.stdout(fs::File::create(cluster.path("out")).unwrap()));
     let withdrawn = cluster.path("homes/admin/library/shares/reel/withdrawn");
-    eventually("the read was refused", || fs::read_dir(&withdrawn).unwrap().next());
+    eventually("the read was refused", || fs::read_dir(&withdrawn).unwrap().next().map(drop));
     admin.ok("share reel --name reel");
     assert_eq!(eventually("cat has ended", || cat.exit_code()), 0);
     assert_eq!(fs::read(cluster.path("out")).unwrap(), b"later");

@@ -109,6 +109,39 @@ fn a_mirror_with_a_full_disk_is_listed_as_failing_and_catches_up_by_itself() {
     assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
 }
 
+#[test]
+fn prune_makes_room_on_a_mirror_that_cannot_hold_two_versions() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    disk.leave(9 * MIB as u64);
+    cluster.share(&[("shot", 21 * MIB)]);
+    admin.ok("prune reel --keep 1");
+    assert_same_folders(&cluster.path("reel"), &disk.outside.join("mirrors/reel/newest"));
+}
+
+#[test]
+fn unshare_frees_a_mirror_that_cannot_make_even_an_empty_file() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    disk.leave(0);
+    let filled =
+        (0..).find(|number| fs::write(disk.outside.join(format!("{number}")), "").is_err());
+    assert!(filled < Some(2000));
+    admin.ok("unshare reel");
+    assert!(!disk.outside.join("mirrors/reel").exists());
+}
+
+/// Has `peer-1` mirror a shot of 20 MiB onto a small disk.
+fn small_mirror(cluster: &Cluster) -> (Disk<'_>, Process) {
+    cluster.share(&[("shot", 20 * MIB)]);
+    let disk = Disk::mount(cluster, "homes/small");
+    cluster.stop("peer-1");
+    copy_folder(&cluster.path("homes/peer-1/."), &disk.outside);
+    let peer = Process::start(&mut disk.command("small", "serve"));
+    cluster.admin().ok("mirror add reel --to peer-1");
+    (disk, peer)
+}
+
 /// 64 MiB, mounted for the commands that it runs.
 struct Disk<'a> {
     sandbox: &'a Sandbox,
@@ -121,7 +154,8 @@ struct Disk<'a> {
 impl<'a> Disk<'a> {
     fn mount(sandbox: &'a Sandbox, at: &str) -> Self {
         fs::create_dir(sandbox.path(at)).unwrap();
-        let script = r#"mount -t tmpfs -o size=64m small "$0" && echo && exec sleep 600"#;
+        let script =
+            r#"mount -t tmpfs -o size=64m,nr_inodes=2000 small "$0" && echo && exec sleep 600"#;
         let holder =
             Process::start(sandbox.command("unshare").args(["-Urm", "sh", "-c", script, at]));
         let outside = format!("/proc/{}/cwd/{at}", holder.pid()).into();

@@ -240,3 +240,40 @@ fn a_watch_does_not_bring_back_a_share_that_was_ended() {
     assert_eq!(eventually("the watch has ended", || watch.exit_code()), 4);
     assert_eq!(cluster.admin().json("shares"), json!([]));
 }
+
+#[test]
+fn unshare_takes_the_only_copy_only_when_it_is_told_to() {
+    let cluster = show();
+    let (admin, partner) = (cluster.admin(), cluster.agent(1));
+    admin.ok("owners reel --add agent-1");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    assert!(admin.refused(2, "unshare reel").contains("--last-copy"));
+    cluster.kill("admin");
+    assert!(partner.refused(2, "unshare reel").contains("`peer-1` may have the last copy"));
+    assert_eq!(partner.once_available(&format!("cat {} shot", cluster.grant(9))).stdout, shot(1));
+
+    partner.ok("unshare reel --revoke --last-copy");
+    assert_eq!(mirrored_files(&cluster), 0);
+}
+
+#[test]
+fn prune_leaves_a_version_to_grant_when_the_publisher_is_lost() {
+    let cluster = show();
+    let (admin, partner) = (cluster.admin(), cluster.agent(1));
+    admin.ok("owners reel --add agent-1");
+    publish(&cluster, 2);
+    cluster.stop("admin");
+    write(cluster.path("reel/shot"), shot(3));
+    admin.ok("share reel --name reel");
+
+    for line in ["prune reel --keep 1", "prune reel --keep 1 --dry-run"] {
+        assert!(partner.refused(2, line).contains("--last-copy"));
+    }
+    assert_eq!(partner.json("prune reel --keep 2 --dry-run")["would_delete"], json!([1]));
+    let forced = partner.json("prune reel --keep 1 --dry-run --last-copy");
+    assert_eq!(forced["would_delete"], json!([1, 2]));
+    for take in [1, 2] {
+        let cap = partner.ok(&format!("grant reel --to agent-1 --reads 9 --version {take}"));
+        assert_eq!(partner.bytes(&format!("cat {cap} shot")), shot(take));
+    }
+}

@@ -5,7 +5,7 @@ use std::fs;
 use countdown_client::Client;
 use countdown_model::command::Version;
 
-use crate::common::{Device, Process, Sandbox, copy_folder, noise, write};
+use crate::common::{Device, Process, Sandbox, copy_folder, eventually, noise, write};
 use crate::hosts::{endpoints, host, share_with_self, start_grantors};
 
 #[test]
@@ -112,6 +112,48 @@ fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     let at = rows.iter().position(|row| row["action"] == "restored").expect("the restore's row");
     assert_eq!(rows[at]["by"], "admin");
     assert!(rows[at - 1..=at + 1].is_sorted_by_key(|row| row["time"].as_str()));
+}
+
+#[test]
+fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 211);
+    let (admin, nas, peer) = (sandbox.device("admin"), group.admit("nas"), group.admit("peer"));
+    let serving = [nas.start("serve"), peer.start("serve")];
+    write(sandbox.path("old/f"), "old");
+    write(sandbox.path("later/f"), "later");
+    for share in ["lost", "taken"] {
+        nas.ok(&format!("share old --name {share}"));
+        nas.ok(&format!("owners {share} --add admin"));
+        nas.ok(&format!("mirror add {share} --to peer"));
+    }
+    group.back_up();
+    nas.ok("share later --name lost --wait");
+    nas.ok("share later --name taken --wait");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&peer]);
+    admin.ok("remove nas --destroyed --transfer-to admin");
+    let _serving = [admin.start("serve"), peer.start("serve")];
+    let listed = eventually("the mirror has reported", || {
+        let rows = admin.json("mirror list").as_array()?.clone();
+        rows.iter().all(|it| it["state"] == "failing" || it["state"] == "complete").then_some(rows)
+    });
+    let mirrors = peer.home.join("mirrors");
+    assert_eq!(fs::read(mirrors.join("taken/newest/f")).unwrap(), b"later");
+    assert!(listed.iter().all(|row| row["reason"].as_str().unwrap().contains("later work")));
+
+    // One owner takes over from the mirror's tree. Another shares what it had before.
+    copy_folder(&mirrors.join("taken/newest"), &sandbox.path("copy"));
+    for (folder, share) in [("copy", "taken"), ("old", "lost")] {
+        admin.ok(&format!("share {folder} --name {share} --wait"));
+        admin.ok(&format!("prune {share} --keep 1"));
+    }
+    assert_eq!(fs::read(mirrors.join("lost/newest/f")).unwrap(), b"old");
+    let all = fs::read_dir(&mirrors).unwrap().map(|entry| entry.unwrap().path());
+    let aside: Vec<_> = all.filter(|it| it.to_string_lossy().contains(" set aside ")).collect();
+    assert!(matches!(&aside[..], [one] if one.to_string_lossy().contains("/lost ")), "{aside:?}");
+    assert_eq!(fs::read(aside[0].join("newest/f")).unwrap(), b"later");
 }
 
 #[test]

@@ -315,6 +315,7 @@ impl Ledger {
             share_id: id,
             peer: device.name.clone(),
             endpoint: device.endpoint(&self.relays()),
+            publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
             newest: share.newest,
             missed: missed_versions.to_vec(),

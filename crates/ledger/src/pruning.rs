@@ -136,7 +136,7 @@ impl Ledger {
         }
         Err(Refusal::Unavailable(format!(
             "`{}` may have had later versions than the backup that this group was restored from; \
-             share it again first",
+             see `countdown mirror list`, and share its latest files again first",
             self.shares[share].name
         )))
     }

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Replicator, blocking, tree, while_awaited};
+use crate::{Replicator, blocking, is_publisher_serving, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -99,6 +99,7 @@ impl<'a> Attempt<'a> {
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Adopted, Refusal> {
         self.retract_complete().await?;
+        self.replicator.require_not_ahead(self.appointment).await?;
         let newest = self.appointment.newest;
         let manifest = self.manifest(newest.root, Some(newest)).await;
         // `serve` may be at work, so this uses and revokes no capability but its own.
@@ -111,6 +112,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
+        self.replicator.require_not_ahead(self.appointment).await?;
         // First, since a full disk may be why it was asked for.
         self.prune().await?;
         if self.appointment.ended {
@@ -123,7 +125,10 @@ impl<'a> Attempt<'a> {
                 self.capability(version.root, Some(*version)).await.ok();
             }
         }
-        let copied = self.copy_newest().await;
+        let mut copied = self.copy_newest().await;
+        while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {
+            copied = self.copy_newest().await;
+        }
 
         let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
         self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
@@ -136,7 +141,7 @@ impl<'a> Attempt<'a> {
         // The next attempt carries on with the capabilities that are left.
         self.revoke(|cap| has_copied_missed || cap.root == newest.root).await?;
         // Again, for what the copy was built on.
-        self.prune().await
+        self.prune().await.map(drop)
     }
 
     /// Copies what still exists of the earlier versions that holders read, and of those that an
@@ -187,14 +192,29 @@ impl<'a> Attempt<'a> {
         *self.seen.lock() = Seen { checked: self.appointment.target.revision, ..Seen::default() };
     }
 
-    async fn prune(&self) -> Result<(), Refusal> {
+    /// Returns the bytes of disk that came back.
+    async fn prune(&self) -> Result<u64, Refusal> {
         let Replicator { client, library, home } = self.replicator;
         let Appointment { share, share_id, must_prune, .. } = self.appointment;
-        if *must_prune {
-            let bytes = crate::prune(client, home, library.clone(), share, *share_id).await?;
-            tracing::info!(%share, bytes, "pruned");
+        if !must_prune {
+            return Ok(0);
         }
-        Ok(())
+        self.replicator.keep_later_work(self.appointment, false).await?;
+        let bytes = crate::prune(client, home, library.clone(), share, *share_id).await?;
+        tracing::info!(%share, bytes, "pruned");
+        Ok(bytes)
+    }
+
+    /// For a disk that has no room for both the newest version and one that was pruned. The tree
+    /// holds on to that one's files, and goes only while they can be replaced. False if nothing went.
+    async fn make_room(&self) -> Result<bool, Refusal> {
+        let Replicator { client, home, .. } = self.replicator;
+        if !self.appointment.must_prune || !is_publisher_serving(client, self.appointment).await {
+            return Ok(false);
+        }
+        let (freed, folder) = (self.prune().await?, Store(home).share(&self.appointment.share));
+        self.start_afresh();
+        Ok(freed > 0 || blocking(move || tree::delete(&folder)).await?)
     }
 
     /// Makes the tree show the newest version, which must be whole.
@@ -202,6 +222,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
+        self.replicator.keep_later_work(self.appointment, true).await?;
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
         let update = move || {

@@ -7,6 +7,7 @@
 
 mod attempt;
 mod forget;
+mod later_work;
 mod pruning;
 mod records;
 mod replicator;
@@ -26,7 +27,7 @@ pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::is_a_mirrors_own;
-pub use wait::{Wanted, nudge, wait_for_copies};
+pub use wait::{Wanted, is_publisher_serving, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

@@ -1,6 +1,7 @@
 //! Deletes from a device the versions that the ledger no longer keeps.
 
 use std::fs::File;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use countdown_client::Client;
@@ -22,7 +23,11 @@ pub async fn prune(
     name: &Name,
     share: ShareId,
 ) -> Result<u64, Refusal> {
-    let alone = lock(home, name, File::lock).await?;
+    let alone = match lock(home, name, File::lock).await {
+        // A `share` that was under way would have made the file.
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
+        alone => Some(alone.map_err(local)?),
+    };
     let versions = client.kept_versions(name.clone()).await?;
     let mut kept: Vec<Hash> = versions.iter().map(|version| version.root).collect();
     let (home, name) = (home.clone(), name.clone());
@@ -43,14 +48,14 @@ pub async fn prune(
 /// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is
 /// published, since the ledger keeps it only from then on.
 pub async fn hold_off_pruning(home: &Home, name: &Name) -> Result<File, Refusal> {
-    lock(home, name, File::lock_shared).await
+    lock(home, name, File::lock_shared).await.map_err(local)
 }
 
 async fn lock(
     home: &Home,
     name: &Name,
     take: fn(&File) -> std::io::Result<()>,
-) -> Result<File, Refusal> {
+) -> std::io::Result<File> {
     let (folder, name) = (home.path().join(LOCKS), format!("{name}.lock"));
     let lock = move || {
         files::private_folder(&folder)?;
@@ -59,5 +64,5 @@ async fn lock(
         let file = options.read(true).append(true).create(true).open(folder.join(name))?;
         take(&file).map(|()| file)
     };
-    blocking(lock).await.map_err(local)
+    blocking(lock).await
 }

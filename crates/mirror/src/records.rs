@@ -12,7 +12,7 @@ use countdown_client::Client;
 use countdown_content::Library;
 use countdown_host::{durable, files};
 use countdown_model::query::{Confirmer, ShareView};
-use countdown_model::{GroupId, Name, Refusal, ShareId};
+use countdown_model::{GroupId, Hash, Name, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +24,16 @@ const FOLDER: &str = "titles";
 /// A home's record of the owner and number of each share that it has files for.
 pub struct ShareRecords<'a>(&'a Home);
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Record {
     owner: Name,
     /// The group in which `id` was last found to be this share's.
     group: GroupId,
     /// Absent once nothing is served under it.
     id: Option<ShareId>,
+    /// The versions that were this mirror's newest when a restored group did not know them as such.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unknown: Vec<Hash>,
 }
 
 impl<'a> ShareRecords<'a> {
@@ -61,36 +64,52 @@ impl<'a> ShareRecords<'a> {
         let _alone = self.lock().await?;
         self.review_alone(client).await?;
         let group = client.group().roster().group;
-        let record = Record { owner: owner.clone(), group, id: Some(id) };
+        let record = Record { owner: owner.clone(), group, id: Some(id), unknown: Vec::new() };
         match self.load(name)? {
-            Some(earlier) if earlier == record => {}
             Some(earlier) if earlier.owner != *owner => {
                 Store(self.0).set_aside(name)?;
                 self.save(name, &record)?;
             }
-            _ => self.save(name, &record)?,
+            Some(earlier) if (earlier.group, earlier.id) == (group, Some(id)) => {}
+            Some(earlier) => self.save(name, &Record { unknown: earlier.unknown, ..record })?,
+            None => self.save(name, &record)?,
         }
         // Also for a record that was there: the call that saved it may have failed after that.
         let folder = self.folder();
         blocking(move || durable::sync_path(&folder)).await.map_err(local)
     }
 
+    /// The versions of this mirror's copy that may be later work than its restored group knows of.
+    pub(crate) fn unknown_versions(&self, name: &Name) -> Result<Vec<Hash>, Refusal> {
+        Ok(self.load(name)?.map(|record| record.unknown).unwrap_or_default())
+    }
+
+    /// Call it once nothing would be lost with those versions.
+    pub(crate) async fn clear_unknown_versions(&self, name: &Name) -> Result<(), Refusal> {
+        let _alone = self.lock().await?;
+        let Some(record) = self.load(name)? else { return Ok(()) };
+        self.save(name, &Record { unknown: Vec::new(), ..record })
+    }
+
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
         let group = client.group().roster().group;
         let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
         for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
-            let Some(record) = self.load(&name)?.filter(|record| record.group != group) else {
+            let Some(mut record) = self.load(&name)?.filter(|record| record.group != group) else {
                 continue;
             };
             let Some(id) = record.id else { continue };
+            let mut mirrored = self.newest_mirrored(&name, id).await;
             let stands = match client.share(name.clone()).await {
                 Ok(share) if share.id == id && share.creator == record.owner => {
+                    mirrored.take_if(|root| *root == share.newest.root);
                     self.confirm(client, share).await?;
                     true
                 }
                 Ok(_) | Err(Refusal::NoSuchName(_)) => false,
                 Err(refusal) => return Err(refusal),
             };
+            record.unknown.extend(mirrored);
             if !stands {
                 tracing::warn!(share = %name, "this group does not know it; share it again");
                 unbind(&self.0.library_dir(), id).map_err(local)?;
@@ -98,6 +117,14 @@ impl<'a> ShareRecords<'a> {
             self.save(&name, &Record { group, id: stands.then_some(id), ..record })?;
         }
         Ok(())
+    }
+
+    /// The root of the last version that this device has fetched files for. If the library cannot
+    /// say, it is one that no version has.
+    async fn newest_mirrored(&self, name: &Name, id: ShareId) -> Option<Hash> {
+        let library = Store(self.0).share(name).exists().then(|| self.0.library_dir())?;
+        let newest = blocking(move || Library::open(library)?.newest(id)).await;
+        Some(newest.ok().flatten().map_or(Hash([0; 32]), |version| version.root))
     }
 
     /// Tells a restored group the share's newest version, if only this device could have published one.

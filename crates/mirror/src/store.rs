@@ -1,9 +1,9 @@
 //! Where a mirror's files are: those that it fetched, and those that it was told of.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+use std::{fs, io};
 
 use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
@@ -65,6 +65,32 @@ impl Store<'_> {
             durable::sync_path(&top).map_err(local)?;
         }
         self.set_adopted(share, None)
+    }
+
+    /// Durably gives all that was fetched of `share` second names, in a folder that nothing deletes
+    /// and that is named after `root`. Returns that folder. Safe to kill and to repeat.
+    pub fn link_aside(&self, share: &Name, root: Hash) -> io::Result<PathBuf> {
+        let aside = self.top().join(format!("{share} set aside {root:.16}"));
+        fs::create_dir_all(self.share(share))?;
+        let mut waiting = vec![(self.share(share), aside.clone())];
+        while let Some((from, to)) = waiting.pop() {
+            fs::create_dir_all(&to)?;
+            for entry in fs::read_dir(from)? {
+                let entry = entry?;
+                let (from, to) = (entry.path(), to.join(entry.file_name()));
+                if entry.file_type()?.is_dir() {
+                    waiting.push((from, to));
+                } else if to.symlink_metadata().is_err() && fs::hard_link(&from, &to).is_err() {
+                    // A file system may allow a file no further name, or no hard link at all.
+                    let draft = aside.join("draft");
+                    fs::copy(from, &draft)?;
+                    durable::sync_path(&draft)?;
+                    fs::rename(draft, to)?;
+                }
+            }
+            durable::sync_path(&to)?;
+        }
+        durable::sync_path(&self.top()).map(|()| aside)
     }
 
     fn copies(&self) -> Result<Copies, Refusal> {

@@ -76,6 +76,13 @@ pub(crate) fn update(
     }
 }
 
+/// Deletes the tree in `folder`. False if there was none.
+pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
+    let was_there = folder.join(TREE).exists();
+    [TREE, TWINS].iter().try_for_each(|name| remove(&folder.join(name))).map_err(local)?;
+    Ok(was_there)
+}
+
 struct Tree {
     folder: PathBuf,
     /// The folders that are right already, with all below them.

@@ -14,6 +14,8 @@ pub struct Appointment {
     pub peer: Name,
     /// Where the peer's latest run listens, unless that has ended.
     pub endpoint: Option<Endpoint>,
+    /// The same for the device that serves the newest version in place.
+    pub publisher: Option<Endpoint>,
     pub scope: Scope,
     pub newest: Version,
     /// The latest versions that were replaced before the mirror had them, oldest first.
