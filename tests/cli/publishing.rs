@@ -40,6 +40,21 @@ fn losing_over_half_of_the_files_needs_allow_shrink() {
 }
 
 #[test]
+fn losing_over_half_a_shot_at_a_time_needs_allow_shrink_once() {
+    let cluster = Cluster::new();
+    cluster.share(&["0", "1", "2", "3", "4", "5", "6", "7", "8", "9"].map(|name| (name, 10)));
+    let share_without = |shot: u8| {
+        fs::remove_file(cluster.path(format!("reel/{shot}"))).unwrap();
+        cluster.admin().run("share reel --name reel")
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(|shot| share_without(shot).code), [0; 5]);
+    let refused = share_without(5);
+    assert!(refused.code == 2 && refused.stderr.contains("version has 10"), "{refused:?}");
+    cluster.admin().ok("share reel --name reel --allow-shrink");
+    assert_eq!([6, 7, 8].map(|shot| share_without(shot).code), [0, 0, 2]);
+}
+
+#[test]
 fn losing_over_half_of_the_bytes_needs_allow_shrink_unless_their_files_are_still_there() {
     let cluster = Cluster::new();
     cluster.share(&[("a", 10), ("b", 10), ("plates/large", 9000)]);

@@ -9,6 +9,7 @@
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
 //! shares/NAME/mounts           the disks that were mounted inside its folder
+//! shares/NAME/peaks            its largest versions of the last week
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the newest of those roots
@@ -179,6 +180,10 @@ impl ShareDir {
 
     pub fn withdrawn(&self) -> PathBuf {
         self.dir.join("withdrawn")
+    }
+
+    pub fn peaks(&self) -> PathBuf {
+        self.dir.join("peaks")
     }
 
     pub fn mounts(&self) -> PathBuf {

@@ -16,6 +16,7 @@ mod hashing;
 mod layout;
 mod manifests;
 mod patterns;
+mod peaks;
 mod problems;
 mod run;
 mod scan;

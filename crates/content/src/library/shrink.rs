@@ -3,17 +3,18 @@
 use countdown_model::command::Version;
 use countdown_model::{Scope, SharePath};
 
-use super::LibraryError;
 use super::layout::{self, ShareDir};
+use super::peaks::is_under_half;
 use super::scan::Scan;
 use super::stored_version::StoredVersion;
+use super::{LibraryError, peaks};
 use crate::codec::{Format, Reader};
 use crate::folder::Totals;
 use crate::source::Fault;
 
 const MOUNTS: Format = Format { magic: *b"CNTDNMNT", version: 1 };
 
-/// What a folder has lost since the newest version.
+/// What a folder has lost since the newest version, or since a larger one of the last week.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {
     Files {
@@ -46,16 +47,19 @@ pub(super) fn loss(
     }
     let files = kept.files + scan.files().count() as u64;
     let bytes = kept.bytes + scan.files().map(|it| it.status.size).sum::<u64>();
-    if is_under_half(files, newest.files) {
-        return Ok(Some(Loss::Files { before: newest.files, now: files }));
-    }
-    // Files that were only made smaller are no loss either, if this device can tell.
-    let were_kept = || {
-        bytes_kept(share_dir, newest, scan)
-            .is_ok_and(|it| !is_under_half(kept.bytes + it, newest.bytes))
+    let loss_since = |before: Version| {
+        if is_under_half(files, before.files) {
+            return Some(Loss::Files { before: before.files, now: files });
+        }
+        // Files that were only made smaller are no loss either, if this device can tell.
+        let were_kept = || {
+            bytes_kept(share_dir, before, scan)
+                .is_ok_and(|it| !is_under_half(kept.bytes + it, before.bytes))
+        };
+        let has_shrunk = is_under_half(bytes, before.bytes) && !were_kept();
+        has_shrunk.then_some(Loss::Bytes { before: before.bytes, now: bytes })
     };
-    let has_shrunk = is_under_half(bytes, newest.bytes) && !were_kept();
-    Ok(has_shrunk.then_some(Loss::Bytes { before: newest.bytes, now: bytes }))
+    Ok([newest].into_iter().chain(peaks::note(share_dir, newest)?).find_map(loss_since))
 }
 
 /// Records the disks inside the folder, and how many files each holds. What is known of those that
@@ -93,16 +97,12 @@ fn mounts(share_dir: &ShareDir) -> Result<Vec<(SharePath, u64)>, LibraryError> {
     Ok(layout::read(&share_dir.mounts(), &MOUNTS, parse)?.unwrap_or_default())
 }
 
-/// The bytes that `newest` has at paths that are still files.
-fn bytes_kept(share_dir: &ShareDir, newest: Version, scan: &Scan) -> Result<u64, Fault> {
-    let version = StoredVersion::open(share_dir.clone(), newest.root)?;
+/// The bytes that `before` has at paths that are still files.
+fn bytes_kept(share_dir: &ShareDir, before: Version, scan: &Scan) -> Result<u64, Fault> {
+    let version = StoredVersion::open(share_dir.clone(), before.root)?;
     scan.files().map(|it| Ok(version.entry_of(&it.path)?.map_or(0, |entry| entry.size))).sum()
 }
 
 fn files_in(scan: &Scan, folder: &SharePath) -> u64 {
     scan.files().filter(|item| item.path.is_within(folder)).count() as u64
-}
-
-fn is_under_half(now: u64, before: u64) -> bool {
-    now.saturating_mul(2) < before
 }

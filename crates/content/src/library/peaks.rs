@@ -1,0 +1,92 @@
+//! A share's largest versions of the last week, so that many small losses count as one large one.
+
+use std::time::SystemTime;
+
+use countdown_model::Hash;
+use countdown_model::command::Version;
+
+use super::LibraryError;
+use super::layout::{self, ShareDir};
+use crate::codec::{Format, Reader};
+
+const PEAKS: Format = Format { magic: *b"CNTDNPEK", version: 1 };
+const DAYS: u64 = 7;
+
+/// The version with the most files, or the most bytes, of those that were the newest on one day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Peak {
+    /// Since 1970.
+    day: u64,
+    version: Version,
+}
+
+/// Records that `newest` is the newest version today. Returns the versions that a loss is measured
+/// against.
+pub(super) fn note(share_dir: &ShareDir, newest: Version) -> Result<Vec<Version>, LibraryError> {
+    let day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 3600);
+    // Without them the folder is still measured against the newest version.
+    let before = layout::read(&share_dir.peaks(), &PEAKS, parse).ok().flatten().unwrap_or_default();
+    let peaks = with(&before, Peak { day, version: newest });
+    if peaks != before {
+        layout::write(&share_dir.peaks(), &PEAKS, &encode(&peaks))?;
+    }
+    Ok(peaks.iter().map(|peak| peak.version).collect())
+}
+
+pub(super) fn is_under_half(now: u64, before: u64) -> bool {
+    now.saturating_mul(2) < before
+}
+
+fn with(peaks: &[Peak], newest: Peak) -> Vec<Peak> {
+    let Version { files, bytes, .. } = newest.version;
+    // If the newest version has lost half of a peak, an owner has allowed that.
+    let stands = |peak: &Peak| {
+        peak.day.abs_diff(newest.day) <= DAYS
+            && !is_under_half(files, peak.version.files)
+            && !is_under_half(bytes, peak.version.bytes)
+    };
+    let standing = peaks.iter().copied().filter(stands).chain([newest]);
+    let (today, mut peaks): (Vec<_>, Vec<_>) = standing.partition(|peak| peak.day == newest.day);
+    peaks.extend(today.iter().rev().max_by_key(|peak| peak.version.files));
+    peaks.extend(today.iter().rev().max_by_key(|peak| peak.version.bytes));
+    peaks
+}
+
+fn encode(peaks: &[Peak]) -> Vec<u8> {
+    let mut body = Vec::new();
+    for Peak { day, version: Version { root, files, bytes } } in peaks {
+        body.extend([day, files, bytes].into_iter().flat_map(|number| number.to_le_bytes()));
+        body.extend(root.0);
+    }
+    body
+}
+
+fn parse(body: &[u8]) -> Option<Vec<Peak>> {
+    let (mut body, mut peaks) = (Reader(body), Vec::new());
+    while !body.0.is_empty() {
+        let (day, files, bytes) = (body.u64().ok()?, body.u64().ok()?, body.u64().ok()?);
+        let root = Hash(body.take(size_of::<Hash>()).ok()?.try_into().ok()?);
+        peaks.push(Peak { day, version: Version { root, files, bytes } });
+    }
+    Some(peaks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peak_stands_for_a_week_or_until_its_loss_is_allowed() {
+        let peak =
+            |day, files| Peak { day, version: Version { root: Hash([7; 32]), files, bytes: 9 } };
+        let most_files = |history: &[(u64, u64)]| {
+            let add = |peaks: Vec<_>, &(day, files)| with(&peaks, peak(day, files));
+            let peaks = history.iter().fold(Vec::new(), add);
+            assert_eq!(parse(&encode(&peaks)).unwrap(), peaks);
+            peaks.iter().map(|peak| peak.version.files).max().unwrap()
+        };
+        assert_eq!(most_files(&[(1, 60), (1, 100), (1, 80), (8, 50)]), 100);
+        assert_eq!(most_files(&[(1, 100), (2, 80), (9, 50)]), 80);
+        assert_eq!(most_files(&[(1, 100), (1, 49)]), 49);
+    }
+}
