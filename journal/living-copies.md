@@ -5,6 +5,8 @@ were rejected by argument. Figures are from release builds on 32 cores with a lo
 
 ## Times in the mount
 
+This choice was replaced: see [one version for each reader](one-version.md).
+
 The [fourth audit](fourth-audit.md) found that `make` and `cp -u` could miss a change. An owner edits at 10:00 and publishes at 10:30, and a reader builds at 10:15.
 `rsync -n` needs the new file to say 10:00, and `make` needs it to say later than 10:15. Both read the same field, so **no default serves both**.
 

@@ -67,6 +67,37 @@ def test_a_file_whose_version_is_out_of_reach_raises_and_never_mixes(
             file.read()
 
 
+@pytest.mark.parametrize("cache_type", ["readahead", "none", "all", "blockcache"])
+def test_a_pickled_file_with_a_cache_stays_in_its_version(
+    show: tuple[str, Publish], fs: CountdownFileSystem, cache_type: str
+) -> None:
+    cap, publish = show
+    with fs.open(f"{cap}/shot", cache_type=cache_type) as file:
+        assert file.read(9) == b"1" * 9
+        pickled = pickle.dumps(file)
+    publish(b"2")
+    with pickle.loads(pickled) as copy:
+        assert copy.read() == b"1" * (SIZE - 9)
+    fs.close()
+    with pytest.raises(ReplacedError):
+        pickle.loads(pickled).read()
+
+
+def test_a_range_of_a_changed_file_comes_from_the_newest_version(
+    show: tuple[str, Publish], fs: CountdownFileSystem, cluster: Cluster, source: Path
+) -> None:
+    cap, _ = show
+    assert fs.cat_file(f"{cap}/shot", SIZE - 1) == b"1"
+    (source / "shot").write_bytes(b"2" * SIZE)
+    name = cluster.run("admin", "show", cap)["share"]
+    cluster.run("admin", "share", source, "--name", name, "--wait")
+
+    def has_arrived() -> None:
+        assert fs.cat_file(f"{cap}/shot", SIZE - 1) == b"2"
+
+    cluster.eventually(has_arrived, AssertionError)
+
+
 def test_a_pinned_job_stays_where_its_lender_was(
     show: tuple[str, Publish], fs: CountdownFileSystem
 ) -> None:

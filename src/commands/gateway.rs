@@ -18,16 +18,41 @@ pub struct Gateway {
     /// A loopback address; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = daemon::LOOPBACK)]
     listen: SocketAddr,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+/// The options that `gateway` and `mount` share.
+#[derive(clap::Args)]
+pub struct Reading {
+    /// Stay on the version that is the newest now, although the capability follows its share
+    #[arg(long)]
+    pin: bool,
     /// Memory for verified blocks
     #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
     cache_mib: u32,
 }
 
+impl Reading {
+    pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
+        let capability = context.capability(cap).await?;
+        let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
+        Ok(if self.pin { blocks.over(blocks.capability().fixed().await?) } else { blocks })
+    }
+
+    /// The same options, for another process.
+    pub fn words(&self) -> impl Iterator<Item = String> {
+        self.pin
+            .then(|| "--pin".into())
+            .into_iter()
+            .chain([format!("--cache-mib={}", self.cache_mib)])
+    }
+}
+
 impl Gateway {
     pub async fn run(self, context: &Context) -> Result<()> {
         let stop = daemon::stop_signal()?;
-        let capability = context.capability(&self.cap).await?;
-        let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
+        let blocks = self.reading.start(context, &self.cap).await?;
         let gateway = countdown_gateway::Gateway::bind(blocks, self.listen).map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", self.listen))
         })?;

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context as _, Result, anyhow};
-use countdown_client::BlockReader;
 use countdown_model::Refusal;
-use countdown_mount::{Dates, MountPoint, Readers, Refused};
+use countdown_mount::{MountPoint, Readers, Refused};
 use rustix::fs::Mode;
 use serde_json::json;
 
+use super::gateway::Reading;
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
@@ -19,6 +19,8 @@ use crate::output::counted;
 
 /// The file in a home that its background mounts log to.
 const LOG_FILE: &str = "mount.log";
+/// The folder in a home where its mounts record what they have shown.
+const RECORDS: &str = "mounts";
 
 #[derive(clap::Args)]
 pub struct Mount {
@@ -32,12 +34,8 @@ pub struct Mount {
     /// Let every user of this machine read it, and so spend the capability
     #[arg(long)]
     allow_other: bool,
-    /// Memory for verified blocks
-    #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
-    cache_mib: u32,
-    /// Date each file when this mount gets it, as `make` and `cp -u` need, and not as its owner does
-    #[arg(long)]
-    arrival_dates: bool,
+    #[command(flatten)]
+    reading: Reading,
     /// This is the process that stays behind
     #[arg(long, hide = true)]
     detached: bool,
@@ -47,7 +45,7 @@ pub struct Mount {
 pub struct Unmount {
     /// The folder that was given to `mount`
     dir: PathBuf,
-    /// If the mount has refused anything, unmount it and then exit with that refusal's code
+    /// Unmount it, and then fail if it has refused anything or its readers have mixed two versions
     #[arg(long)]
     check: bool,
 }
@@ -65,9 +63,8 @@ impl Mount {
         if self.detached {
             rustix::process::umask(Mode::RWXG | Mode::RWXO);
         }
-        let capability = context.capability(&self.cap).await?;
-        let id = capability.id();
-        let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
+        let blocks = self.reading.start(context, &self.cap).await?;
+        let id = blocks.capability().id();
         let point = MountPoint::prepare(&self.dir).map_err(failed("mount on", &self.dir))?;
         let readers = if self.allow_other { Readers::Everyone } else { Readers::Owner };
         let stop = daemon::stop_signal()?;
@@ -75,11 +72,11 @@ impl Mount {
             // From here on Ctrl-C is not meant for this process, or for the one that `Mount` starts.
             rustix::process::setsid()?;
         }
-        let mount = countdown_mount::Mount::new(blocks, &point, readers).with_context(|| {
+        let records = context.home.path().join(RECORDS);
+        let mount = countdown_mount::Mount::new(blocks, &point, readers, &records).await;
+        let mount = mount.with_context(|| {
             format!("cannot mount on `{}` (it takes /dev/fuse and fuse3)", shown(&self.dir))
         })?;
-        let mount =
-            mount.with_dates(if self.arrival_dates { Dates::Arrival } else { Dates::Owner });
         if self.detached {
             log_to(&context.home.path().join(LOG_FILE))?;
         }
@@ -101,9 +98,8 @@ impl Mount {
         command.arg("--home").arg(home.canonicalize().or_else(|_| std::path::absolute(home))?);
         command.args(context.dial_from.map(|address| format!("--dial-from={address}")));
         command.args(context.out.json.then_some("--json"));
-        command.args(["mount", "--detached", &format!("--cache-mib={}", self.cache_mib)]);
+        command.args(["mount", "--detached"]).args(self.reading.words());
         command.args(self.allow_other.then_some("--allow-other"));
-        command.args(self.arrival_dates.then_some("--arrival-dates"));
         command.args(["--", &self.cap]).arg(std::path::absolute(&self.dir)?);
         let mut child = command.stdout(Stdio::piped()).spawn()?;
 
@@ -120,6 +116,7 @@ impl Mount {
 
 impl Unmount {
     pub fn run(self, context: &Context) -> Result<()> {
+        let mixed = self.check.then(|| countdown_mount::check_one_version(&self.dir).err());
         let refused = countdown_mount::unmount(&self.dir).map_err(failed("unmount", &self.dir))?;
         let calls = refused.as_ref().map(|refused| refused.calls);
         let text = format!("unmounted {}", shown(&self.dir));
@@ -131,7 +128,7 @@ impl Unmount {
                 Some(anyhow!("the mount's process had died or stopped, so reads may have failed"))
             }
         };
-        match trouble {
+        match trouble.or(mixed.flatten().map(Into::into)) {
             Some(trouble) if self.check => return Err(trouble.context(text)),
             Some(trouble) => context.out.note(format!("{trouble:#}")),
             None => {}

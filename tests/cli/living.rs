@@ -70,7 +70,8 @@ fn a_mount_is_a_true_copy_of_each_version() {
             (differences(&cluster, "mnt") == Ok("".into())).then_some(())
         });
     }
-    cluster.agent(1).ok("unmount mnt --check");
+    // A refusal would be named first.
+    assert!(cluster.agent(1).refused(7, "unmount mnt --check").contains("no one version"));
 }
 
 #[test]

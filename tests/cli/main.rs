@@ -19,6 +19,7 @@ mod living;
 mod mirror_upkeep;
 mod mirrors;
 mod mount;
+mod one_version;
 mod operating;
 mod own_work;
 mod owners;

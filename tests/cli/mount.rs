@@ -170,7 +170,7 @@ fn assert_newer_files_are_copied(cluster: &Cluster, year: u32) {
 }
 
 #[test]
-fn with_arrival_dates_make_misses_no_change_though_it_ran_after_that_was_published() {
+fn make_misses_no_change_though_it_ran_after_that_was_published() {
     let cluster = Cluster::with(1, 1);
     let caps = TAKES.map(|(take, year)| {
         publish_take(&cluster, take, year);
@@ -178,19 +178,18 @@ fn with_arrival_dates_make_misses_no_change_though_it_ran_after_that_was_publish
         (cluster.grant(100), year)
     });
     for (cap, year) in caps {
-        let _mount =
-            cluster.agent(1).start(&format!("mount {cap} mnt --foreground --arrival-dates"));
+        let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
         assert_newer_files_are_copied(&cluster, year);
     }
 }
 
 #[test]
-fn with_arrival_dates_make_misses_no_change_in_a_mount_that_follows() {
+fn make_misses_no_change_in_a_mount_that_follows() {
     let cluster = Cluster::new();
     cluster.share(&[("unchanged/f", 1)]);
     let cap = cluster.admin().ok("grant reel --to agent-1 --reads 1000 --follow");
     let _background = Unmounts(&cluster, "mnt");
-    cluster.agent(1).ok(&format!("mount {cap} mnt --arrival-dates"));
+    cluster.agent(1).ok(&format!("mount {cap} mnt"));
     // The kernel keeps an open file's inode.
     let _open = File::open(cluster.path("mnt/unchanged/f")).unwrap();
     let date = |path| cluster.path(path).metadata().and_then(|it| it.modified()).ok();

@@ -236,6 +236,11 @@ impl OpenFile {
         self.entry
     }
 
+    /// The same bytes for another reader.
+    pub fn reopen(&self) -> Self {
+        self.blocks.file(self.path.clone(), self.entry)
+    }
+
     /// Tells the file that its reader will stop at `end`, so that nothing past it is read ahead.
     pub fn stop_at(&mut self, end: u64) {
         self.horizon = end.min(self.entry.size);

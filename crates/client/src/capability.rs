@@ -291,7 +291,8 @@ impl Capability {
             (Some(named), Some(follower)) => follower.versions.learn(named),
             (Some(named), None) => {
                 let versions = self.shared.group.follow(self.id(), named)?;
-                self.shared.follower.get_or_init(|| Some(Follower::new(versions)));
+                let Shared { follower, group, cache_dir, .. } = &*self.shared;
+                follower.get_or_init(|| Some(Follower::new(versions, group, cache_dir.as_deref())));
             }
             (None, _) => _ = self.shared.follower.get_or_init(|| None),
         }

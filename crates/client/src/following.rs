@@ -4,18 +4,20 @@
 //! gives each call to a fixed one. A pinned capability's handle is fixed from the start.
 
 use std::borrow::Cow;
+use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::{Refusal, SharePath};
-use countdown_wire::Subscription;
+use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
 use crate::listing::EarlierListings;
+use crate::newest::NewestUsed;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT};
 
 /// What the handles of a capability that follows have in common.
@@ -26,12 +28,16 @@ pub(crate) struct Follower {
     pub listings: EarlierListings,
     /// The version whose successor refused reads last waited for, and until when.
     awaited: Mutex<Option<(u64, Instant)>>,
+    /// `None` if the client has no home that it can write to.
+    device: Option<NewestUsed>,
 }
 
 impl Follower {
-    pub fn new(versions: Subscription) -> Self {
+    pub fn new(versions: Subscription, group: &Group, cache_dir: Option<&Path>) -> Self {
+        let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
+        let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
         let (view, listings, awaited) = Default::default();
-        Self { versions, view, listings, awaited }
+        Self { versions, view, listings, awaited, device }
     }
 
     /// How long a refused read waits for the version after `number`. Reads share one wait, so that
@@ -41,6 +47,17 @@ impl Follower {
         awaited.take_if(|(last, until)| *last != number || now > *until + OVERDUE);
         awaited.get_or_insert((number, now + NEXT_VERSION_WAIT)).1
     }
+
+    /// The newest version that this capability has heard of, or that this device has used.
+    fn newest(&self) -> Named {
+        let heard = self.versions.newest();
+        let used = self.device.as_ref().and_then(|device| device.after(heard));
+        used.inspect(|used| self.versions.learn(*used)).unwrap_or(heard)
+    }
+}
+
+fn cannot_record(error: &std::io::Error) {
+    tracing::warn!(%error, "this device's other processes cannot be told of new versions");
 }
 
 impl Capability {
@@ -53,7 +70,8 @@ impl Capability {
     }
 
     /// A handle that stays in the version which the capability names now. Take one for whatever must
-    /// not mix versions. It is never older than an earlier one. A fixed handle gives itself. Free.
+    /// not mix versions. It is never older than one that this device has used, under any
+    /// capability that follows the share. A fixed handle gives itself. Free.
     pub async fn fixed(&self) -> Result<Self, Refusal> {
         self.follows().await?;
         Ok(self.fixed_now().into_owned())
@@ -131,8 +149,8 @@ impl Capability {
         result
     }
 
-    /// Like [`Self::fixed`], by what is known so far.
-    pub(crate) fn fixed_now(&self) -> Cow<'_, Self> {
+    /// Like [`Self::fixed`], by what is known so far. It waits for nothing.
+    pub fn fixed_now(&self) -> Cow<'_, Self> {
         match self.follower().filter(|_| self.named().is_none()) {
             Some(follower) => Cow::Owned(self.newest(follower)),
             None => Cow::Borrowed(self),
@@ -194,8 +212,12 @@ impl Capability {
 
     fn newest(&self, follower: &Follower) -> Self {
         let mut view = follower.view.lock();
-        let newest: Named = follower.versions.newest();
+        let newest = follower.newest();
         view.take_if(|view| view.named != Some(newest));
-        self.viewing(view.get_or_insert_with(|| self.new_view(newest)).clone())
+        let view = view.get_or_insert_with(|| {
+            follower.device.iter().for_each(|it| _ = it.record(newest).inspect_err(cannot_record));
+            self.new_view(newest)
+        });
+        self.viewing(view.clone())
     }
 }

@@ -36,6 +36,7 @@ mod links;
 mod listing;
 mod manifest;
 mod mirror_index;
+mod newest;
 mod options;
 mod peers;
 mod queries;

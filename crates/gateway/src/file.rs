@@ -9,13 +9,14 @@ use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use countdown_client::{BlockReader, FileEntry, Kind};
 use countdown_model::{Hash, Refusal, SharePath};
-use headers::{ETag, HeaderMapExt, IfRange, LastModified};
+use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{Piece, Pieces};
 use crate::frames::Frame;
 use crate::opened::Found;
 use crate::range::Wanted;
+use crate::resuming::{Reader, Sent};
 use crate::{Shared, body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
@@ -28,6 +29,8 @@ struct Asked<'a> {
     request: &'a Parts,
     wanted: Option<Wanted>,
     is_frame: bool,
+    /// Only if the path may hold other bytes at the next request.
+    sent: Option<&'a Sent>,
 }
 
 /// Sends the file or folder that `path` leads to, all from one version.
@@ -41,8 +44,11 @@ pub async fn reply(
     let range = request.headers.get(header::RANGE).filter(|_| request.method == Method::GET);
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
     let is_frame = Frame::asked_for(&path, &request.headers).is_some();
+    let capability = shared.blocks.capability();
+    let moves = hash.is_none() && capability.version().is_none() && capability.follows().await?;
+    let sent = moves.then_some(&shared.sent);
     let (asked, permit) =
-        (&Asked { path: &path, hash, request, wanted, is_frame }, &Arc::new(permit));
+        (&Asked { path: &path, hash, request, wanted, is_frame, sent }, &Arc::new(permit));
     if let Some(found) = hash.and_then(|hash| shared.opened.get(&path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
@@ -85,12 +91,11 @@ async fn find_and_send(
         let folder = listing::folder(&blocks, &path, request).await?;
         return Ok(precondition::untagged(&request.headers, folder));
     };
-    let follows = blocks.capability().version().is_some();
     let found = Found { blocks, path, entry };
     opened.keep(asked.path, &found);
     // ffmpeg sends no validator when it seeks. It does remember a redirect until it closes the file,
     // unless that says `no-store`.
-    if follows && asked.hash.is_none() && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
+    if asked.sent.is_some() && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
         let here = request.uri.path().trim_start_matches('/');
         let there = Redirect::permanent(&format!("/{here}?hash={}", entry.hash));
         return Ok(([(header::CACHE_CONTROL, "private")], there).into_response());
@@ -100,7 +105,7 @@ async fn find_and_send(
 
 async fn send(
     Found { blocks, path, entry }: Found,
-    Asked { path: asked_for, request, wanted, is_frame, .. }: &Asked<'_>,
+    Asked { path: asked_for, request, wanted, is_frame, sent, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let headers = &request.headers;
@@ -108,8 +113,21 @@ async fn send(
     let tag = format!("\"{}\"", entry.hash);
     let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
     let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
-    if let Some(status) = precondition::failed(headers, Some(&etag)) {
+    let others = sent.and_then(|sent| sent.others(asked_for, entry.hash));
+    let unchanged = precondition::unchanged_since(entry.attributes.modified, others);
+    let since = precondition::unmodified_since(headers);
+    let has_changed = since.is_some() && since < unchanged;
+    let failed = has_changed.then_some(StatusCode::PRECONDITION_FAILED);
+    if let Some(status) = failed.or_else(|| precondition::failed(headers, Some(&etag))) {
         return Ok((status, common).into_response());
+    }
+    if let Some(sent) = sent {
+        // Any later date may be that of a download, and a change can arrive long after its time.
+        let names_the_bytes = (since.is_some() && since == unchanged)
+            || headers.typed_get::<IfMatch>().is_some()
+            || headers.contains_key(header::IF_RANGE);
+        let reader = wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
+        sent.admit(asked_for, entry, reader.unwrap_or(Reader::Begins))?;
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
     let wanted = wanted.as_ref().filter(|_| entry.size > 0 && range_applies(headers, &etag));
@@ -140,8 +158,9 @@ async fn send(
 
 /// Where the body will start, if there is sure to be one and its place is known.
 fn first_byte(request: &Parts, wanted: Option<&Wanted>) -> Option<u64> {
-    let conditions = [header::IF_MATCH, header::IF_NONE_MATCH, header::IF_RANGE];
-    let conditional = conditions.iter().any(|name| request.headers.contains_key(name));
+    let conditions = [header::IF_NONE_MATCH, header::IF_RANGE, header::IF_UNMODIFIED_SINCE];
+    let conditional = conditions.iter().any(|name| request.headers.contains_key(name))
+        || request.headers.typed_get::<IfMatch>().is_some_and(|tags| !tags.is_any());
     let sure = request.method == Method::GET && !conditional;
     wanted.map_or(Some(0), Wanted::start).filter(|_| sure)
 }

@@ -21,6 +21,7 @@ mod opened;
 mod precondition;
 mod range;
 mod refusal;
+mod resuming;
 
 use std::io;
 use std::net::SocketAddr;
@@ -38,6 +39,7 @@ use tokio::sync::Semaphore;
 
 use crate::frames::Probes;
 use crate::opened::Opened;
+use crate::resuming::Sent;
 
 /// Each holds a block in memory.
 const MAX_RESPONSES: usize = 1_024;
@@ -58,9 +60,12 @@ struct Shared {
     responses: Arc<Semaphore>,
     probes: Probes,
     opened: Opened,
+    sent: Sent,
 }
 
 impl Gateway {
+    /// It serves each new version, unless `blocks` is fixed to one.
+    ///
     /// Listens on `address`, where port 0 picks a free one. Any address but loopback is refused
     /// with `InvalidInput`, because what the gateway sends is not encrypted.
     pub fn bind(blocks: BlockReader, address: SocketAddr) -> io::Result<Self> {
@@ -79,8 +84,8 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        let (probes, opened) = (Probes::default(), Opened::new());
-        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened });
+        let (probes, opened, sent) = (Probes::default(), Opened::new(), Sent::new());
+        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened, sent });
         Ok(Self { listener, base_url, shared })
     }
 

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::resuming::Reader;
+
 /// A request for more is refused.
 const MAX_RANGES: usize = 256;
 
@@ -34,6 +36,15 @@ impl Wanted {
         match self.0[..] {
             [Spec::Between(first, _)] => Some(first),
             _ => None,
+        }
+    }
+
+    /// What the ranges alone say of their reader.
+    pub fn reader(&self) -> Reader {
+        match self.0[..] {
+            [] | [Spec::Between(0, _)] => Reader::Begins,
+            [Spec::Between(_, u64::MAX)] => Reader::Resumes,
+            _ => Reader::Seeks,
         }
     }
 

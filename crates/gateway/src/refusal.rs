@@ -17,6 +17,9 @@ pub fn reply(refusal: Refusal) -> Response {
         Outcome::NotFound => StatusCode::NOT_FOUND,
         Outcome::Denied | Outcome::Exhausted => StatusCode::FORBIDDEN,
         Outcome::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        Outcome::Replaced if matches!(refusal, Refusal::Mixed(_)) => {
+            StatusCode::PRECONDITION_REQUIRED
+        }
         Outcome::Corrupt | Outcome::Replaced => StatusCode::BAD_GATEWAY,
     };
     let retry = (outcome == Outcome::Unavailable).then_some([(header::RETRY_AFTER, "1")]);
@@ -42,6 +45,7 @@ mod tests {
             (Refusal::NotHere, 503, "unavailable"),
             (Refusal::Corrupt(SharePath::root()), 502, "corrupt"),
             (Refusal::Replaced(SharePath::root()), 502, "replaced"),
+            (Refusal::Mixed(String::new()), 428, "replaced"),
         ] {
             let response = reply(refusal);
             assert_eq!(response.status(), status);

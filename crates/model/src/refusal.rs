@@ -83,6 +83,9 @@ pub enum Refusal {
     /// The path is this symbolic link, or leads through it. A peer follows none.
     #[error("`{0}` is a symbolic link; name what it leads to")]
     IsLink(SharePath),
+    /// What was read, or is asked for, may belong to two versions of a share.
+    #[error("{0}")]
+    Mixed(String),
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -142,7 +145,7 @@ impl Refusal {
             | Self::StaleRequest
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
-            Self::Replaced(_) => Outcome::Replaced,
+            Self::Replaced(_) | Self::Mixed(_) => Outcome::Replaced,
         }
     }
 

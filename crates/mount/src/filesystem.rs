@@ -13,8 +13,8 @@ use fuser::{
 use futures::FutureExt;
 use tokio::runtime::Handle;
 
-use crate::refusals;
 use crate::state::{Added, Row, State};
+use crate::{mixing, refusals};
 
 /// Reads that the kernel may have waiting here on behalf of read-ahead.
 const MAX_BACKGROUND_READS: u16 = 64;
@@ -105,15 +105,19 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        if inode != INodeNo::ROOT || name != refusals::ATTRIBUTE {
-            // Unlike "no such attribute", this keeps `ls -l` from asking again for every file.
-            return reply.error(Errno::ENOTSUP);
-        }
-        let value = self.state.refusals.to_json();
-        match room as usize {
+        let send = move |reply: ReplyXattr, value: Vec<u8>| match room as usize {
             0 => reply.size(value.len() as u32),
             room if room < value.len() => reply.error(Errno::ERANGE),
             _ => reply.data(&value),
+        };
+        match name.to_str().filter(|_| inode == INodeNo::ROOT) {
+            Some(refusals::ATTRIBUTE) => send(reply, self.state.refusals.to_json()),
+            Some(mixing::ATTRIBUTE) => self.answer(|state| async move {
+                let mixed = state.delivered.check().await.err();
+                send(reply, serde_json::to_vec(&mixed).expect("it has no map"));
+            }),
+            // Unlike "no such attribute", this keeps `ls -l` from asking again for every file.
+            _ => reply.error(Errno::ENOTSUP),
         }
     }
 

@@ -4,13 +4,12 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 use std::time::SystemTime;
 
-use countdown_client::{FileEntry, Kind};
+use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::SharePath;
 use fuser::{FileAttr, FileType, INodeNo};
 use rustix::process::{getgid, getuid};
 
-use crate::Dates;
-use crate::views::Stamp;
+use crate::dates::digest;
 
 /// What `stat` suggests as a buffer size: the kernel's own read-ahead.
 const BUFFER_BYTES: u32 = 128 << 10;
@@ -25,18 +24,19 @@ pub struct Inodes {
     owner: (u32, u32),
 }
 
-/// A node as it was last seen.
+/// A name as one version has it.
 #[derive(Clone)]
 pub struct Seen {
     pub path: SharePath,
     pub kind: Kind,
+    pub date: Modified,
     /// That of the version.
     pub number: u64,
 }
 
 struct Node {
+    /// In the latest version that it was seen in.
     seen: Seen,
-    date: SystemTime,
     references: u64,
     /// The page cache may hold its bytes.
     opened: bool,
@@ -57,30 +57,24 @@ impl Inodes {
     }
 
     /// Counts one reference by the kernel. `inode` must come from [`Self::attributes`].
-    pub fn refer(&mut self, inode: INodeNo, path: SharePath, kind: Kind, stamp: Stamp) {
-        let node = self.nodes.entry(inode).or_insert_with(|| Node {
-            seen: Seen { path: path.clone(), kind: kind.clone(), number: stamp.number },
-            date: date(&kind, stamp),
-            references: 0,
-            opened: false,
-        });
-        node.references += 1;
-        self.update(inode, &path, &kind, stamp);
+    pub fn refer(&mut self, inode: INodeNo, seen: Seen) {
+        let new = || Node { seen: seen.clone(), references: 0, opened: false };
+        self.nodes.entry(inode).or_insert_with(new).references += 1;
+        self.update(inode, &seen);
     }
 
-    /// Notes that `path` is `kind` in some version. False if that is not what `inode` stands for.
-    pub fn update(&mut self, inode: INodeNo, path: &SharePath, kind: &Kind, stamp: Stamp) -> bool {
-        let date = self.date_of(inode, path, kind, stamp);
-        let is_latest = self.seen_at(path).is_none_or(|seen| seen.number <= stamp.number);
-        let Some(node) = self.nodes.get_mut(&inode).filter(|node| node.is(path, kind)) else {
+    /// Notes what a version has at a path. False if that is not what `inode` stands for.
+    pub fn update(&mut self, inode: INodeNo, seen: &Seen) -> bool {
+        let Seen { path, kind, date, number } = seen;
+        let is_latest = self.seen_at(path).is_none_or(|other| other.number <= *number);
+        let Some(node) = self.nodes.get_mut(&inode).filter(|node| node.is(seen)) else {
             return false;
         };
-        if stamp.number >= node.seen.number {
-            node.date = date;
-            node.seen.kind = kind.clone();
+        if *number >= node.seen.number {
+            (node.seen.kind, node.seen.date) = (kind.clone(), *date);
         }
-        if stamp.number > node.seen.number {
-            node.seen.number = stamp.number;
+        if *number > node.seen.number {
+            node.seen.number = *number;
             // A hard-linked file may have lost the name that it was first seen under.
             let before = std::mem::replace(&mut node.seen.path, path.clone());
             if before != *path && self.by_path.get(&before) == Some(&inode) {
@@ -113,50 +107,41 @@ impl Inodes {
         self.nodes.iter().filter(|(_, node)| node.opened).map(|(inode, _)| *inode).collect()
     }
 
-    /// With the number that `path` has, or would get now.
-    pub fn attributes(&self, path: &SharePath, kind: &Kind, stamp: Stamp) -> FileAttr {
-        let inode = self.number(path, kind);
-        self.describe(inode, kind, self.date_of(inode, path, kind, stamp))
+    /// With the number that the name has, or would get now.
+    pub fn attributes(&self, seen: &Seen) -> FileAttr {
+        self.describe(self.number(seen), seen)
     }
 
     pub fn attributes_of(&self, inode: INodeNo) -> Option<FileAttr> {
-        self.nodes.get(&inode).map(|node| self.describe(inode, &node.seen.kind, node.date))
+        self.nodes.get(&inode).map(|node| self.describe(inode, &node.seen))
     }
 
-    /// A node keeps its date while nothing else has been seen at its path.
-    fn date_of(&self, inode: INodeNo, path: &SharePath, kind: &Kind, stamp: Stamp) -> SystemTime {
-        let is_unbroken = |node: &&Node| {
-            let has_path = self.by_path.get(path) == Some(&inode);
-            node.seen.kind == *kind && (has_path || node.seen.number >= stamp.number)
-        };
-        self.nodes.get(&inode).filter(is_unbroken).map_or_else(|| date(kind, stamp), |it| it.date)
-    }
-
-    fn number(&self, path: &SharePath, kind: &Kind) -> INodeNo {
+    fn number(&self, seen @ Seen { path, kind, date, .. }: &Seen) -> INodeNo {
         if path.is_root() {
             return INodeNo::ROOT;
         }
-        let mut hasher = blake3::Hasher::new();
-        if hard_linked(kind).is_none() {
-            hasher.update(path.as_str().as_bytes());
-        }
-        match kind {
-            Kind::Folder(_) => &mut hasher,
-            Kind::Link(_) => hasher.update(b"\0"),
+        let path = path.as_str().as_bytes();
+        let hash = match kind {
+            Kind::Folder(_) => digest(&[path]),
+            Kind::Link(_) => digest(&[path, b"\0"]),
             Kind::File(FileEntry { hash, attributes, .. }) => {
-                let modified = attributes.modified.map_or(0, |it| it.0).to_le_bytes();
-                hasher.update(&hash.0).update(&modified).update(&[attributes.executable.into()])
+                let (path, time) = match attributes.hard_linked {
+                    true => (&[][..], date.0),
+                    false => (path, attributes.modified.map_or(0, |it| it.0)),
+                };
+                digest(&[path, &hash.0, &time.to_le_bytes(), &[attributes.executable.into()]])
             }
         };
         // Names can be chosen to collide, and must still not share their bytes.
-        let mut inode = INodeNo((prefix(hasher.finalize().as_bytes()) >> 1).max(1));
-        while self.nodes.get(&inode).is_some_and(|node| !node.is(path, kind)) {
+        let mut inode = INodeNo((hash >> 1).max(1));
+        while self.nodes.get(&inode).is_some_and(|node| !node.is(seen)) {
             inode.0 += 1;
         }
         inode
     }
 
-    fn describe(&self, inode: INodeNo, kind: &Kind, date: SystemTime) -> FileAttr {
+    fn describe(&self, inode: INodeNo, Seen { kind, date, .. }: &Seen) -> FileAttr {
+        let date = SystemTime::from(*date);
         let (file_type, size, holes, perm) = match kind {
             Kind::File(FileEntry { size, attributes, .. }) => {
                 let perm = if attributes.executable { 0o555 } else { 0o444 };
@@ -191,24 +176,17 @@ impl Inodes {
 }
 
 impl Node {
-    /// A folder or a link stays one node while it changes.
-    fn is(&self, path: &SharePath, kind: &Kind) -> bool {
-        discriminant(&self.seen.kind) == discriminant(kind)
-            && self.seen.kind.file() == kind.file()
-            && (hard_linked(kind).is_some() || self.seen.path == *path)
+    /// A folder or a link stays one node while it changes. Hard links are one if their dates agree.
+    fn is(&self, Seen { path, kind, date, .. }: &Seen) -> bool {
+        let known = &self.seen;
+        discriminant(&known.kind) == discriminant(kind)
+            && known.kind.file() == kind.file()
+            && if hard_linked(kind).is_some() { known.date == *date } else { known.path == *path }
     }
-}
-
-fn date(kind: &Kind, stamp: Stamp) -> SystemTime {
-    kind.modified().filter(|_| stamp.dates == Dates::Owner).map_or(stamp.date, SystemTime::from)
 }
 
 fn hard_linked(kind: &Kind) -> Option<FileEntry> {
     kind.file().filter(|file| file.attributes.hard_linked)
-}
-
-fn prefix(hash: &[u8; 32]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }
 
 #[cfg(test)]
@@ -217,15 +195,14 @@ mod tests {
 
     const FOLDER: Kind = Kind::Folder(None);
 
-    fn version(number: u64) -> Stamp {
-        let date = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(number);
-        Stamp { number, date, dates: Dates::Arrival }
+    fn seen(path: &str, kind: Kind, number: u64) -> Seen {
+        Seen { path: path.parse().unwrap(), kind, date: Modified(0), number }
     }
 
     fn look_up(inodes: &mut Inodes, path: &str, kind: Kind, number: u64) -> FileAttr {
-        let path = path.parse().unwrap();
-        let attributes = inodes.attributes(&path, &kind, version(number));
-        inodes.refer(attributes.ino, path, kind, version(number));
+        let seen = seen(path, kind, number);
+        let attributes = inodes.attributes(&seen);
+        inodes.refer(attributes.ino, seen);
         attributes
     }
 
@@ -242,29 +219,21 @@ mod tests {
 
     #[test]
     fn a_number_that_is_taken_is_not_given_to_another_path() {
-        let (mut inodes, path) = (Inodes::new(), "a".parse::<SharePath>().unwrap());
-        let taken = inodes.number(&path, &FOLDER);
-        inodes.refer(taken, "b".parse().unwrap(), FOLDER, version(1));
-        assert_ne!(inodes.number(&path, &FOLDER), taken);
+        let (mut inodes, name) = (Inodes::new(), seen("a", FOLDER, 1));
+        let taken = inodes.number(&name);
+        inodes.refer(taken, seen("b", FOLDER, 1));
+        assert_ne!(inodes.number(&name), taken);
     }
 
     #[test]
-    fn only_other_bytes_get_another_number_and_date_and_a_late_answer_takes_nothing_back() {
+    fn only_other_bytes_get_another_number_and_a_late_answer_takes_nothing_back() {
         let (mut inodes, file) = (Inodes::new(), |bytes| Kind::File(FileEntry::of(bytes)));
         let first = look_up(&mut inodes, "a", file(b"1"), 1);
         assert_eq!(look_up(&mut inodes, "a", file(b"1"), 2), first);
         let third = look_up(&mut inodes, "a", file(b"3"), 3);
-        assert!(third.ino != first.ino && third.mtime > first.mtime);
+        assert_ne!(third.ino, first.ino);
         look_up(&mut inodes, "a", file(b"1"), 2);
         assert_eq!(inodes.seen_at(&"a".parse().unwrap()).unwrap().kind, file(b"3"));
         assert_eq!(inodes.attributes_of(first.ino), Some(first));
-    }
-
-    #[test]
-    fn a_file_that_is_changed_back_is_newer_than_the_one_in_between() {
-        let (mut inodes, file) = (Inodes::new(), |bytes| Kind::File(FileEntry::of(bytes)));
-        let [_, between, back] = [(b"1", 1), (b"2", 2), (b"1", 3)]
-            .map(|(bytes, number)| look_up(&mut inodes, "a", file(bytes), number));
-        assert!(back.mtime > between.mtime);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub struct CachedNames(Mutex<VecDeque<(Instant, INodeNo, Box<str>)>>);
 impl CachedNames {
     /// Notes that the kernel is given `name`, and returns for how long.
     pub fn give(&self, folder: INodeNo, name: &str, view: &View, newest: &View) -> Duration {
-        if view.follows() {
+        if view.follows {
             let (now, mut names) = (Instant::now(), self.0.lock());
             while names.pop_front_if(|(given, ..)| now - *given > FOLLOWING_TTL).is_some() {}
             names.push_back((now, folder, name.into()));
@@ -38,7 +38,7 @@ impl CachedNames {
 
 /// How long the kernel may keep what was found in `view`.
 pub fn ttl(view: &View, newest: &View) -> Duration {
-    match view.follows() {
+    match view.follows {
         false => PINNED_TTL,
         true if view.stamp.number == newest.stamp.number => FOLLOWING_TTL,
         true => Duration::ZERO,
@@ -48,9 +48,8 @@ pub fn ttl(view: &View, newest: &View) -> Duration {
 /// Shows each new version. It asks no peer, so a mount that nobody uses spends nothing.
 pub async fn follow(state: Arc<State>, kernel: Notifier) {
     let mut view = state.views.newest();
-    while let Ok(newer) = view.blocks.capability().newer().await {
-        state.views.show(View::new(view.blocks.over(newer), SystemTime::now(), view.stamp.dates));
-        view = state.views.newest();
+    while view.follows && view.blocks.capability().newer().await.is_ok() {
+        view = state.views.catch_up();
         let (names, kernel) = (std::mem::take(&mut *state.cached_names.0.lock()), kernel.clone());
         // Each waits for the look-ups in its folder, which the next version must not. Invalidating
         // a name, and not just expiring it, would take the working folder from under a shell.

@@ -7,14 +7,17 @@
 //!
 //! let blocks = BlockReader::new(capability, BlockReader::DEFAULT_BYTES);
 //! let point = MountPoint::prepare("/mnt/reel7".as_ref())?;
-//! let mount = Mount::new(blocks, &point, Readers::Owner)?;
+//! let mount = Mount::new(blocks, &point, Readers::Owner, "/var/lib/countdown/mounts".as_ref()).await?;
 //! mount.serve(std::future::pending()).await
 //! # }
 //! ```
 
+mod dates;
 mod filesystem;
+mod history;
 mod inodes;
 mod kernel;
+mod mixing;
 mod names;
 mod point;
 mod probes;
@@ -26,8 +29,9 @@ mod state;
 mod views;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use countdown_client::{BlockReader, Kind};
 use countdown_model::SharePath;
@@ -36,11 +40,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::filesystem::Filesystem;
-pub use crate::point::{MountPoint, unmount};
+use crate::history::History;
+pub use crate::point::{MountPoint, check_one_version, unmount};
 use crate::point::{Unmounter, mounted_at};
 pub use crate::refusals::Refused;
 use crate::state::State;
-use crate::views::View;
+use crate::views::Views;
 
 /// These only copy cached blocks to the kernel. Whatever has to wait goes to the tokio runtime.
 const THREADS: usize = 4;
@@ -52,20 +57,8 @@ pub struct Mount {
     session: Session<Filesystem>,
     state: Arc<State>,
     unmounter: Unmounter,
-    dates: Dates,
     point: MountPoint,
     device: Option<Vec<u8>>,
-}
-
-/// Which modification times a mount shows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Dates {
-    /// Those at the owner's, which make a true copy.
-    #[default]
-    Owner,
-    /// When this mount got the file. So it is newer than all that was made from its earlier bytes,
-    /// even if that was after the owner changed it. `make` and `cp -u` rely on that.
-    Arrival,
 }
 
 /// Who may read a mount, and so spend its capability.
@@ -78,8 +71,14 @@ pub enum Readers {
 }
 
 impl Mount {
-    /// Mounts at `point`. Needs a tokio runtime.
-    pub fn new(blocks: BlockReader, point: &MountPoint, readers: Readers) -> io::Result<Self> {
+    /// Mounts at `point`. It shows each new version, unless `blocks` is fixed to one. The device's
+    /// mounts keep what they have shown in the folder `records`, to tell what has changed.
+    pub async fn new(
+        blocks: BlockReader,
+        point: &MountPoint,
+        readers: Readers,
+        records: &Path,
+    ) -> io::Result<Self> {
         let mut config = Config::default();
         config.n_threads = Some(THREADS);
         config.acl = if readers == Readers::Owner { SessionACL::Owner } else { SessionACL::All };
@@ -89,33 +88,25 @@ impl Mount {
             MountOption::FSName(blocks.capability().id().to_string()),
             MountOption::Subtype(point::SUBTYPE.into()),
         ];
+        let terms = blocks.capability().terms().await.map_err(io::Error::other)?;
+        let records = records.join(terms.share.to_string());
+        let history = Arc::new(spawn_blocking(|| History::open(records)).await??);
+        let views = Views::start(blocks.clone(), history.clone(), &terms.scope).await;
+        let state = Arc::new(State::new(blocks, views.map_err(io::Error::other)?, history));
         let unmounter = Unmounter::spawn(point)?;
-        let state = Arc::new(State::new(blocks));
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
         let (point, device) = (point.clone(), mounted_at(point.path())?);
-        Ok(Self { session, state, unmounter, dates: Dates::default(), point, device })
-    }
-
-    /// Chooses the times that it shows.
-    pub fn with_dates(self, dates: Dates) -> Self {
-        Self { dates, ..self }
+        Ok(Self { session, state, unmounter, point, device })
     }
 
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { mut session, state, unmounter, dates, point, device } = self;
-        let version = state.blocks.capability().fixed().await.map_err(io::Error::other)?;
-        let date = match dates {
-            // For a version that keeps no times.
-            Dates::Owner => version.published().await.map_err(io::Error::other)?,
-            Dates::Arrival => SystemTime::now(),
-        };
-        let view = View::new(state.blocks.over(version), date, dates);
-        let top = SharePath::root();
+        let Self { mut session, state, unmounter, point, device } = self;
+        let (view, top) = (state.views.newest(), SharePath::root());
         let kind = timeout(TOP_TIME_WAIT, view.names.look_up(&top, false)).await;
         let kind = kind.ok().and_then(Result::ok).unwrap_or(Kind::Folder(None));
-        state.inodes.lock().refer(INodeNo::ROOT, top, kind, view.stamp);
-        state.views.show(view);
+        let dated = state.date(top, kind, &view);
+        state.inodes.lock().refer(INodeNo::ROOT, dated);
         let mut detacher = session.unmount_callable();
         // An open file keeps it running after `unmount`, when the folder may be another's.
         let detach = move || {
@@ -123,7 +114,7 @@ impl Mount {
         };
         let tasks = [
             tokio::spawn(kernel::follow(state.clone(), session.notifier())),
-            tokio::spawn(kernel::purge_when_revoked(state, session.notifier())),
+            tokio::spawn(kernel::purge_when_revoked(state.clone(), session.notifier())),
         ];
         let ended = tokio::select! {
             biased;
@@ -131,6 +122,7 @@ impl Mount {
             ended = spawn_blocking(move || session.run()) => ended,
         };
         tasks.iter().for_each(|task| task.abort());
+        state.on_end();
         ended??;
         unmounter.cancel()
     }

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use countdown_model::Refusal;
 use rustix::io::Errno;
 
-use crate::Refused;
+use crate::{Refused, mixing, refusals};
 
 /// The mount table shows the type `fuse.countdown`.
 pub const SUBTYPE: &str = "countdown";
@@ -67,6 +68,14 @@ pub fn unmount(folder: &Path) -> io::Result<Option<Refused>> {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => Err(invalid("no capability is mounted there; `findmnt -t fuse.countdown` lists them")),
     }
+}
+
+/// Fails if what the mount at `folder` has delivered belongs to no one version of its share, or if
+/// the listings that would tell are refused. A mount that does not answer is left to [`unmount`].
+pub fn check_one_version(folder: &Path) -> Result<(), Refusal> {
+    // The second question may take long, so only a mount that has answered the first gets it.
+    let mixed = Refused::by(folder).and_then(|_| refusals::attribute(folder, mixing::ATTRIBUTE)?);
+    mixed.map_or(Ok(()), Err)
 }
 
 impl Unmounter {

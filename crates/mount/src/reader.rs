@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_client::OpenFile;
 use countdown_model::{Outcome, Refusal};
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -16,13 +17,14 @@ const OUTAGE_MEMORY: Duration = Duration::from_millis(250);
 /// The state behind one file descriptor.
 pub struct Reader {
     pub file: OpenFile,
+    pub inode: INodeNo,
     delivered: AtomicU64,
     outage: Mutex<Option<(Instant, Refusal)>>,
 }
 
 impl Reader {
-    pub fn new(file: OpenFile) -> Self {
-        Self { file, delivered: AtomicU64::default(), outage: Mutex::default() }
+    pub fn new(file: OpenFile, inode: INodeNo) -> Self {
+        Self { file, inode, delivered: AtomicU64::default(), outage: Mutex::default() }
     }
 
     /// All of the range that lies in the file, or a refusal. The kernel takes anything shorter for

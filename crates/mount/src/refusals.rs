@@ -7,6 +7,7 @@ use std::time::Duration;
 use countdown_model::{Outcome, Refusal};
 use fuser::Errno;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The extended attribute of a mount's top folder that holds its [`Refused`], as JSON.
@@ -31,11 +32,7 @@ impl Refused {
     /// Asks the mount at `folder`. `None` if its process has died, or is stopped and says nothing.
     pub(crate) fn by(folder: &Path) -> Option<Self> {
         let (folder, (sender, answer)) = (folder.to_owned(), mpsc::channel());
-        std::thread::spawn(move || {
-            let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
-            let length = rustix::fs::getxattr(folder, ATTRIBUTE, &mut value[..]).ok()?;
-            sender.send(serde_json::from_slice(&value[..length]).ok()?).ok()
-        });
+        std::thread::spawn(move || sender.send(attribute(&folder, ATTRIBUTE)?).ok());
         answer.recv_timeout(ANSWER_LIMIT).ok()
     }
 }
@@ -59,6 +56,13 @@ impl Refusals {
     pub fn to_json(&self) -> Vec<u8> {
         serde_json::to_vec(&*self.0.lock()).expect("it has no map")
     }
+}
+
+/// The JSON that the mount at `folder` gives for the extended attribute `name`.
+pub fn attribute<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
+    let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
+    let length = rustix::fs::getxattr(folder, name, &mut value[..]).ok()?;
+    serde_json::from_slice(&value[..length]).ok()
 }
 
 fn errno(outcome: Outcome) -> Errno {

@@ -2,16 +2,18 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use countdown_client::{BlockReader, Entry, Kind, Link, Listed, OpenFile};
+use countdown_client::{BlockReader, Entry, Kind, Link, Listed, Modified, OpenFile};
 use countdown_model::{Refusal, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
+use crate::history::History;
 use crate::inodes::{Inodes, Seen};
 use crate::kernel::{self, CachedNames};
+use crate::mixing::Delivered;
 use crate::probes::{Frame, Probes};
 use crate::process::Process;
 use crate::reader::Reader;
@@ -30,14 +32,18 @@ pub struct State {
     /// What each open folder is reading, so that it never mixes two versions.
     pub listings: Mutex<HashMap<FileHandle, Listing>>,
     pub refusals: Refusals,
+    pub delivered: Delivered,
     /// The cache, in no version.
     pub blocks: BlockReader,
+    history: Arc<History>,
+    has_opened: AtomicBool,
     probes: Mutex<Probes>,
     sequences: Mutex<Sequences>,
     next_handle: AtomicU64,
 }
 
-type Listing = (Arc<View>, Arc<[Entry]>);
+/// A folder's entries, and their dates.
+type Listing = (Arc<View>, Arc<[Entry]>, Arc<[Modified]>);
 
 /// Attributes, and how long the kernel may keep them.
 pub type Answer = (FileAttr, Duration);
@@ -60,9 +66,12 @@ pub enum Added {
 }
 
 impl State {
-    pub fn new(blocks: BlockReader) -> Self {
+    pub fn new(blocks: BlockReader, views: Views, history: Arc<History>) -> Self {
         Self {
-            views: Views::new(blocks.clone()),
+            views,
+            history,
+            has_opened: AtomicBool::default(),
+            delivered: Delivered::default(),
             inodes: Mutex::new(Inodes::new()),
             cached_names: CachedNames::default(),
             readers: Mutex::default(),
@@ -95,13 +104,23 @@ impl State {
                 kind
             }
         };
+        if let Err(Refusal::NoSuchPath(_)) = kind {
+            self.history.with(|dates, now| dates.on_absent(&path, view.stamp, now));
+        }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let ttl = self.cached_names.give(parent, name, &view, &self.views.newest());
+        let seen = self.date(path, kind, &view);
         let mut inodes = self.inodes.lock();
-        let attributes = inodes.attributes(&path, &kind, view.stamp);
-        inodes.refer(attributes.ino, path, kind, view.stamp);
+        let attributes = inodes.attributes(&seen);
+        inodes.refer(attributes.ino, seen);
         Ok((attributes, ttl))
+    }
+
+    /// Gives `path`, which is `kind` in `view`, the date that it shows.
+    pub fn date(&self, path: SharePath, kind: Kind, view: &View) -> Seen {
+        let date = self.history.with(|dates, now| dates.date(&path, &kind, view.stamp, now));
+        Seen { path, kind, date, number: view.stamp.number }
     }
 
     /// Those of a file stay as they are. A folder that cannot be looked at keeps its last.
@@ -115,17 +134,22 @@ impl State {
     }
 
     pub async fn link(&self, inode: INodeNo, thread: u32) -> Result<Link, Errno> {
-        match self.confirm(inode, &mut self.views.of(thread)).await.map_err(|r| self.refuse(r))? {
-            Some((_, Kind::Link(link))) => Ok(link),
+        let mut view = self.views.of(thread);
+        match self.confirm(inode, &mut view).await.map_err(|r| self.refuse(r))? {
+            Some((path, Kind::Link(link))) => {
+                self.note_delivered(&view, &path, &Kind::Link(link.clone()));
+                Ok(link)
+            }
             Some(_) => Err(Errno::EINVAL),
             None => Err(Errno::ESTALE),
         }
     }
 
     /// Opens only what the newest version has. For anything else the kernel gets ESTALE, at which it
-    /// looks the whole path up again.
+    /// looks the whole path up again. If that leads to the same inode, the path names a descriptor,
+    /// as `/dev/stdin` does, and so the file that is open.
     pub async fn open(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
-        let mut view = self.views.of(thread);
+        let (mut view, is_repeat) = (self.views.of(thread), self.views.is_repeat(thread, inode));
         self.views.end_retry(thread);
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
@@ -134,8 +158,9 @@ impl State {
             match self.confirm(inode, &mut view).await.map_err(|r| self.refuse(r))? {
                 Some((path, Kind::File(entry))) => (path, entry),
                 Some(_) => return Err(Errno::EISDIR),
+                None if is_repeat => return self.reopen(inode),
                 None => {
-                    self.views.begin_retry(thread, view);
+                    self.views.begin_retry(thread, view, inode);
                     return Err(Errno::ESTALE);
                 }
             };
@@ -144,9 +169,17 @@ impl State {
             self.probes.lock().on_open(process, frame).map_err(|refusal| self.refuse(refusal))?;
         }
         view.names.note_opened(&path);
-        let (handle, file) = (self.new_handle(), view.blocks.file(path, entry));
-        self.readers.lock().insert(handle, Arc::new(Reader::new(file)));
-        Ok(handle)
+        self.note_delivered(&view, &path, &Kind::File(entry));
+        self.history.with(|dates, now| dates.on_opened(&path, now));
+        self.has_opened.store(true, Ordering::Relaxed);
+        Ok(self.add_reader(view.blocks.file(path, entry), inode))
+    }
+
+    /// A job goes on making things from what it has read for as long as it keeps its mount.
+    pub fn on_end(&self) {
+        if self.has_opened.load(Ordering::Relaxed) {
+            self.history.with(|dates, now| dates.on_read(now));
+        }
     }
 
     pub fn open_folder(&self, thread: u32) -> Result<FileHandle, Errno> {
@@ -172,14 +205,14 @@ impl State {
         self.check()?;
         let folder = self.seen(inode)?.path;
         let begun = self.listings.lock().get(&handle).filter(|_| from > 0).cloned();
-        let (view, entries) = match begun {
+        let (view, entries, dates) = match begun {
             Some(listing) => listing,
             None => self.begin_listing(handle, &folder).await?,
         };
         let (newest, mut inodes) = (self.views.newest(), self.inodes.lock());
         for position in from as usize..DOTS.len() + entries.len() {
-            let entry = position.checked_sub(DOTS.len()).map(|index| &entries[index]);
-            let (name, path, kind) = match entry {
+            let index = position.checked_sub(DOTS.len());
+            let (name, path, kind) = match index.map(|index| &entries[index]) {
                 Some(entry) => {
                     let path = folder.join(&entry.name).map_err(|refusal| self.refuse(refusal))?;
                     (entry.spelled(), path, entry.kind.clone())
@@ -187,13 +220,14 @@ impl State {
                 None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder(None)),
                 None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder(None)),
             };
-            let (attributes, ttl) =
-                (inodes.attributes(&path, &kind, view.stamp), kernel::ttl(&view, &newest));
+            let date = index.map_or(view.stamp.date, |index| dates[index]);
+            let seen = Seen { path, kind, date, number: view.stamp.number };
+            let (attributes, ttl) = (inodes.attributes(&seen), kernel::ttl(&view, &newest));
             match add(Row { name, attributes, ttl, next: position as u64 + 1 }) {
                 Added::No => break,
-                Added::Inode if entry.is_some() => {
+                Added::Inode if index.is_some() => {
                     self.cached_names.give(inode, name, &view, &newest);
-                    inodes.refer(attributes.ino, path, kind, view.stamp);
+                    inodes.refer(attributes.ino, seen);
                 }
                 Added::Inode | Added::Name => {}
             }
@@ -203,7 +237,7 @@ impl State {
 
     pub fn refuse(&self, refusal: Refusal) -> Errno {
         // A folder on the way has become a link.
-        if matches!(refusal, Refusal::IsLink(_)) && self.views.newest().follows() {
+        if matches!(refusal, Refusal::IsLink(_)) && self.views.newest().follows {
             return Errno::ESTALE;
         }
         self.blocks.learn(&refusal);
@@ -211,7 +245,7 @@ impl State {
     }
 
     async fn begin_listing(&self, handle: FileHandle, path: &SharePath) -> Result<Listing, Errno> {
-        let mut view = self.views.newest();
+        let mut view = self.views.catch_up();
         let mut listed = view.blocks.capability().list(path).await;
         if let Err(refusal) = &listed
             && let Some(later) = self.views.successor(&view, refusal).await
@@ -221,8 +255,32 @@ impl State {
         let Listed::Folder { entries, .. } = listed.map_err(|r| self.refuse(r))? else {
             return Err(Errno::ENOTDIR);
         };
-        self.listings.lock().insert(handle, (view.clone(), entries.clone()));
-        Ok((view, entries))
+        let dates = self.history.with(|dates, now| {
+            let date =
+                |it: &Entry| Ok(dates.date(&path.join(&it.name)?, &it.kind, view.stamp, now));
+            let all = entries.iter().map(date).collect::<Result<_, Refusal>>();
+            all.inspect(|_| dates.on_listed(path, view.stamp, now))
+        });
+        let listing = (view, entries, dates.map_err(|refusal| self.refuse(refusal))?);
+        self.listings.lock().insert(handle, Listing::clone(&listing));
+        Ok(listing)
+    }
+
+    fn reopen(&self, inode: INodeNo) -> Result<FileHandle, Errno> {
+        let open = self.readers.lock().values().find(|reader| reader.inode == inode).cloned();
+        Ok(self.add_reader(open.ok_or(Errno::ESTALE)?.file.reopen(), inode))
+    }
+
+    fn add_reader(&self, file: OpenFile, inode: INodeNo) -> FileHandle {
+        let handle = self.new_handle();
+        self.readers.lock().insert(handle, Arc::new(Reader::new(file, inode)));
+        handle
+    }
+
+    fn note_delivered(&self, view: &View, path: &SharePath, kind: &Kind) {
+        if view.follows {
+            self.delivered.note(view.blocks.capability(), path, kind);
+        }
     }
 
     /// What `inode` stands for in `view`, which may move on. `None` if that is another inode by now.
@@ -231,7 +289,7 @@ impl State {
         inode: INodeNo,
         view: &mut Arc<View>,
     ) -> Result<Option<(SharePath, Kind)>, Refusal> {
-        let Ok(Seen { path, kind, number }) = self.seen(inode) else { return Ok(None) };
+        let Ok(Seen { path, kind, number, .. }) = self.seen(inode) else { return Ok(None) };
         if number > view.stamp.number {
             *view = self.views.newest();
         }
@@ -242,8 +300,9 @@ impl State {
             Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => return Ok(None),
             kind => kind?,
         };
-        let is_it = self.inodes.lock().update(inode, &path, &kind, view.stamp);
-        Ok(is_it.then_some((path, kind)))
+        let seen = self.date(path, kind, view);
+        let is_it = self.inodes.lock().update(inode, &seen);
+        Ok(is_it.then_some((seen.path, seen.kind)))
     }
 
     fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {

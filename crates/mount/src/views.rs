@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use countdown_client::{BlockReader, Kind};
-use countdown_model::{Refusal, SharePath};
+use countdown_client::{BlockReader, Capability, Kind, Modified};
+use countdown_model::{Refusal, Scope, SharePath};
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::Dates;
+use crate::dates::scope_tag;
+use crate::history::{self, History};
 use crate::names::Names;
 
 /// An owner serves in place, so a file that it rewrites cannot be read until it is published.
@@ -26,65 +28,100 @@ pub struct View {
     pub blocks: BlockReader,
     pub names: Names,
     pub stamp: Stamp,
+    /// The mount will leave it for the next.
+    pub follows: bool,
 }
 
-/// What a node keeps of the version in which it was last seen.
+/// What dating a name needs to know of its version.
 #[derive(Clone, Copy)]
 pub struct Stamp {
     /// Rises with each version.
     pub number: u64,
-    /// The date of what is new in it, where the owner's is not shown.
-    pub date: SystemTime,
-    pub dates: Dates,
+    /// Stands in for the owner's times where the version keeps none.
+    pub date: Modified,
+    /// When this device last read a file, before the mount showed this version.
+    pub read_before: Modified,
+    /// Tells the capability's paths from another's.
+    pub scope: u64,
 }
 
 pub struct Views {
+    /// Moves with the share, unless the mount is pinned.
+    capability: Capability,
+    history: Arc<History>,
     newest: watch::Sender<Arc<View>>,
-    /// The kernel repeats an `open` only once, so its thread stays in one version for that.
-    retrying: Mutex<HashMap<u32, (Instant, Arc<View>)>>,
+    retrying: Mutex<HashMap<u32, Retry>>,
+}
+
+/// The kernel repeats an `open` only once, so its thread stays in one version for that.
+struct Retry {
+    since: Instant,
+    view: Arc<View>,
+    refused: INodeNo,
 }
 
 impl View {
-    /// The version that `blocks` is fixed to.
-    pub fn new(blocks: BlockReader, date: SystemTime, dates: Dates) -> Self {
-        let number = blocks.capability().version().unwrap_or_default();
-        Self { names: Names::new(blocks.clone()), blocks, stamp: Stamp { number, date, dates } }
-    }
-
-    pub fn follows(&self) -> bool {
-        self.blocks.capability().version().is_some()
+    fn new(blocks: BlockReader, stamp: Stamp, follows: bool) -> Arc<Self> {
+        Arc::new(Self { names: Names::new(blocks.clone()), blocks, stamp, follows })
     }
 }
 
 impl Views {
-    /// Nothing may be asked of it before [`Self::show`].
-    pub fn new(blocks: BlockReader) -> Self {
-        let view = View::new(blocks, SystemTime::UNIX_EPOCH, Dates::Owner);
-        let newest = watch::Sender::new(Arc::new(view));
-        Self { newest, retrying: Mutex::default() }
+    pub async fn start(
+        blocks: BlockReader,
+        history: Arc<History>,
+        scope: &Scope,
+    ) -> Result<Self, Refusal> {
+        let capability = blocks.capability().clone();
+        let version = capability.fixed().await?;
+        let stamp = Stamp {
+            number: version.version().unwrap_or_default(),
+            date: history::modified(version.published().await?),
+            read_before: history.with(|dates, _| dates.last_read()),
+            scope: scope_tag(scope),
+        };
+        let follows = version.version() != capability.version();
+        let newest = watch::Sender::new(View::new(blocks.over(version), stamp, follows));
+        Ok(Self { capability, history, newest, retrying: Mutex::default() })
     }
 
-    pub fn show(&self, view: View) {
-        self.newest.send_replace(Arc::new(view));
-        self.retrying.lock().retain(|_, (since, _)| since.elapsed() < RETRY_LIMIT);
-    }
-
+    /// The version that the mount showed last.
     pub fn newest(&self) -> Arc<View> {
         self.newest.borrow().clone()
     }
 
-    /// The version in which `thread` looks names up.
-    pub fn of(&self, thread: u32) -> Arc<View> {
-        let retrying = self.retrying.lock();
-        let retry = retrying.get(&thread).filter(|(since, _)| since.elapsed() < RETRY_LIMIT);
-        retry.map_or_else(|| self.newest(), |(_, view)| view.clone())
+    /// Like [`Self::newest`], after moving on to any version that this device knows of.
+    pub fn catch_up(&self) -> Arc<View> {
+        let version = self.capability.fixed_now();
+        let number = version.version().unwrap_or_default();
+        self.newest.send_if_modified(|view| {
+            let is_newer = number > view.stamp.number;
+            if is_newer {
+                let (read_before, date) = self.history.with(|dates, now| (dates.last_read(), now));
+                let stamp = Stamp { number, date, read_before, ..view.stamp };
+                *view = View::new(view.blocks.over(version.into_owned()), stamp, true);
+                self.retrying.lock().retain(|_, retry| retry.is_live());
+            }
+            is_newer
+        });
+        self.newest()
     }
 
-    /// `thread` is told that what it opens is not in `view`, and will look its path up again.
-    pub fn begin_retry(&self, thread: u32, view: Arc<View>) {
+    /// The version in which `thread` looks names up.
+    pub fn of(&self, thread: u32) -> Arc<View> {
+        self.retry(thread, |retry| retry.view.clone()).unwrap_or_else(|| self.catch_up())
+    }
+
+    /// Whether `thread` was refused `inode`, and has now followed its path to the same again.
+    pub fn is_repeat(&self, thread: u32, inode: INodeNo) -> bool {
+        self.retry(thread, |retry| retry.refused) == Some(inode)
+    }
+
+    /// `thread` is told that `refused` is not in `view`, and will look its path up again.
+    pub fn begin_retry(&self, thread: u32, view: Arc<View>, refused: INodeNo) {
         // All threads outside the mount's namespace have this number.
         if thread != 0 {
-            self.retrying.lock().insert(thread, (Instant::now(), view));
+            self.retrying.lock().insert(thread, Retry { since: Instant::now(), view, refused });
         }
     }
 
@@ -112,9 +149,7 @@ impl Views {
     /// A later version than `view`, which may not meet the same refusal.
     pub async fn successor(&self, view: &View, refusal: &Refusal) -> Option<Arc<View>> {
         let wait = match refusal {
-            Refusal::Corrupt(_) | Refusal::Replaced(_) | Refusal::Unreadable(_)
-                if view.follows() =>
-            {
+            Refusal::Corrupt(_) | Refusal::Replaced(_) | Refusal::Unreadable(_) if view.follows => {
                 SUCCESSOR_WAIT
             }
             Refusal::NotHere => Duration::ZERO,
@@ -123,5 +158,15 @@ impl Views {
         let mut newest = self.newest.subscribe();
         let later = newest.wait_for(|it| it.stamp.number > view.stamp.number);
         Some(timeout(wait, later).await.ok()?.ok()?.clone())
+    }
+
+    fn retry<T>(&self, thread: u32, part: impl FnOnce(&Retry) -> T) -> Option<T> {
+        self.retrying.lock().get(&thread).filter(|retry| retry.is_live()).map(part)
+    }
+}
+
+impl Retry {
+    fn is_live(&self) -> bool {
+        self.since.elapsed() < RETRY_LIMIT
     }
 }

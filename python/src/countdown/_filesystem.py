@@ -245,8 +245,8 @@ class CountdownFileSystem(AbstractFileSystem):
         if "cache_type" not in options:
             return CountdownFile(self._device, path)
         # The caller wants one of fsspec's own caches.
-        block_size = block_size or BLOCK_BYTES
-        return _CachedFile(self, path, mode, block_size, cache_options=cache_options, **options)
+        options |= {"cache_options": cache_options}
+        return _CachedFile(self, self.info(path), block_size or BLOCK_BYTES, options)
 
     def _copy(self, path: str, to: IO[bytes], callback: Callback) -> str | None:
         """Returns the hash of what it copied."""
@@ -264,13 +264,22 @@ class CountdownFileSystem(AbstractFileSystem):
 
 
 class _CachedFile(AbstractBufferedFile):
-    """Reads the bytes that its path had when it was opened."""
+    """Reads the bytes that its path had when it was opened, and so does a pickled copy."""
 
-    def __init__(self, fs: CountdownFileSystem, path: str, *arguments: Any, **options: Any) -> None:
-        info = fs.info(path)
-        self._source = (fs._device, path, info.get("hash"))
-        super().__init__(fs, path, *arguments, **options | {"size": info["size"]})
+    def __init__(
+        self,
+        fs: CountdownFileSystem,
+        info: Info,
+        block_size: int,
+        options: dict[str, Any],
+    ) -> None:
+        self._arguments = (fs, info, block_size, options)
+        self._source = (fs._device, info["name"], info.get("hash"))
+        super().__init__(fs, info["name"], "rb", block_size, **options | {"size": info["size"]})
         self.details = info
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), self._arguments, {"loc": self.loc}
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         device, path, content = self._source

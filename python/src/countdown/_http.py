@@ -26,7 +26,8 @@ class Connection:
 
     def get(self, target: str, span: str | None) -> None:
         """Asks for ``target``, which must be quoted, and waits for the headers."""
-        ranged = f"Range: bytes={span}\r\n" if span else ""
+        # A file's first range may come from any version. Its others name a hash in the target.
+        ranged = f"Range: bytes={span}\r\nIf-Match: *\r\n" if span else ""
         request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}\r\n"
         self._socket.sendall(request.encode("ascii"))
         received = b""

@@ -11,7 +11,8 @@ use tokio::sync::watch;
 use super::Group;
 use super::driver::Work;
 
-/// Hears of the versions that one capability names, until it is dropped.
+/// Hears of the versions that one capability names, until it is dropped. All that follow one share
+/// move together, so that a program which reads under several never goes back.
 pub struct Subscription {
     group: Group,
     cap: CapId,
@@ -20,7 +21,9 @@ pub struct Subscription {
 
 /// Each capability, with the number of its subscriptions.
 #[derive(Default)]
-pub struct Followed(Mutex<BTreeMap<CapId, (usize, watch::Sender<Heard>)>>);
+pub struct Followed(Mutex<All>);
+
+type All = BTreeMap<CapId, (usize, watch::Sender<Heard>)>;
 
 #[derive(Clone, Copy, PartialEq)]
 struct Heard {
@@ -41,20 +44,25 @@ impl Group {
             (0, watch::Sender::new(Heard { newest: known, revoked: false }))
         });
         *users += 1;
-        hear(heard, Some(known));
-        Ok(Subscription { group: self.clone(), cap, heard: heard.clone() })
+        let heard = heard.clone();
+        spread(&all, known);
+        Ok(Subscription { group: self.clone(), cap, heard })
     }
 }
 
 impl Subscription {
     /// The latest version that was heard of. It never goes back.
     pub fn newest(&self) -> Named {
+        // So that nobody sees a version that is still being spread.
+        let _all = self.group.0.shared.followed.0.lock();
         self.heard.borrow().newest
     }
 
     /// Takes a version that a grantor has given in some other answer.
     pub fn learn(&self, named: Named) {
-        hear(&self.heard, Some(named));
+        if named.number > self.newest().number {
+            spread(&self.group.0.shared.followed.0.lock(), named);
+        }
     }
 
     /// Waits for a version later than `number`, and fails once the capability is revoked. Cancel-safe.
@@ -91,17 +99,30 @@ impl Followed {
 
     /// `None` means that `cap` is revoked.
     pub fn on_named(&self, cap: CapId, named: Option<Named>) {
-        if let Some((_, heard)) = self.0.lock().get(&cap) {
-            hear(heard, named);
+        let all = self.0.lock();
+        match (all.get(&cap), named) {
+            (Some((_, heard)), None) => heard.send_modify(|heard| heard.revoked = true),
+            (Some((_, heard)), Some(named)) if named.number > heard.borrow().newest.number => {
+                spread(&all, named);
+            }
+            _ => {}
         }
     }
 }
 
-fn hear(heard: &watch::Sender<Heard>, named: Option<Named>) {
-    heard.send_if_modified(|heard| {
-        let before = *heard;
-        heard.newest = named.filter(|it| it.number > before.newest.number).unwrap_or(before.newest);
-        heard.revoked |= named.is_none();
-        *heard != before
-    });
+/// Moves the live capabilities that follow `named`'s share to the newest version that any has heard of.
+fn spread(all: &All, named: Named) {
+    let followers = all.values().map(|(_, heard)| heard);
+    let followers = followers.filter(|heard| heard.borrow().newest.share == named.share);
+    let known = followers.clone().map(|heard| heard.borrow().newest);
+    let newest = known.chain([named]).max_by_key(|it| it.number).unwrap_or(named);
+    for heard in followers {
+        heard.send_if_modified(|heard| {
+            let moves = !heard.revoked && heard.newest.number < newest.number;
+            if moves {
+                heard.newest = newest;
+            }
+            moves
+        });
+    }
 }

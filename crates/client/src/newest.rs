@@ -1,0 +1,89 @@
+//! The newest version of a share that any process of this device has used.
+//!
+//! Each capability hears of versions by itself, and one program may read through several mounts or
+//! gateways. They share this file, so that none of them goes back to a version that another has left.
+//!
+//! Version N has the Nth slot, and earlier slots are holes. So the file's length names the newest
+//! version and never shrinks, and no process waits for a lock that a stopped one holds.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use countdown_host::files;
+use countdown_model::following::Named;
+use countdown_model::{GroupId, Hash, ShareId};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+
+/// The root, the time of publishing, and a checksum of both and the number.
+const SLOT_BYTES: u64 = 64;
+const CHECKED_BYTES: usize = 40;
+
+pub(crate) struct NewestUsed(File);
+
+impl NewestUsed {
+    pub fn open(cache_dir: &Path, group: GroupId, share: ShareId) -> io::Result<Self> {
+        let folder = cache_dir.join("newest");
+        files::private_folder(&folder)?;
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        options.open(folder.join(format!("{group}-{share}"))).map(Self)
+    }
+
+    /// The version that was used, if it is later than `known`. Usually one system call.
+    pub fn after(&self, known: Named) -> Option<Named> {
+        let mut tried = known.number;
+        loop {
+            let slots = seek(&self.0, SeekFrom::End(0)).ok()? / SLOT_BYTES;
+            let number = slots.checked_sub(1).filter(|number| *number > tried)?;
+            let mut bytes = [0; SLOT_BYTES as usize];
+            self.0.read_exact_at(&mut bytes, number * SLOT_BYTES).ok()?;
+            let root = Hash(*bytes.first_chunk()?);
+            let published_unix_ms = u64::from_le_bytes(*bytes[32..].first_chunk()?);
+            let named = Named { share: known.share, number, root, published_unix_ms };
+            if slot(named) == bytes {
+                return Some(named);
+            }
+            // A later version has made it a hole, or a crash has.
+            tried = number;
+        }
+    }
+
+    /// To be called before anything of `named` is delivered.
+    pub fn record(&self, named: Named) -> io::Result<()> {
+        let offset = named.number.saturating_mul(SLOT_BYTES);
+        self.0.write_all_at(&slot(named), offset)?;
+        fallocate(&self.0, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset).ok();
+        Ok(())
+    }
+}
+
+fn slot(named: Named) -> [u8; SLOT_BYTES as usize] {
+    let mut bytes = [0; SLOT_BYTES as usize];
+    let (checked, sum) = bytes.split_at_mut(CHECKED_BYTES);
+    checked[..32].copy_from_slice(&named.root.0);
+    checked[32..].copy_from_slice(&named.published_unix_ms.to_le_bytes());
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(checked).update(&named.number.to_le_bytes()).finalize_xof().fill(sum);
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_never_goes_back_and_a_damaged_slot_is_ignored() {
+        let folder = tempfile::tempdir().unwrap();
+        let [one, other] =
+            [(); 2].map(|()| NewestUsed::open(folder.path(), GroupId([1; 16]), 7).unwrap());
+        let named =
+            |number| Named { share: 7, number, root: Hash([3; 32]), published_unix_ms: number };
+        assert_eq!(other.after(named(1)), None);
+        [500, 3].into_iter().for_each(|number| one.record(named(number)).unwrap());
+        assert_eq!([499, 500].map(|known| other.after(named(known))), [Some(named(500)), None]);
+        one.0.write_all_at(&[0], 500 * SLOT_BYTES).unwrap();
+        assert_eq!(other.after(named(1)), None);
+    }
+}

@@ -1,0 +1,305 @@
+//! The time that each name shows. Pure: the caller gives the clock, and stores the records.
+//!
+//! A change reaches a reader some time after its owner made it. Whatever the reader built from the
+//! old bytes meanwhile is newer than the owner's time, and `make` would keep it. So a name has its
+//! owner's time, unless it has changed since this device showed it and the device read an earlier
+//! version after that time. Such a change is *late*, and is dated when the mount first shows it.
+
+use std::collections::HashMap;
+
+use countdown_client::{Kind, Modified};
+use countdown_model::{Scope, SharePath};
+
+use crate::views::Stamp;
+
+/// Past this many records all are forgotten, and every name counts as changed.
+const MAX_RECORDS: usize = 4 << 20;
+/// The key of the record whose `used` is when a file was last opened.
+const LAST_READ: u64 = 0;
+/// The content of a name that did not exist.
+const ABSENT: u64 = 0;
+/// The scope under which a new folder's names are known: it had none.
+const EVERY_SCOPE: u64 = 0;
+
+/// What this device has shown of one share.
+#[derive(Default)]
+pub struct Dates {
+    records: HashMap<u64, Record>,
+    /// By [`Record::identity`], so that a file keeps its date under another name.
+    by_identity: HashMap<u64, i64>,
+    /// The latest version that was shown. Answers from earlier ones are not recorded.
+    number: u64,
+    /// What the caller has yet to store.
+    pub unsaved: Vec<(u64, Record)>,
+}
+
+/// What a name was when it was last shown. Times are nanoseconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    pub content: u64,
+    /// The owner's time.
+    pub modified: i64,
+    pub date: i64,
+    /// When it was recorded or opened. Between two mounts' records, the later counts.
+    pub used: i64,
+}
+
+impl Dates {
+    /// Takes a stored record.
+    pub fn load(&mut self, key: u64, record: Record) {
+        if self.records.get(&key).is_none_or(|known| known.used <= record.used) {
+            self.records.insert(key, record);
+            self.by_identity.insert(record.identity(), record.date);
+        }
+    }
+
+    /// Every record, to store them afresh.
+    pub fn compact(&mut self) -> impl Iterator<Item = (u64, Record)> {
+        self.unsaved.clear();
+        self.by_identity = self.records.values().map(|it| (it.identity(), it.date)).collect();
+        self.records.iter().map(|(key, record)| (*key, *record))
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    /// When this device last read a file of the share.
+    pub fn last_read(&self) -> Modified {
+        Modified(self.records.get(&LAST_READ).map_or(i64::MIN, |record| record.used))
+    }
+
+    /// The date that was given to the latest of the late changes.
+    pub fn last_given(&self) -> Option<Modified> {
+        self.records.values().filter(|it| it.is_late()).map(|it| Modified(it.date)).max()
+    }
+
+    /// The date of `path`, which is `kind` in the version of `stamp`.
+    pub fn date(&mut self, path: &SharePath, kind: &Kind, stamp: Stamp, now: Modified) -> Modified {
+        let is_current = self.is_current(stamp);
+        let before = self.records.get(&name_key(path)).copied();
+        let before = before.or_else(|| self.was_absent(path, stamp.scope).then(Record::default));
+        if is_current && kind.is_folder() && before.is_some_and(|it| it.content == ABSENT) {
+            self.close(path, EVERY_SCOPE, now);
+        }
+        if *kind == Kind::Folder(None) {
+            return stamp.date;
+        }
+        let (content, modified) = (content(kind), kind.modified().unwrap_or(stamp.date).0);
+        let mut record = Record { content, modified, date: modified, used: now.0 };
+        match before {
+            None => {}
+            Some(same) if same.content == content => {
+                if same.modified == modified || kind.modified().is_none() {
+                    return Modified(same.date);
+                }
+                // Only its time was changed, which must not hide that its bytes came late.
+                record.date = if same.is_late() { modified.max(same.date) } else { modified };
+            }
+            Some(other) => {
+                record.date = self.date_of_change(other, record, kind, stamp.read_before);
+                if is_current && let Kind::Link(link) = kind {
+                    link.resolved(path).parse().iter().for_each(|to| self.take_for_new(to, now));
+                }
+            }
+        }
+        if is_current {
+            self.record(name_key(path), record);
+        }
+        Modified(record.date)
+    }
+
+    /// The version of `stamp` has nothing at `path`.
+    pub fn on_absent(&mut self, path: &SharePath, stamp: Stamp, now: Modified) {
+        if self.is_current(stamp) && !self.was_absent(path, stamp.scope) {
+            self.take_for_new(path, now);
+        }
+    }
+
+    /// Every name that `folder` has in the version of `stamp` has been dated.
+    pub fn on_listed(&mut self, folder: &SharePath, stamp: Stamp, now: Modified) {
+        if self.is_current(stamp) {
+            self.close(folder, stamp.scope, now);
+        }
+    }
+
+    /// Something may be made from `path` now.
+    pub fn on_opened(&mut self, path: &SharePath, now: Modified) {
+        if let Some(record) = self.records.get(&name_key(path)) {
+            self.record(name_key(path), Record { used: now.0, ..*record });
+        }
+        self.on_read(now);
+    }
+
+    pub fn on_read(&mut self, now: Modified) {
+        self.record(LAST_READ, Record { used: now.0.max(self.last_read().0), ..Record::default() });
+    }
+
+    fn date_of_change(&self, old: Record, new: Record, kind: &Kind, read_before: Modified) -> i64 {
+        let replaces_bytes = old.content != ABSENT && !kind.is_folder();
+        match self.by_identity.get(&new.identity()) {
+            Some(&date) if !replaces_bytes || date > read_before.0 => date,
+            _ if new.modified > read_before.0 => new.modified,
+            // Later than the last read even if the clock has been put back.
+            _ => new.used.max(read_before.0 + 1),
+        }
+    }
+
+    fn is_current(&mut self, stamp: Stamp) -> bool {
+        self.number = self.number.max(stamp.number);
+        self.number == stamp.number
+    }
+
+    /// Whether `path` would have a record if it had existed.
+    fn was_absent(&self, path: &SharePath, scope: u64) -> bool {
+        let is_closed = |folder, scope| self.records.contains_key(&folder_key(folder, scope));
+        path.parent().iter().any(|it| is_closed(it, scope) || is_closed(it, EVERY_SCOPE))
+    }
+
+    /// Whatever is first seen at `path` will count as a change.
+    fn take_for_new(&mut self, path: &SharePath, now: Modified) {
+        if !self.records.contains_key(&name_key(path)) {
+            self.record(name_key(path), Record { used: now.0, ..Record::default() });
+        }
+    }
+
+    /// Any name in `folder` that has no record will count as a change.
+    fn close(&mut self, folder: &SharePath, scope: u64, now: Modified) {
+        if !self.records.contains_key(&folder_key(folder, scope)) {
+            self.record(folder_key(folder, scope), Record { used: now.0, ..Record::default() });
+        }
+    }
+
+    fn record(&mut self, key: u64, record: Record) {
+        if self.records.len() >= MAX_RECORDS {
+            self.records.retain(|key, _| *key == LAST_READ);
+            self.by_identity.clear();
+            self.close(&SharePath::root(), EVERY_SCOPE, Modified(record.used));
+        }
+        self.records.insert(key, record);
+        self.by_identity.insert(record.identity(), record.date);
+        self.unsaved.push((key, record));
+    }
+}
+
+impl Record {
+    fn is_late(&self) -> bool {
+        self.date != self.modified
+    }
+
+    /// The same for one file under any name.
+    fn identity(&self) -> u64 {
+        self.content.wrapping_add(self.modified as u64)
+    }
+}
+
+/// Tells apart what a name can hold: a file by its bytes, a link by its target, a folder by its time.
+pub fn content(kind: &Kind) -> u64 {
+    match kind {
+        Kind::File(entry) => digest(&[b"file", &entry.hash.0]),
+        Kind::Link(link) => digest(&[b"link", link.target().as_bytes()]),
+        Kind::Folder(modified) => digest(&[b"dir", &modified.map_or(0, |it| it.0).to_le_bytes()]),
+    }
+}
+
+/// Tells scopes apart, since a listing has only the names that its capability covers.
+pub fn scope_tag(scope: &Scope) -> u64 {
+    digest(&[&serde_json::to_vec(scope).expect("it has no map")])
+}
+
+fn name_key(path: &SharePath) -> u64 {
+    digest(&[b"name", path.as_str().as_bytes()])
+}
+
+fn folder_key(folder: &SharePath, scope: u64) -> u64 {
+    digest(&[b"list", &scope.to_le_bytes(), folder.as_str().as_bytes()])
+}
+
+/// The first 8 bytes of the hash of `parts`.
+pub fn digest(parts: &[&[u8]]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    parts.iter().for_each(|part| _ = hasher.update(part));
+    let hash = hasher.finalize();
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_client::{FileEntry, Link};
+
+    use super::*;
+
+    /// A device that last read version 1 at the time 100, and gets each later one at 200 or after.
+    struct Device(Dates);
+
+    fn stamp(number: u64) -> Stamp {
+        let read_before = Modified(if number == 1 { i64::MIN } else { 100 });
+        Stamp { number, date: Modified(0), read_before, scope: 1 }
+    }
+
+    fn file(bytes: &str, modified: i64) -> Kind {
+        let mut entry = FileEntry::of(bytes.as_bytes());
+        entry.attributes.modified = Some(Modified(modified));
+        Kind::File(entry)
+    }
+
+    fn path(text: &str) -> SharePath {
+        text.parse().unwrap()
+    }
+
+    impl Device {
+        fn that_saw(names: &[(&str, Kind)]) -> Self {
+            let mut device = Self(Dates::default());
+            names.iter().for_each(|(name, kind)| _ = device.sees(1, name, kind.clone()));
+            device
+        }
+
+        fn sees(&mut self, number: u64, name: &str, kind: Kind) -> i64 {
+            self.0.date(&path(name), &kind, stamp(number), Modified(100 * number as i64)).0
+        }
+    }
+
+    #[test]
+    fn only_a_change_from_before_the_last_read_loses_its_owners_time() {
+        let old = ["same", "late", "timely", "touched"].map(|name| (name, file("1", 10)));
+        let mut device = Device::that_saw(&old);
+        assert_eq!(device.sees(2, "same", file("1", 10)), 10);
+        assert_eq!(device.sees(2, "never seen", file("2", 50)), 50);
+        assert_eq!(device.sees(2, "timely", file("2", 101)), 101);
+        assert_eq!(device.sees(2, "touched", file("1", 5)), 5);
+        assert_eq!(device.sees(2, "late", file("2", 50)), 200);
+        assert_eq!(device.sees(3, "late", file("2", 50)), 200);
+        assert_eq!(device.sees(3, "late", file("2", 60)), 200);
+        assert_eq!(device.sees(4, "late", file("1", 10)), 400, "it was changed back");
+    }
+
+    #[test]
+    fn a_name_that_was_known_to_be_missing_is_a_change_but_a_renamed_file_keeps_its_date() {
+        let mut device = Device::that_saw(&[("listed/a", file("a", 10))]);
+        device.0.on_listed(&path("listed"), stamp(1), Modified(100));
+        device.0.on_absent(&path("sought"), stamp(1), Modified(100));
+        assert_eq!(device.sees(2, "sought", file("s", 50)), 200);
+        assert_eq!(device.sees(2, "listed/new", Kind::Folder(Some(Modified(50)))), 200);
+        assert_eq!(device.sees(2, "listed/new/f", file("f", 50)), 200);
+        assert_eq!(device.sees(2, "listed/renamed", file("a", 10)), 10);
+        let wider = Stamp { scope: 2, ..stamp(2) };
+        assert_eq!(device.0.date(&path("listed/b"), &file("b", 7), wider, Modified(200)).0, 7);
+    }
+
+    #[test]
+    fn what_a_link_leads_to_now_is_a_change() {
+        let link = |to| Kind::Link(Link::new(&path("latest"), to, Modified(50)).unwrap());
+        let mut device = Device::that_saw(&[("latest", link("v1"))]);
+        device.sees(2, "latest", link("v2"));
+        device.sees(2, "v2", Kind::Folder(Some(Modified(50))));
+        assert_eq!(device.sees(2, "v2/f", file("2", 50)), 200);
+    }
+
+    #[test]
+    fn a_late_answer_from_an_earlier_version_takes_nothing_back() {
+        let mut device = Device::that_saw(&[("f", file("1", 10))]);
+        assert_eq!(device.sees(2, "f", file("2", 50)), 200);
+        device.sees(1, "f", file("1", 10));
+        assert_eq!(device.sees(3, "f", file("2", 50)), 200);
+    }
+}

@@ -1,0 +1,174 @@
+//! Keeps the [`Dates`] of a share on disk, so that a later mount knows what has changed.
+//!
+//! Each mount appends to a log of its own, which it keeps locked. A mount that starts merges all
+//! the share's logs into its own, and deletes those of mounts that have ended.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use countdown_client::Modified;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::dates::{Dates, Record};
+
+/// Names the format: each record is its key and four numbers, of 8 bytes each and little-endian.
+const SUFFIX: &str = ".dates1";
+const RECORD_BYTES: usize = 40;
+/// A log is written afresh when it has twice the records that count, and this many more.
+const SPARE_RECORDS: usize = 1 << 16;
+const SECOND: i64 = 1_000_000_000;
+
+/// A failure to write is logged, and costs this mount nothing.
+pub struct History {
+    folder: PathBuf,
+    inner: Mutex<(Dates, Option<Log>)>,
+}
+
+struct Log {
+    file: File,
+    path: PathBuf,
+    records: usize,
+}
+
+impl History {
+    /// Loads the logs in `folder`. It blocks, for up to a second more if a date was just given.
+    pub fn open(folder: PathBuf) -> io::Result<Self> {
+        let mut dates = Dates::default();
+        let ended = load_all(&folder, &mut dates)?;
+        let log = Log::create(&folder, &mut dates).inspect_err(warn).ok();
+        ended.iter().filter(|_| log.is_some()).for_each(|path| _ = fs::remove_file(path));
+        // rsync compares whole seconds, so this mount's dates must not share one with the last's.
+        while dates.last_given().is_some_and(|last| last.0 / SECOND == now().0 / SECOND) {
+            std::thread::sleep(Duration::from_nanos((SECOND - now().0 % SECOND) as u64));
+        }
+        Ok(Self { folder, inner: Mutex::new((dates, log)) })
+    }
+
+    /// Runs `change` with the present time, and stores what it records.
+    pub fn with<T>(&self, change: impl FnOnce(&mut Dates, Modified) -> T) -> T {
+        let (dates, log) = &mut *self.inner.lock();
+        let result = change(dates, now());
+        if let Some(Err(error)) = log.as_mut().map(|log| log.append(&self.folder, dates)) {
+            warn(&error);
+            *log = None;
+        }
+        dates.unsaved.clear();
+        result
+    }
+}
+
+impl Log {
+    fn create(folder: &Path, dates: &mut Dates) -> io::Result<Self> {
+        countdown_host::files::private_folder(folder)?;
+        // Locked before it has its name, or another mount could take it for an ended one.
+        let new = tempfile::NamedTempFile::new_in(folder)?;
+        new.as_file().lock()?;
+        let mut path = new.path().as_os_str().to_owned();
+        path.push(SUFFIX);
+        let file = new.persist(&path)?;
+        write(&file, dates.compact())?;
+        if dates.len() > 0 {
+            // The logs that it was made from are deleted next.
+            file.sync_data()?;
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(Self { file, path: path.into(), records: dates.len() })
+    }
+
+    fn append(&mut self, folder: &Path, dates: &mut Dates) -> io::Result<()> {
+        if dates.unsaved.is_empty() {
+            return Ok(());
+        }
+        self.records += dates.unsaved.len();
+        if self.records <= 2 * dates.len() + SPARE_RECORDS {
+            return write(&self.file, dates.unsaved.drain(..));
+        }
+        fs::remove_file(std::mem::replace(self, Self::create(folder, dates)?).path)
+    }
+}
+
+/// The time by the clock that dates new files, so that what is made next is no older.
+pub fn now() -> Modified {
+    let time = clock_gettime(ClockId::RealtimeCoarse);
+    Modified(time.tv_sec * SECOND + time.tv_nsec)
+}
+
+pub fn modified(time: SystemTime) -> Modified {
+    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Modified(since.as_nanos().try_into().unwrap_or(i64::MAX))
+}
+
+/// Gives the logs whose mounts have ended.
+fn load_all(folder: &Path, dates: &mut Dates) -> io::Result<Vec<PathBuf>> {
+    'again: while folder.exists() {
+        let mut ended = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if !path.to_string_lossy().ends_with(SUFFIX) {
+                continue;
+            }
+            let file = match File::open(&path) {
+                // Another mount has moved its records to a new log.
+                Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
+                    continue 'again;
+                }
+                file => file?,
+            };
+            ended.extend(file.try_lock_shared().is_ok().then_some(path));
+            load(file, dates)?;
+        }
+        return Ok(ended);
+    }
+    Ok(Vec::new())
+}
+
+/// A record that was cut short by a crash is left out.
+fn load(file: File, dates: &mut Dates) -> io::Result<()> {
+    let (mut file, mut bytes) = (BufReader::new(file), [0; RECORD_BYTES]);
+    loop {
+        match file.read_exact(&mut bytes) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
+            read => read?,
+        }
+        let [key, content, modified, date, used] =
+            std::array::from_fn(|index| i64::from_le_bytes(bytes.as_chunks().0[index]));
+        dates.load(key as u64, Record { content: content as u64, modified, date, used });
+    }
+}
+
+fn write(file: &File, records: impl Iterator<Item = (u64, Record)>) -> io::Result<()> {
+    let mut file = BufWriter::new(file);
+    for (key, Record { content, modified, date, used }) in records {
+        let numbers = [key as i64, content as i64, modified, date, used];
+        file.write_all(numbers.map(i64::to_le_bytes).as_flattened())?;
+    }
+    file.flush()
+}
+
+fn warn(error: &io::Error) {
+    tracing::warn!("the mount cannot record what it shows, so the next may miss changes: {error}");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logs_stay_small_and_those_of_ended_mounts_are_merged() {
+        let top = tempfile::tempdir().unwrap();
+        let open = || History::open(top.path().into()).unwrap();
+        let logs = || Vec::from_iter(fs::read_dir(top.path()).unwrap().flatten());
+        let (running, ended, last) = (open(), open(), 2 * SPARE_RECORDS as i64);
+        (1..=last).for_each(|time| ended.with(|dates, _| dates.on_read(Modified(time))));
+        let bytes: u64 = logs().iter().map(|log| log.metadata().unwrap().len()).sum();
+        assert!(bytes as usize <= (SPARE_RECORDS + 2) * RECORD_BYTES);
+        running.with(|dates, _| dates.on_read(Modified(1)));
+        drop(ended);
+        let next = open();
+        assert_eq!(next.with(|dates, _| dates.last_read()), Modified(last));
+        assert_eq!(logs().len(), 2);
+    }
+}

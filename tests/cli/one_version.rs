@@ -1,0 +1,230 @@
+//! A reader of a share that changes gets nothing stale, and never two versions for one.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use countdown_client::Client;
+
+use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
+use crate::mount::Unmounts;
+use crate::true_copies::shell;
+
+fn follower(cluster: &Cluster) -> String {
+    cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow")
+}
+
+/// A mirror keeps the old bytes.
+fn mirrored(files: &[(&str, usize)]) -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(files);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster
+}
+
+fn publish(cluster: &Cluster, change: &str) {
+    shell(cluster, &format!("cd reel; {change}"));
+    cluster.admin().ok("share reel --name reel --wait --allow-shrink");
+}
+
+#[track_caller]
+fn await_name(cluster: &Cluster, path: &str) {
+    eventually(path, || cluster.path(path).exists().then_some(()));
+}
+
+fn curl(cluster: &Cluster, words: &[&str]) -> Ran {
+    Ran::of(cluster.command("curl").args(["-qsS", "--noproxy", "*"]).args(words), "")
+}
+
+/// The status of the reply.
+fn status(cluster: &Cluster, words: &[&str]) -> String {
+    let words = [&["-o", "body", "-w", "%{http_code}"], words].concat();
+    String::from_utf8(curl(cluster, &words).stdout).unwrap()
+}
+
+#[test]
+fn make_sees_what_was_edited_added_or_linked_before_its_last_run_and_published_after() {
+    const RULES: &str = "all: edited joined linked kept
+edited: $(FROM)/scene
+\tcat $^ > $@
+joined: $(sort $(wildcard $(FROM)/frames/*))
+\tcat $^ > $@
+linked: $(FROM)/latest/f
+\tcat $^ > $@
+kept: $(FROM)/kept
+\tcat $^ >> $@
+";
+    for remounts in [false, true] {
+        let cluster = Cluster::with(1, 1);
+        shell(&cluster, "mkdir -p reel/frames reel/v1; cd reel; ln -s v1 latest");
+        shell(&cluster, "cd reel; for f in scene frames/1 v1/f kept; do echo 1 > $f; done");
+        cluster.share(&[]);
+        cluster.admin().ok("mirror add reel --to peer-1");
+        write(cluster.path("Makefile"), RULES);
+        let cap = follower(&cluster);
+        let mount = |folder| cluster.agent(1).start(&format!("mount {cap} {folder} --foreground"));
+        let mut first = mount("mnt");
+        let edit =
+            "mkdir v2; ln -sfn v2 latest; for f in scene frames/2 v2/f; do echo 2 > $f; done";
+        shell(&cluster, &format!("(cd reel; {edit}); make FROM=mnt"));
+        if remounts {
+            first.kill();
+        }
+        publish(&cluster, ": > published");
+
+        let (from, _second) =
+            if remounts { ("other", Some(mount("other"))) } else { ("mnt", None) };
+        await_name(&cluster, &format!("{from}/published"));
+        // `stat` may take half a second more, and a listing takes none.
+        shell(&cluster, &format!("ls -R {from}; make FROM={from}; make --question FROM={from}"));
+        assert_eq!(shell(&cluster, "cat edited joined linked kept"), "2\n1\n2\n2\n1\n");
+    }
+}
+
+#[test]
+fn unmount_fails_a_job_that_mixed_two_versions_and_no_other() {
+    let cluster = mirrored(&[("scene", 9), ("texture", 9), ("notes", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), follower(&cluster), Unmounts(&cluster, "mnt"));
+    let jobs = [
+        ("scene texture", "texture", false),
+        ("scene", "scene", false),
+        ("notes", "texture", true),
+        ("scene", "texture", true),
+        ("texture", "texture", true),
+    ];
+    for (take, (changed, read_later, is_one_version)) in jobs.into_iter().enumerate() {
+        agent.ok(&format!("mount {cap} mnt"));
+        shell(&cluster, "cat mnt/scene > /dev/null");
+        publish(&cluster, &format!("for f in {changed} take{take}; do echo {take} > $f; done"));
+        await_name(&cluster, &format!("mnt/take{take}"));
+        shell(&cluster, &format!("cat mnt/{read_later} > /dev/null"));
+        if is_one_version {
+            agent.ok("unmount mnt --check");
+        } else {
+            assert!(agent.refused(7, "unmount mnt --check").contains("`scene` changed"));
+        }
+        assert_eq!(shell(&cluster, "ls mnt"), "");
+    }
+}
+
+#[test]
+fn a_pinned_mount_and_gateway_stay_on_their_version_until_a_revocation() {
+    let cluster = mirrored(&[("scene", 9), ("texture", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), follower(&cluster), Unmounts(&cluster, "mnt"));
+    agent.ok(&format!("mount {cap} mnt --pin"));
+    let gateway = agent.start(&format!("gateway {cap} --pin"));
+    let url = |path| format!("{}{path}", gateway.first_line);
+    assert_eq!(fs::read(cluster.path("mnt/scene")).unwrap(), noise("scene", 9));
+    publish(&cluster, "echo 2 | tee scene texture new");
+    eventually("others move on", || (agent.run(&format!("cat {cap} new")).code == 0).then_some(()));
+
+    assert_eq!(shell(&cluster, "ls mnt"), "scene\ntexture\n");
+    assert_eq!(fs::read(cluster.path("mnt/texture")).unwrap(), noise("texture", 9));
+    assert_eq!(curl(&cluster, &["-r", "2-", &url("texture")]).stdout, noise("texture", 9)[2..]);
+    assert_eq!(status(&cluster, &[&url("new")]), "404");
+    agent.ok("unmount mnt --check");
+    cluster.admin().ok(&format!("revoke {cap}"));
+    eventually("it is refused", || (status(&cluster, &[&url("texture")]) == "403").then_some(()));
+}
+
+#[test]
+fn a_resumed_download_never_joins_two_versions() {
+    let cluster = mirrored(&[("longer", 2 * MIB), ("shorter", 2 * MIB), ("same", 2 * MIB)]);
+    let start = || cluster.agent(1).start(&format!("gateway {}", follower(&cluster)));
+    let gateway = start();
+    let url = |path: &str| format!("{}{path}", gateway.first_line);
+    for name in ["longer", "shorter", "same"] {
+        curl(&cluster, &["-r", "0-999", "-o", name, &url(name)]);
+    }
+    write(cluster.path("reel/longer"), noise("recut", 3 * MIB));
+    publish(&cluster, "echo 2 | tee shorter new");
+    eventually("it has moved on", || (status(&cluster, &[&url("new")]) == "200").then_some(()));
+
+    assert_eq!(status(&cluster, &["-r", "1000-1999", &url("longer")]), "428");
+    let restarted = start();
+    for name in ["longer", "shorter"] {
+        // Another reader's download must not make the old part look current.
+        assert_eq!(status(&cluster, &[&url(name)]), "200");
+        for base in [&gateway.first_line, &restarted.first_line] {
+            assert_ne!(curl(&cluster, &["-C", "-", "-o", name, &format!("{base}{name}")]).code, 0);
+            assert_eq!(fs::read(cluster.path(name)).unwrap(), noise(name, 2 * MIB)[..1000]);
+        }
+    }
+    assert_eq!(curl(&cluster, &["-C", "-", "-o", "same", &url("same")]).code, 0);
+    assert!(fs::read(cluster.path("same")).unwrap() == noise("same", 2 * MIB));
+    let tag = format!("If-Range: \"{}\"", blake3::hash(&noise("recut", 3 * MIB)));
+    for words in [&["-r", "1000-1999"][..], &["-r", "9-", "-H", &tag], &["-r9-", "-HIf-Match: *"]] {
+        assert_eq!(status(&cluster, &[words, &[&url("longer")]].concat()), "206", "{words:?}");
+    }
+}
+
+#[test]
+fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back() {
+    let cluster = mirrored(&[("f", 9), ("other", 9)]);
+    publish(&cluster, "touch -d '2002-01-01 00:00:00.5 UTC' f");
+    let gateway = cluster.agent(1).start(&format!("gateway {}", follower(&cluster)));
+    let url = format!("{}f", gateway.first_line);
+    let since = |date| {
+        let header = format!("If-Unmodified-Since: {date} 00:00:00 GMT");
+        status(&cluster, &["-r", "1-", "-H", &header, &url])
+    };
+    let [early, on_time, late] = ["Mon, 01 Jan 2001", "Tue, 01 Jan 2002", "Wed, 01 Jan 2003"];
+    assert_eq!([early, on_time, late].map(since), ["412", "206", "206"]);
+    for (year, statuses) in [(2001, ["412", "412", "428"]), (2003, ["412", "412", "206"])] {
+        publish(&cluster, &format!("echo {year} > f; touch -d '{year}-01-01 UTC' f"));
+        let has_arrived = || curl(&cluster, &[&url]).stdout == format!("{year}\n").as_bytes();
+        eventually("it has moved on", || has_arrived().then_some(()));
+        assert_eq!([early, on_time, late].map(since), statuses);
+    }
+}
+
+#[test]
+fn a_replaced_file_that_is_open_can_be_opened_again_through_its_descriptor() {
+    let cluster = mirrored(&[("movie", 3 * MIB), ("gone", 3 * MIB)]);
+    let _mount = cluster.agent(1).start(&format!("mount {} mnt --foreground", follower(&cluster)));
+    let open = ["movie", "gone"].map(|name| (name, File::open(cluster.path("mnt").join(name))));
+    publish(&cluster, "rm gone; echo 2 | tee movie new");
+    await_name(&cluster, "mnt/new");
+    for (name, file) in open {
+        let file = file.unwrap();
+        let cat =
+            cluster.command("cat").arg("/dev/stdin").stdin(file.try_clone().unwrap()).output();
+        assert!(cat.unwrap().stdout == noise(name, 3 * MIB), "{name}");
+        assert_eq!(shell(&cluster, "cat mnt/movie; test ! -e mnt/gone"), "2\n");
+        file.read_exact_at(&mut [0; 9], 0).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_never_goes_back_under_another_capability_even_through_two_mounts() {
+    let cluster = mirrored(&[("f", 9)]);
+    let (agent, caps) = (cluster.agent(1), [follower(&cluster), follower(&cluster)]);
+    let _mounts = [0, 1].map(|n| agent.start(&format!("mount {} mnt{n} --foreground", caps[n])));
+    // It has no home in which to learn from other processes.
+    let client = Client::new(Client::open(&agent.home).unwrap().group().clone());
+    let handles = caps.map(|cap| client.capability(cap.parse().unwrap()));
+    let files = [0, 1].map(|n| cluster.path(format!("mnt{n}/f")));
+    let take = |n: usize| fs::read(&files[n]).unwrap().len();
+    for size in 10..30 {
+        let (first, second) = (size % 2, 1 - size % 2);
+        let before = handles[first].fixed().await.unwrap();
+        handles[second].fixed().await.unwrap();
+        write(cluster.path("next"), vec![0; size]);
+        let watch = async {
+            let newer = before.newer().await.unwrap().version();
+            assert_eq!(handles[second].fixed().await.unwrap().version(), newer);
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| futures::executor::block_on(watch));
+            scope.spawn(|| {
+                // Between its overwriting and its publication the mirror serves it.
+                let began = Instant::now();
+                while take(first) < size && began.elapsed() < Duration::from_secs(120) {}
+                assert_eq!(take(second), size);
+            });
+            publish(&cluster, "mv ../next f");
+        });
+    }
+}
