@@ -150,6 +150,32 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     holder.renew(stuck).await?;
     owner.revoke_holder(name(&leaver)).await?;
     owner.remove_device(name(&leaver), true).await?;
+    follow_prune_and_unshare(&owner, &holder, &agent).await?;
+
+    let (relay, secret) = (format!("{share}-relay"), *blake3::hash(share.as_bytes()).as_bytes());
+    let secret_hash = Hash(blake3::hash(&secret).into());
+    owner.group().command(Command::InviteRelay { name: name(&relay), secret_hash }).await?;
+    Ok(())
+}
+
+/// Leaves a capability that follows, a pinned child of it, a pruned share and an ended one.
+async fn follow_prune_and_unshare(owner: &Client, holder: &Client, agent: &str) -> Result<()> {
+    let [share, ended] = ["show", "ended"].map(|it| name(&format!("{agent}-{it}")));
+    owner.publish(share.clone(), version(7)).await?;
+    let (root, all) = (countdown_model::following::NEWEST, issue(agent, 90, &[]));
+    let follow = Command::GrantVersion { share: share.clone(), root, issue: all };
+    let Done::Issued(ids) = owner.group().command(follow).await? else {
+        anyhow::bail!("nothing was granted")
+    };
+    owner.publish(share.clone(), version(8)).await?;
+    let pin =
+        Command::DelegatePinned { parent: ids[0], issue: issue(agent, 9, &[]), pooled: false };
+    holder.group().command(pin).await?;
+    owner.publish(share.clone(), version(9)).await?;
+    owner.group().command(Command::Prune { share, keep: 1 }).await?;
+    owner.publish(ended.clone(), version(10)).await?;
+    owner.grant(ended.clone(), issue(agent, 3, &[])).await?;
+    owner.group().command(Command::Unshare { share: ended, revoke: true }).await?;
     Ok(())
 }
 

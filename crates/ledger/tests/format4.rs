@@ -1,0 +1,115 @@
+//! Histories that the ledger of format 4 recorded, from the tests that it had. Never record them
+//! again: a rule that changes needs a branch for format 4, as `snapshot.rs` describes.
+
+use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_model::command::{Command, Issue, RequestId, Version};
+use countdown_model::{Hash, Name, Position};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+enum Recorded {
+    Epoch(Position),
+    Steps(Steps),
+    /// What that release wrote at this point.
+    Snapshot(Vec<u8>),
+}
+
+fn histories() -> Vec<Vec<Recorded>> {
+    let histories: Vec<_> = postcard::from_bytes(include_bytes!("format4.histories")).unwrap();
+    assert!(!histories.is_empty());
+    histories
+}
+
+fn bytes(ledger: &Ledger) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ledger.write_to(&mut bytes).unwrap();
+    bytes
+}
+
+/// The ledger as this release's first leader would find it.
+fn upgraded(mut ledger: Ledger) -> Vec<u8> {
+    assert!(ledger.replays_format4() && !ledger.replays_format3());
+    ledger.begin_epoch(Position::MAX);
+    assert!(!ledger.replays_format4());
+    bytes(&Ledger::read_from(&bytes(&ledger)[..]).unwrap())
+}
+
+#[test]
+fn replay_from_any_snapshot_reaches_each_later_one() {
+    for (number, history) in histories().iter().enumerate() {
+        let mut replicas = Vec::<Ledger>::new();
+        for (at, recorded) in history.iter().enumerate() {
+            match recorded {
+                Recorded::Epoch(position) => {
+                    replicas.iter_mut().for_each(|ledger| ledger.replay_format4_epoch(*position));
+                }
+                Recorded::Steps(steps) => {
+                    replicas.iter_mut().for_each(|ledger| ledger.replay(steps).unwrap());
+                }
+                Recorded::Snapshot(bytes) => {
+                    let stored = Ledger::read_from(&bytes[..]).unwrap();
+                    let wanted = upgraded(stored.clone());
+                    for ledger in &replicas {
+                        assert!(upgraded(ledger.clone()) == wanted, "history {number} at {at}");
+                    }
+                    replicas.push(stored);
+                }
+            }
+        }
+        assert!(replicas.len() > 1);
+    }
+}
+
+#[test]
+fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
+    let mut found = 0;
+    for recorded in histories().iter().flatten() {
+        let Recorded::Snapshot(stored) = recorded else { continue };
+        let mut ledger = Ledger::read_from(&stored[..]).unwrap();
+        found += ledger.sweeps();
+        ledger.begin_epoch(1 << 40);
+        let mut leader = Allocator::new(ledger.clone(), [0; 32]);
+        while let Some(steps) = leader.take_entry() {
+            ledger.replay(&steps).unwrap();
+            leader.on_commit(&mut Vec::new());
+        }
+        assert_eq!((ledger.sweeps(), ledger.check()), (0, Ok(())));
+    }
+    assert!(found > 0);
+}
+
+/// Under format 4, a replica that started from a snapshot among two sweeps counted differently.
+#[test]
+fn replicas_whose_sweeps_counted_differently_agree_after_the_upgrade() {
+    let Recorded::Snapshot(first) = &histories()[0][0] else { panic!("a history has a start") };
+    let mut steady = Ledger::read_from(&first[..]).unwrap();
+    steady.set_slice(1);
+    let admin = steady.member_rights().remove(0);
+    let (share, holder): (Name, _) = ("upgraded".parse().unwrap(), admin.name);
+    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+    let issue = Issue { to: vec![holder.clone()], reads: 1, scope: None, leaves: None };
+    let publish = Command::Publish { share: share.clone(), version };
+    let (grant, revoke) =
+        (Command::Grant { share, issue, for_mirror: false }, Command::RevokeHolder { holder });
+    for (command, position) in
+        [vec![publish], vec![grant; 40], vec![revoke; 2]].concat().into_iter().zip(1 << 30..)
+    {
+        let id = RequestId { floor: position, nonce: position };
+        steady.command(&Request { position, at_unix_ms: 0, by: admin.key, id, command }).ok();
+    }
+    assert_eq!(steady.sweeps(), 2);
+
+    let (mut leader, mut restarted) =
+        (Allocator::new(steady.clone(), [0; 32]), Vec::<Ledger>::new());
+    let mut differed = false;
+    while let Some(steps) = leader.take_entry() {
+        restarted.iter_mut().chain([&mut steady]).for_each(|it| it.replay(&steps).unwrap());
+        leader.on_commit(&mut Vec::new());
+        differed |= restarted.iter().any(|it| bytes(it) != bytes(&steady));
+        assert!(restarted.iter().all(|it| upgraded(it.clone()) == upgraded(steady.clone())));
+        if restarted.len() < 4 {
+            restarted.push(Ledger::read_from(&bytes(&steady)[..]).unwrap());
+        }
+    }
+    assert!(differed);
+}
