@@ -3,6 +3,9 @@
 //! The records are made a slice for each entry, with no units, so nothing can be read under them.
 //! The last entry gives all of them their units at once. If the command could no longer succeed by
 //! then, they are revoked and the command is forgotten, so that its repeat is judged afresh.
+//!
+//! A record that is revoked meanwhile counts as issued and then revoked, and gets no units. Otherwise
+//! any one holder could undo the command for all.
 
 use countdown_model::command::{Done, RequestId};
 use countdown_model::limits::WINDOW;
@@ -72,8 +75,9 @@ impl Ledger {
         if holders.len() <= self.holders_in_slice() {
             return Done::Issued(self.issue(call, action, &model, reads, &holders));
         }
-        // The first record keeps the scope in use.
-        let made = self.make_records(call, action, &model, reads, &holders[..1]);
+        // The issue goes on only while a record is live, so that must not be up to one holder.
+        let first = if self.replays_format4() { 1 } else { self.holders_in_slice() };
+        let made = self.make_records(call, action, &model, reads, &holders[..first]);
         let Call { position, at_unix_ms, by, .. } = *call;
         let issue =
             BulkIssue { position, at_unix_ms, by, nonce: 0, action, model, reads, holders, made };
@@ -88,8 +92,11 @@ impl Ledger {
         let call = &mut Call { position, at_unix_ms, by, effects };
         let left = &issue.holders[issue.made.len()..];
         let next = &left[..left.len().min(self.holders_in_slice())];
-        if next.is_empty() && self.may_finish(&issue) {
-            self.give_units(&issue.made, reads);
+        let live =
+            || issue.made.iter().copied().filter(|id| self.live_slot(*id).is_some()).collect();
+        let funded: Option<Vec<_>> = next.is_empty().then(live);
+        if let Some(funded) = funded.filter(|funded| self.may_finish(&issue, funded)) {
+            self.give_units(&funded, reads);
             self.requests.replace(by, nonce, Ok(Done::Issued(issue.made)));
         } else if !next.is_empty() && self.may_go_on(&issue, next) {
             let made = self.make_records(call, action, &issue.model, reads, next);
@@ -108,19 +115,20 @@ impl Ledger {
                 && (!for_mirror || self.shares.is_appointed_to(share, *holder, &self.scopes[scope]))
         };
         let has_leaves = |parent| self.require_leaves(parent, WINDOW * holders.len() as u64, 0);
-        // While the first is live, so is the parent.
-        self.live_slot(issue.made[0]).is_some()
+        let anchors = if self.replays_format4() { &issue.made[..1] } else { &issue.made };
+        // While a record is live, so is the parent, and the scope and the version are kept.
+        anchors.iter().any(|id| self.live_slot(*id).is_some())
             && (parent.is_some() || self.shares[share].is_owner(issue.by))
             && parent.is_none_or(|parent| has_leaves(parent).is_ok())
             && self.require_room_for_capabilities(share, holders.len()).is_ok()
             && holders.iter().all(may_hold)
     }
 
-    fn may_finish(&self, issue: &BulkIssue) -> bool {
-        let units = issue.reads.saturating_mul(issue.made.len() as u64);
+    fn may_finish(&self, issue: &BulkIssue, funded: &[CapId]) -> bool {
+        let units = issue.reads.saturating_mul(funded.len() as u64);
         let reserves_from = issue.model.parent.filter(|_| !issue.model.pooled);
         self.may_go_on(issue, &[])
-            && issue.made.iter().all(|id| self.live_slot(*id).is_some())
+            && (funded.len() == issue.made.len() || !self.replays_format4())
             && reserves_from.is_none_or(|parent| units <= self.caps[parent].units().free)
     }
 

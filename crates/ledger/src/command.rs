@@ -68,7 +68,6 @@ impl Ledger {
                 self.added.bulk_issues.set_request(request);
                 Err(unfinished())
             }
-            Err(refusal) if self.may_lift(request, command, &refusal) => Err(unfinished()),
             result => result,
         }
     }

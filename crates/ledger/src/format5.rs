@@ -10,12 +10,14 @@ pub struct Added {
     /// Whether the rules of format 5 are in force.
     in_force: bool,
     pub excludes: crate::excludes::Excludes,
+    /// The place in the list of sweeps of the one whose turn it last was.
+    pub last_sweep_turn: usize,
 }
 
 impl Added {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
-        Self { in_force: true, excludes: self.excludes.clone() }
+        Self { in_force: true, excludes: self.excludes.clone(), ..Self::default() }
     }
 }
 
@@ -36,5 +38,6 @@ impl Ledger {
         self.format5.in_force = true;
         // No program that could ask for these results can connect.
         self.requests = Default::default();
+        self.forget_sweeps_counts();
     }
 }

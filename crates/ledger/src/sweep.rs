@@ -33,7 +33,7 @@ const UNFINISHED: &str = "a large command is being finished; try again";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sweeps {
-    /// They take turns.
+    /// In the order in which they began, which [`Ledger::count_slice`] relies on. They take turns.
     pending: imbl::Vector<Sweep>,
     slice: u32,
 }
@@ -147,23 +147,9 @@ impl Ledger {
         under_way >= LARGE_COMMANDS_PER_DEVICE
     }
 
-    /// Whether the command may have been refused for want of what a revocation that its sender knows
-    /// of has yet to free.
-    pub(crate) fn may_lift(&self, id: RequestId, command: &Command, refusal: &Refusal) -> bool {
-        use Command::{Delegate, Grant, GrantVersion, Renew, RenewAlone, TopUp};
-        let lacks = match command {
-            Grant { .. }
-            | GrantVersion { .. }
-            | Delegate { .. }
-            | Command::DelegatePinned { .. }
-            | TopUp { .. }
-            | Renew { .. } => {
-                matches!(refusal, Refusal::Denied(_) | Refusal::TooFewLeft { .. })
-            }
-            RenewAlone { .. } => true,
-            _ => false,
-        };
-        lacks && self.added.sweeps.pending.iter().any(|sweep| sweep.position <= id.floor)
+    /// Whether a revocation that was sent by `position` has yet to free something.
+    pub(crate) fn sweeps_up_to(&self, position: Position) -> bool {
+        self.added.sweeps.pending.iter().any(|sweep| sweep.position <= position)
     }
 
     /// For a command that has just started a sweep: keeps `done` back until that has completed it.
@@ -206,7 +192,15 @@ impl Ledger {
 
     /// Does one slice of the sweep whose turn it is.
     fn sweep(&mut self, effects: &mut Effects) {
-        let Some(mut sweep) = self.added.sweeps.pending.pop_front() else { return };
+        let Some(last) = self.sweeps().checked_sub(1) else { return };
+        // Format 4 took turns by moving the first to the end, which lost their order.
+        let (from, to) = if self.replays_format4() {
+            (0, last)
+        } else {
+            let turn = self.take_turn(last);
+            (turn, turn)
+        };
+        let mut sweep = self.added.sweeps.pending.remove(from);
         let Sweep { position, at_unix_ms, by, .. } = sweep;
         let call = &mut Call { position, at_unix_ms, by, effects };
         let is_over = if sweep.counted {
@@ -223,12 +217,29 @@ impl Ledger {
         if is_over {
             self.raise_fences();
         } else {
-            self.added.sweeps.pending.push_back(sweep);
+            self.added.sweeps.pending.insert(to, sweep);
         }
         if let Some((nonce, done)) = owed {
             let result = self.complete(call, done, count, renews);
             self.requests.replace(by, nonce, result);
         }
+    }
+
+    /// The place of the sweep that gets this slice. Turns go from the newest to the oldest, so a stream
+    /// of new sweeps cannot keep a round from ending.
+    fn take_turn(&mut self, last: usize) -> usize {
+        let turn = self.format5.last_sweep_turn.checked_sub(1).unwrap_or(last).min(last);
+        self.format5.last_sweep_turn = turn;
+        // This one could otherwise mark records that an earlier one has yet to count.
+        let mut earlier = self.added.sweeps.pending.iter().take(turn);
+        earlier.position(|sweep| !sweep.counted).unwrap_or(turn)
+    }
+
+    /// Replicas of format 4 may differ in these counts. Only a receipt needs them, and no program that
+    /// waits for one can connect.
+    pub(crate) fn forget_sweeps_counts(&mut self) {
+        self.added.sweeps.pending.iter_mut().for_each(|sweep| sweep.count = 0);
+        self.raise_fences();
     }
 
     /// Hands the selections to the code that changes counts, which does not store them.

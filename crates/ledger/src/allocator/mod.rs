@@ -12,6 +12,7 @@ mod outbox;
 mod parking;
 mod policy;
 mod sharing;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -29,6 +30,7 @@ use dispenser::Dispenser;
 use outbox::{Out, Pending};
 use parking::Parking;
 use sharing::Sharing;
+use waiting::Waiting;
 
 #[derive(Clone)]
 pub struct Allocator {
@@ -40,6 +42,7 @@ pub struct Allocator {
     effects: Effects,
     /// The entry that holds the latest slice of a large command, until that commits.
     slice_in: Option<u64>,
+    waiting: Waiting,
     sharing: Sharing,
     kept_for_log: u64,
 }
@@ -61,6 +64,7 @@ impl Allocator {
             parking: Parking::default(),
             effects: Effects::default(),
             slice_in: None,
+            waiting: Waiting::default(),
             sharing: Sharing::new(&ledger),
             kept_for_log: 0,
             ledger,
@@ -85,8 +89,11 @@ impl Allocator {
         let removals = self.ledger.devices.removed.len();
         let result = self.ledger.screen(&request).and_then(|()| {
             self.make_room_for(&request.command);
-            self.log(&Step::Command(Box::new(request)));
-            self.effects.result.take().expect("a command has a result")
+            let step = Step::Command(Box::new(request));
+            self.log(&step);
+            let Step::Command(request) = step else { unreachable!("it was just made") };
+            let result = self.effects.result.take().expect("a command has a result");
+            self.waiting.judge(&self.ledger, &request, result)
         });
         if let Some(refusal) = result.as_ref().err().cloned() {
             self.log(&Step::Refused(Box::new(Refused { position, by, id, refusal })));
