@@ -5,6 +5,7 @@
 //! comes into use, and while no relay has it.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use countdown_model::ways::own_relays;
 use countdown_model::{Backoff, DeviceId};
 use futures::future::{BoxFuture, OptionFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -37,6 +38,8 @@ const IN_USE: Duration = Duration::from_secs(60);
 const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Most lines that are opened together for a crowd of callers.
 const MAX_LINES: usize = 32;
+/// Most calls from one relay that are being answered at once. Each takes about a dozen sockets.
+const MAX_CALLS: usize = 2 * MAX_LINES;
 
 /// Keeps a device within reach of callers that cannot dial it.
 pub struct Standby(Arc<Shared>);
@@ -55,6 +58,7 @@ struct Shared {
 /// One of the device's own relays.
 struct Post {
     relay: Endpoint,
+    room: Arc<Room>,
     kept: Option<Kept>,
     redial: Backoff,
     redial_at: Instant,
@@ -71,6 +75,13 @@ struct Kept {
 struct Presence {
     shared: Arc<Shared>,
     stands: AtomicBool,
+}
+
+/// Bounds the calls from one relay. It outlasts the lines, as the calls do.
+struct Room {
+    places: Arc<Semaphore>,
+    /// Ends the oldest call that has its connection, and only waits for a more direct one.
+    crowded: Notify,
 }
 
 struct Ring {
@@ -162,7 +173,8 @@ impl Standby {
         for post in posts.iter_mut().filter(|it| it.kept.is_none() && it.redial_at <= now) {
             if missing > 0 {
                 let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
-                let task = tasks.spawn(keep(post.relay.clone(), presence.clone()));
+                let task =
+                    tasks.spawn(keep(post.relay.clone(), post.room.clone(), presence.clone()));
                 post.kept = Some(Kept { task, since: now, presence });
                 missing -= 1;
             }
@@ -192,7 +204,10 @@ impl Post {
     fn among(known: &mut Vec<Self>, relay: Endpoint) -> Self {
         match known.iter().position(|post| post.relay == relay) {
             Some(place) => known.swap_remove(place),
-            None => Self { relay, kept: None, redial: REDIAL, redial_at: Instant::now() },
+            None => {
+                let room = Arc::new(Room::new());
+                Self { relay, room, kept: None, redial: REDIAL, redial_at: Instant::now() }
+            }
         }
     }
 
@@ -205,6 +220,19 @@ impl Post {
             tracing::warn!(relay = %self.relay, %error, "no line to a relay");
         }
         self.redial_at = Instant::now() + self.redial.next_jittered(random);
+    }
+}
+
+impl Room {
+    fn new() -> Self {
+        Self { places: Arc::new(Semaphore::new(MAX_CALLS)), crowded: Notify::new() }
+    }
+
+    async fn enter(&self) -> OwnedSemaphorePermit {
+        if self.places.available_permits() == 0 {
+            self.crowded.notify_one();
+        }
+        self.places.clone().acquire_owned().await.expect("it is never closed")
     }
 }
 
@@ -235,7 +263,7 @@ impl Drop for Presence {
 }
 
 /// Replaces each line that a call uses up, until the relay fails.
-async fn keep(relay: Endpoint, presence: Arc<Presence>) -> io::Error {
+async fn keep(relay: Endpoint, room: Arc<Room>, presence: Arc<Presence>) -> io::Error {
     let (shared, mut lines, mut wanted) = (&presence.shared, stream::FuturesUnordered::new(), 1);
     loop {
         while lines.len() < wanted {
@@ -246,7 +274,9 @@ async fn keep(relay: Endpoint, presence: Arc<Presence>) -> io::Error {
             Ok(Some(ring)) => {
                 wanted = (ring.waiting as usize).saturating_add(1).min(MAX_LINES);
                 shared.rung.notify_one();
-                tokio::spawn(timeout(HANDSHAKE_LIMIT, answer(ring, shared.clone())));
+                let place = room.enter().await;
+                let call = timeout(HANDSHAKE_LIMIT, answer(ring, shared.clone(), room.clone()));
+                tokio::spawn(call.map(|_| drop(place)));
             }
             _ if !lines.is_empty() => {}
             // Two copies of a home would otherwise replace each other's line without pause.
@@ -298,7 +328,7 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
 }
 
 /// Shakes hands on every socket of the call. The caller chooses, and closes the rest.
-async fn answer(ring: Ring, shared: Arc<Shared>) -> io::Result<()> {
+async fn answer(ring: Ring, shared: Arc<Shared>, room: Arc<Room>) -> io::Result<()> {
     let Ring { mut line, caller, at, .. } = ring;
     let meeting = Meeting::open(&shared.tls, &line)?;
     line.send(&ToRelay::Accept).await?;
@@ -310,12 +340,21 @@ async fn answer(ring: Ring, shared: Arc<Shared>) -> io::Result<()> {
     let relayed = stream::once(handshake(line.into_socket())).filter_map(|it| ready(it.ok()));
     let direct = meeting.connections(&at, handshake).map(|connection| (connection, false));
     let mut all = stream::select(direct, relayed.map(|connection| (connection, true)).boxed());
-    while let Some((mut connection, is_relayed)) = all.next().await {
+    let (mut crowded, mut is_through) = (pin!(room.crowded.notified()), false);
+    loop {
+        let (mut connection, is_relayed) = tokio::select! {
+            biased;
+            next = all.next() => match next {
+                Some(next) => next,
+                None => return Ok(()),
+            },
+            () = &mut crowded, if is_through => return Ok(()),
+        };
         if connection.remote == caller {
+            is_through = true;
             let _in_use = Some(shared.in_use.clone());
             connection.call = Call { is_relayed, shortcut: None, _in_use };
             let _ = shared.calls.send(connection).await;
         }
     }
-    Ok(())
 }
