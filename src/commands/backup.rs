@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, bail};
 use countdown_grantor::{Backup, Heading};
 use countdown_model::group::Roster;
 use countdown_model::{Refusal, escape};
-use countdown_storage::FileDisk;
+use countdown_storage::{FileDisk, is_log_or_snapshot};
 use countdown_wire::Home;
 use serde_json::json;
 
@@ -40,7 +40,8 @@ impl TakeBackup {
         }
         let waiting = context.out.waiting("backing up");
         let (heading, bytes) = Backup::take(&context.group()?).await?;
-        let written = countdown_host::files::replace(&self.file, &bytes);
+        let written =
+            target_of(&self.file).and_then(|it| countdown_host::files::replace(&it, &bytes));
         written.with_context(|| format!("cannot write `{file}`"))?;
         drop(waiting);
         let Heading { group, position, at_unix_ms } = heading;
@@ -78,7 +79,7 @@ impl Keys {
 /// Reads a backup file, or a copy of a grantor's data folder.
 pub async fn read(path: &Path) -> Result<Backup> {
     if !path.is_dir() {
-        return Ok(Backup::from_file(&fs::read(path).map_err(unreadable(path))?)?);
+        return Ok(Backup::from_file(seekable(path).map_err(unreadable(path))?)?);
     }
     let scratch = tempfile::tempdir()?;
     Ok(Backup::from_folder(copy_of(path, scratch.path())?).await?)
@@ -89,13 +90,43 @@ pub fn described(Heading { group, at_unix_ms, .. }: Heading) -> String {
 }
 
 fn may_replace(path: &Path) -> io::Result<bool> {
-    let mut start = Vec::new();
-    match fs::metadata(path) {
+    let start = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
         Ok(found) if !found.is_file() => return Ok(false),
-        _ => File::open(path)?.take(64).read_to_end(&mut start)?,
+        _ => start_of(&File::open(path)?)?,
     };
     Ok(start.is_empty() || Backup::starts(&start))
+}
+
+fn start_of(file: &File) -> io::Result<Vec<u8>> {
+    let mut start = Vec::new();
+    file.take(64).read_to_end(&mut start)?;
+    Ok(start)
+}
+
+/// Where a write to `path` would land: at the end of its links, even if nothing is there yet.
+fn target_of(path: &Path) -> io::Result<PathBuf> {
+    // Fails for a loop of links.
+    path.try_exists()?;
+    match path.is_symlink() {
+        true => target_of(&path.with_file_name(fs::read_link(path)?)),
+        false => Ok(path.into()),
+    }
+}
+
+/// The file, or else a copy of what a pipe gives. Only a backup is copied beyond its start.
+fn seekable(path: &Path) -> io::Result<File> {
+    let mut source = File::open(path)?;
+    if source.metadata()?.is_file() {
+        return Ok(source);
+    }
+    let (start, mut copy) = (start_of(&source)?, tempfile::tempfile()?);
+    copy.write_all(&start)?;
+    if Backup::starts(&start) {
+        io::copy(&mut source, &mut copy)?;
+    }
+    copy.rewind()?;
+    Ok(copy)
 }
 
 /// Opening a log may repair it, and the backup must stay as it is.
@@ -104,7 +135,7 @@ fn copy_of(folder: &Path, scratch: &Path) -> Result<Arc<FileDisk>> {
     fs::create_dir(&copy)?;
     for file in fs::read_dir(folder).map_err(unreadable(folder))? {
         let file = file.map_err(unreadable(folder))?;
-        if file.path().is_file() {
+        if file.file_name().to_str().is_some_and(is_log_or_snapshot) && file.path().is_file() {
             let mut source = File::open(file.path()).map_err(unreadable(&file.path()))?;
             io::copy(&mut source, &mut File::create(copy.join(file.file_name()))?)?;
         }

@@ -1,11 +1,12 @@
 //! A group restored from a backup that is older than what its devices know.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 
 use countdown_client::Client;
 use countdown_model::command::Version;
 
-use crate::common::{Device, Process, Sandbox, copy_folder, eventually, noise, write};
+use crate::common::{Device, Process, Ran, Sandbox, copy_folder, eventually, noise, write};
 use crate::hosts::{endpoints, host, share_with_self, start_grantors};
 
 #[test]
@@ -154,6 +155,55 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
     let aside: Vec<_> = all.filter(|it| it.to_string_lossy().contains(" set aside ")).collect();
     assert!(matches!(&aside[..], [one] if one.to_string_lossy().contains("/lost ")), "{aside:?}");
     assert_eq!(fs::read(aside[0].join("newest/f")).unwrap(), b"later");
+}
+
+#[test]
+fn a_backup_to_a_link_replaces_what_the_link_leads_to() {
+    let sandbox = Sandbox::new();
+    let group = Group::found(&sandbox, 231);
+    let admin = sandbox.device("admin");
+    fs::create_dir(sandbox.path("vault")).unwrap();
+    for (link, target) in [("latest", "vault/link"), ("vault/link", "file"), ("loop", "loop")] {
+        symlink(target, sandbox.path(link)).unwrap();
+    }
+    let members = || admin.json("grantor restore vault/file --dry-run").as_array().unwrap().len();
+    admin.ok("grantor backup latest");
+    assert_eq!(members(), 1);
+    group.admit("later");
+    admin.ok("grantor backup latest");
+    assert_eq!(members(), 2);
+    assert_ne!(admin.run("grantor backup loop").code, 0);
+    assert!(["latest", "vault/link", "loop"].iter().all(|it| sandbox.path(it).is_symlink()));
+}
+
+#[test]
+fn a_huge_file_that_is_no_backup_is_refused_in_little_memory() {
+    let sandbox = Sandbox::new();
+    let _group = Group::found(&sandbox, 241);
+    let admin = sandbox.device("admin");
+    admin.ok("grantor backup whole");
+    fs::copy(sandbox.path("whole"), sandbox.path("padded")).unwrap();
+    write(sandbox.path("folder/film.mov"), "");
+    for (name, gib) in [("folder/film.mov", 20), ("padded", 2)] {
+        File::options().write(true).open(sandbox.path(name)).unwrap().set_len(gib << 30).unwrap();
+    }
+    // The limits are 1 GB of memory, and 50 MB in a file.
+    let restore = |feed: &str, backup: &str| {
+        let command = admin.command(&format!("grantor restore {backup} --dry-run"));
+        let script = format!(r#"ulimit -d 1000000; ulimit -f 100000; {feed} "$0" "$@""#);
+        let mut shell = sandbox.command("sh");
+        Ran::of(shell.args(["-c", &script]).arg(command.get_program()).args(command.get_args()), "")
+    };
+    for (feed, backup, cause) in [
+        ("", "folder/film.mov", "did not write it"),
+        ("", "padded", "cut short or damaged"),
+        ("", "folder", "holds no ledger"),
+        ("yes |", "/dev/stdin", "did not write it"),
+    ] {
+        let ran = restore(feed, backup);
+        assert!(ran.code == 2 && ran.stderr.contains(cause), "{backup}: {}", ran.stderr);
+    }
+    assert_eq!(restore("cat whole |", "/dev/stdin").code, 0);
 }
 
 #[test]

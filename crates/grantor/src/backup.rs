@@ -4,7 +4,7 @@
 //! only what a restore keeps, so no capability, invitation or sealing key.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Read, Seek};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,7 +49,7 @@ impl Backup {
         let (roster, mut last) = (group.roster(), Refusal::NoMajority);
         for member in &roster.members {
             match fetch(group, member).await.unwrap_or_else(|error| Err(failed(member, error))) {
-                Ok(file) => return Ok((decode_file(&file)?.0, file)),
+                Ok(file) => return Ok((decode_file(io::Cursor::new(&file))?.0, file)),
                 Err(refusal) if refusal.outcome() == Outcome::Unavailable => last = refusal,
                 Err(refusal) => return Err(refusal),
             }
@@ -63,7 +63,7 @@ impl Backup {
     }
 
     /// Reads what [`Self::take`] gave.
-    pub fn from_file(file: &[u8]) -> Result<Self, Refusal> {
+    pub fn from_file(file: impl Read + Seek) -> Result<Self, Refusal> {
         decode_file(file).map(|(heading, ledger)| Self { ledger, heading: Some(heading) })
     }
 
@@ -140,15 +140,35 @@ fn encode_file(heading: Heading, ledger: &Ledger) -> io::Result<Vec<u8>> {
     Ok(file)
 }
 
-fn decode_file(file: &[u8]) -> Result<(Heading, Ledger), Refusal> {
-    if !Backup::starts(file) {
+/// Keeps nothing in memory until the hash has shown that the file is a backup.
+fn decode_file(mut file: impl Read + Seek) -> Result<(Heading, Ledger), Refusal> {
+    let mut magic = Vec::new();
+    file.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic).map_err(unreadable)?;
+    if !Backup::starts(&magic) {
         return Err(unreadable("`countdown grantor backup` did not write it"));
     }
-    let whole = file.split_last_chunk().filter(|(rest, hash)| blake3::hash(rest) == **hash);
-    let (rest, _) = whole.ok_or_else(|| unreadable("it is cut short or damaged"))?;
-    let rest = rest.strip_prefix(MAGIC).ok_or_else(|| unreadable("a later release wrote it"))?;
+    let whole = hashed_part(&mut file).map_err(unreadable)?;
+    let whole = whole.ok_or_else(|| unreadable("it is cut short or damaged"))?;
+    let rest = whole.strip_prefix(MAGIC).ok_or_else(|| unreadable("a later release wrote it"))?;
     let (heading, snapshot) = decode(rest).map_err(unreadable)?;
     Ok((heading, Ledger::read_from(snapshot).map_err(unreadable)?))
+}
+
+/// All but the hash at the end, if that matches.
+fn hashed_part(mut file: impl Read + Seek) -> io::Result<Option<Vec<u8>>> {
+    let (mut hash, mut bytes) = ([0; blake3::OUT_LEN], Vec::new());
+    let Some(length) = file.seek(io::SeekFrom::End(0))?.checked_sub(hash.len() as u64) else {
+        return Ok(None);
+    };
+    file.rewind()?;
+    let found = blake3::Hasher::new().update_reader(file.by_ref().take(length))?.finalize();
+    file.read_exact(&mut hash)?;
+    if found != hash {
+        return Ok(None);
+    }
+    file.rewind()?;
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(Some(bytes))
 }
 
 fn unreadable(why: impl std::fmt::Display) -> Refusal {

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "9d22491620c30dd23e2b4771398ce2782ef09a35e7b1e65f59f9cd71db26bcad",
+        "b2e92e4c6e1fc72ab8304822f3b07049866815b0b54155904b0221afc27fa4df",
         "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -30,6 +30,11 @@ pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
 pub(crate) const DAMAGED_PREFIX: &str = "damaged-";
 pub(crate) const SPARE: &str = "spare";
 
+/// Whether a file of this name can hold any of a store's contents.
+pub fn is_log_or_snapshot(name: &str) -> bool {
+    segment_number(name).is_some() || name.starts_with(SNAPSHOT_PREFIX)
+}
+
 /// A small value kept beside the entries. The store gives none of them a meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Register {

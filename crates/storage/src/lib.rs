@@ -41,7 +41,7 @@ mod writer;
 
 pub use disk::{Disk, DiskFile, Job, Lane, Sizes};
 pub use file_disk::FileDisk;
-pub use format::Register;
+pub use format::{Register, is_log_or_snapshot};
 pub use recovery::{Condition, is_cut_short};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::format::{self, SNAPSHOT_PREFIX};
+use crate::format;
 use crate::{Disk, DiskFile, Job, Lane, Sizes};
 
 const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512 };
@@ -137,9 +137,7 @@ impl SimDrive {
     /// Flips one bit in the used part of a segment or a snapshot, if there is any.
     pub fn flip_bit(&self) {
         let drive = &mut *self.0.lock();
-        let in_use = |name: &str| {
-            format::segment_number(name).is_some() || name.starts_with(SNAPSHOT_PREFIX)
-        };
+        let in_use = |name: &str| format::is_log_or_snapshot(name);
         let files: Vec<_> = drive.names.iter().filter(|(name, _)| in_use(name)).collect();
         if files.is_empty() {
             return;
