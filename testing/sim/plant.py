@@ -228,6 +228,13 @@ BUGS = {
             "self.shared.followed.requests().iter().filter(|_| !BUG)",
         )
     ],
+    "sweeps lose their order": [
+        (
+            "ledger/src/sweep.rs",
+            "let (from, to) = if self.replays_format4() {",
+            "let (from, to) = if self.replays_format4() || BUG {",
+        )
+    ],
     "deliver unverified bytes": [
         (
             "content/src/verify.rs",

@@ -79,8 +79,8 @@ fn fresh_group(network: &dyn Network) -> GroupId {
     GroupId((u128::from(network.random()) << 64 | u128::from(network.random())).to_le_bytes())
 }
 
-/// Makes a group, or finishes the one that an earlier, identical call began.
-async fn establish(
+/// Makes a group that starts with `ledger`, or finishes the one that an earlier, identical call began.
+pub async fn establish(
     network: &dyn Network,
     mut members: Vec<Endpoint>,
     ledger: impl FnOnce(GroupId) -> Result<Ledger, Refusal>,

@@ -64,7 +64,7 @@ use tokio::task::JoinSet;
 pub use backup::{Backup, Heading, grantors_in};
 pub use config::{GrantorConfig, OpenDisk, SaveRoster};
 pub use countdown_ledger::MemberRights;
-pub use founding::{add, found, remove, restore};
+pub use founding::{add, establish, found, remove, restore};
 use node::{Node, Threads};
 pub use office::Merging;
 pub use recovery::rule as recovery_rule;

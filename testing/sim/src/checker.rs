@@ -28,6 +28,8 @@ pub struct Checker {
     /// The keys of `caps`, oldest first.
     pub issued: Vec<CapId>,
     pub tally: Tally,
+    /// Whether a delegation to a few holders takes several entries.
+    pub slices: bool,
     /// Holders whose every capability may have been revoked, later ones included.
     pub suspects: BTreeSet<usize>,
     /// Acknowledged revocations, each with a position that the log had reached by then.
@@ -209,6 +211,9 @@ impl Checker {
             self.check_root(row.id, row.terms.root)?;
             ensure!(row.follows == cap.names.follows, "{row:?} was issued as {:?}", cap.names);
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
+            // A sliced delegation that is refused half way leaves such records.
+            let is_void = |row: &CapView| row.state == CapState::Revoked && row.units.granted == 0;
+            let unknown = unknown.filter(|row| !(self.slices && is_void(row)));
             ensure!(
                 unknown.count() as u64 <= cap.unanswered_children,
                 "a child of {row:?} is extra"

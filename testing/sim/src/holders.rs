@@ -40,6 +40,8 @@ pub struct Cast {
     pub source: Arc<MemorySource>,
     /// Whether the share gets new versions, which most capabilities then follow.
     pub publishes: bool,
+    /// Whether revocations and grants take many entries, in the middle of which grantors restart.
+    pub slices: bool,
     pub lagging: Lagging,
 }
 
@@ -78,8 +80,16 @@ impl Holders {
             || files.iter().chain(&own_files).cloned().chain(cast.publishes.then(|| take(1)));
         let set_up = async {
             let members = cast.grantors[..size].iter().map(|&host| net.endpoint(host)).collect();
+            let ledger = |group| {
+                let key = net.endpoint(cast.admin).device;
+                let mut ledger = countdown_ledger::Ledger::found(group, key, name(cast.admin));
+                if cast.slices {
+                    ledger.set_slice(crate::slices::RECORDS);
+                }
+                Ok(ledger)
+            };
             let roster =
-                countdown_grantor::found(net.port(cast.admin), members, name(cast.admin)).await?;
+                countdown_grantor::establish(&*net.port(cast.admin), members, ledger).await?;
             let client = |host| Client::new(Group::new(net.port(host), roster.clone()));
             let admin = client(cast.admin);
             let admit = async |host: HostId| {
@@ -90,6 +100,7 @@ impl Holders {
             try_join_all(cast.peers.iter().copied().chain(cast.liar).map(admit)).await?;
             let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
             let roots = vec![cast.source.add(id, all_files())?.root];
+            checker.lock().slices = cast.slices;
             checker.lock().published = Published { roots, acknowledged: 1 };
             for &peer in &cast.peers {
                 let scope = Scope::parse(["shot", name(peer).as_str()]).expect("plain paths");
@@ -343,7 +354,7 @@ fn answered<T>(result: Result<T, Refusal>) -> Option<Option<T>> {
     }
 }
 
-fn name(host: HostId) -> Name {
+pub fn name(host: HostId) -> Name {
     format!("host-{host}").parse().expect("a plain name")
 }
 

@@ -22,6 +22,7 @@ mod operator;
 mod process;
 mod reckoning;
 mod roaming;
+mod slices;
 #[cfg(test)]
 mod stories;
 mod sweep;

@@ -74,6 +74,7 @@ impl World {
             admin: net.add_host(Kind::Holder, key()),
             source: Arc::new(MemorySource::new()),
             publishes: seed % 5 == 2,
+            slices: seed % 7 == 3,
             lagging: Arc::default(),
         };
         let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
@@ -229,7 +230,7 @@ fn build_machines(
     dice: &Dice,
 ) -> Vec<Machine> {
     let mut machines = Vec::new();
-    let snapshot_bytes = dice.pick(&[1_000, 10_000, 1 << 20]);
+    let snapshot_bytes = if cast.slices { 1 } else { dice.pick(&[1_000, 10_000, 1 << 20]) };
     for (index, &host) in cast.grantors.iter().enumerate() {
         let job = GrantorJob {
             drive: SimDrive::new(dice.any()),

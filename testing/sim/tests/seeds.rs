@@ -56,6 +56,7 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "mergers: paused",
         "refused: corrupt",
         "renewals",
+        "restarts in mid-sweep",
         "served after a revocation",
         "served with no majority",
         "top-ups",

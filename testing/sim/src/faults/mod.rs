@@ -151,6 +151,9 @@ impl Storm {
         for sequel in self.sequels.extract_if(.., |it| (it.is_due)(world)).collect::<Vec<_>>() {
             (sequel.strike)(self, world);
         }
+        if self.holders.cast.slices {
+            restart_in_mid_sweep(world);
+        }
         if now < self.next_at {
             return;
         }
@@ -327,6 +330,16 @@ fn kill(world: &mut World, index: usize, power: bool, until: u64) {
     tracing::info!(host = machine.host, power, "killed");
     machine.kill(power);
     machine.start_at = machine.copy_of().is_none().then_some(until);
+}
+
+/// Now and then crashes a grantor whose ledger has several sweeps, and starts it again at once.
+fn restart_in_mid_sweep(world: &mut World) -> Option<()> {
+    let sweeps = |machine: &Machine| machine.inspect(|it| Some(it.ledger()?.1.sweeps())).flatten();
+    world.dice.one_in(100).then_some(())?;
+    let index = victim(world, |machine| machine.is_awake() && sweeps(machine) > Some(1))?;
+    kill(world, index, true, world.now);
+    world.checker.lock().tally.count("restarts in mid-sweep", 1);
+    Some(())
 }
 
 /// Cuts every grantor's power, each until a time of its own.
