@@ -39,6 +39,7 @@ pub struct Recipients {
 }
 
 /// The paths that were asked for, before they are compared with what exists.
+#[derive(Default)]
 pub struct Selection {
     pub scope: Option<Scope>,
     /// The lines of the list that had spaces around them.

@@ -1,10 +1,10 @@
 //! Compares the paths that a user asks for with what a share holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
-use countdown_content::{Catalog, Measure};
+use countdown_content::{Catalog, Kind, Measure};
 use countdown_model::command::Issue;
 use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, limits};
 
@@ -55,7 +55,7 @@ pub async fn measure(
 }
 
 /// An owner that has no copy of the share lists it, under a capability that lasts as long as `work`.
-async fn as_owner<T>(
+pub async fn as_owner<T>(
     context: &Context,
     client: &Client,
     name: &Name,
@@ -120,6 +120,18 @@ impl Contents {
                 Ok(measure_alone(&capability.walk(Some(scope)).await?, scope))
             }
         }
+    }
+
+    /// At least all that `scope` shows.
+    pub async fn entries(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
+        let Inventory { files, links, dates, .. } = match self {
+            Self::Local(catalog) => return Ok(catalog.entries(scope)?),
+            Self::Listed(capability) => capability.walk(None).await?,
+        };
+        let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
+        let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
+        let folders = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
+        Ok(files.chain(links).chain(folders).collect())
     }
 
     /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.

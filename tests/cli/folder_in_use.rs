@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use crate::common::{Cluster, eventually, write};
 use crate::true_copies::shell;
 
-fn names(cluster: &Cluster, folder: &str) -> String {
+pub fn names(cluster: &Cluster, folder: &str) -> String {
     cluster.agent(1).ok(format!("ls {} {folder}", cluster.grant(9)).trim_end()).replace('\n', " ")
 }
 
@@ -53,27 +53,6 @@ fn one_run_names_all_that_cannot_be_shared_and_each_way_to_leave_it_out_works() 
     assert!(!excluded.contains("skipped") && excluded.ends_with("exit 0\n"), "{excluded}");
     assert_eq!(names(&cluster, ""), ".countdownignore good");
     shell(&cluster, "chmod 700 reel/lost+found");
-}
-
-#[test]
-fn an_exclude_holds_until_another_is_given() {
-    let cluster = Cluster::new();
-    cluster.share(&[("good", 9)]);
-    write(cluster.path("reel/secret.key"), "not for readers");
-    let share = |more: &[&str]| {
-        assert!(
-            cluster
-                .admin()
-                .command("share reel --name reel")
-                .args(more)
-                .status()
-                .unwrap()
-                .success()
-        );
-        names(&cluster, "")
-    };
-    assert_eq!([share(&["--exclude", "*.key"]), share(&[])], ["good", "good"]);
-    assert_eq!([share(&["--exclude", ""]), share(&[])], ["good secret.key", "good secret.key"]);
 }
 
 #[test]
@@ -156,8 +135,8 @@ fn watching_publishes_each_change_once_its_file_is_closed() {
 
     shell(&cluster, "cd reel && mv sh020 sh030 && ln -s v1 sh030/latest && rm -r sh010");
     shows(".", ".countdownignore a b c sh030/");
-    shell(&cluster, "cd reel && rm sh030/v1/f.1 && echo c > .countdownignore");
-    shows("sh030/latest", "f.2 f.3 x.tmp");
+    shell(&cluster, "cd reel && rm sh030/v1/f.1 && echo c >> .countdownignore");
+    shows("sh030/latest", "f.2 f.3");
     // What cannot be shared holds up the rest only until it is mended.
     shell(&cluster, r#"cd reel && touch "$(printf 'caf\351')" d && sleep 1 && mv caf?* cafe"#);
     shows(".", ".countdownignore a b cafe d sh030/");

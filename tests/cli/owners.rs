@@ -107,7 +107,7 @@ fn a_former_owner_gets_no_later_version() {
     let passed_on = contractor.ok(&format!("delegate {own} --to agent-2 --reads 5"));
     let artists = contractor.ok("grant work --to agent-1 --follow --reads 100");
     write(cluster.path("studio/a/f"), "second");
-    admin.ok("share studio --name work --wait");
+    admin.ok("share studio --name work --wait --allow-shrink");
 
     admin.ok("owners work --remove peer-1");
     write(cluster.path("studio/a/f"), "third");

@@ -85,6 +85,21 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
 }
 
 #[test]
+fn an_exclude_that_is_later_than_the_backup_survives_a_restore() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 231);
+    let admin = sandbox.device("admin");
+    write(sandbox.path("folder/f"), "plate");
+    admin.ok("share folder --name reel");
+    group.copy_a_folder();
+    write(sandbox.path("folder/budget"), "secret");
+    admin.ok("share folder --name reel --exclude budget");
+
+    group.restore("", &[]);
+    assert_eq!(admin.json("share folder --name reel")["files"], 1);
+}
+
+#[test]
 fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 111);
@@ -96,7 +111,7 @@ fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     group.copy_a_folder();
     write(sandbox.path("later/f"), "new");
     admin.ok("share later --name own");
-    partner.ok("share later --name joint");
+    partner.ok("share later --name joint --allow-revert");
 
     group.restore(" --trust partner", &[&partner]);
     let grant = |share| format!("grant {share} --to admin --reads 9");

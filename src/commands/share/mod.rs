@@ -1,19 +1,22 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
+mod excludes;
 mod publish;
+mod reverts;
 mod watch;
 
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use countdown_content::Progress;
-use countdown_mirror::is_a_mirrors_own;
+use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Name, Refusal, Scope, SharePath};
 use indicatif::ProgressBar;
 
 use self::publish::Round;
 use crate::context::Context;
 use crate::input::{shown, with_whole_sequences};
+use crate::output::number;
 
 #[derive(clap::Args)]
 pub struct Share {
@@ -28,10 +31,19 @@ pub struct Share {
     /// Publish even if the folder has lost a disk, or over half of its files or bytes
     #[arg(long)]
     allow_shrink: bool,
-    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. Remembered
-    /// for the share, until `--exclude` is given again
-    #[arg(long = "exclude", value_name = "GLOB")]
+    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. It is added to
+    /// the share's excludes, which hold for every owner
+    #[arg(long = "exclude", value_name = "GLOB", value_parser = excludes::pattern)]
     excludes: Vec<String>,
+    /// End one of the share's excludes, and publish what it left out. May be repeated
+    #[arg(long = "unexclude", value_name = "GLOB")]
+    unexcludes: Vec<String>,
+    /// Publish what `.countdownignore` used to leave out, and no longer does
+    #[arg(long)]
+    allow_exposure: bool,
+    /// Publish even if that undoes changes that another owner published
+    #[arg(long)]
+    allow_revert: bool,
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
     #[arg(long = "path", value_name = "P")]
     paths: Vec<String>,
@@ -43,34 +55,22 @@ pub struct Share {
     watch: bool,
 }
 
-/// What a home remembers of `--exclude` for one share.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Excludes {
-    patterns: Vec<String>,
-}
-
 impl Share {
-    pub async fn run(mut self, context: &Context) -> Result<()> {
+    pub async fn run(self, context: &Context) -> Result<()> {
         let (client, library) = (context.client()?, context.library()?);
-        if self.excludes.is_empty() {
-            let remembered = context.home.load(&self.excludes_file())?;
-            self.excludes = remembered.map(|Excludes { patterns }| patterns).unwrap_or_default();
-        }
         if is_a_mirrors_own(&context.home, &self.folder) {
             let folder = shown(&self.folder);
             bail!(Refusal::BadInput(format!(
                 "`{folder}` is a mirror's own, and changes with its share; share a copy of it"
             )));
         }
+        // After a restore this may publish, which must not happen in the middle of a publication.
+        ShareRecords::new(&context.home).review(&client).await?;
         let only = self.only().await?;
         if self.watch {
             return self.watch(context, &client, &library, only).await;
         }
         self.publish(context, &client, &library, Round { only, ..Round::default() }).await.map(drop)
-    }
-
-    fn excludes_file(&self) -> String {
-        format!("excludes-{}.json", self.name)
     }
 
     async fn only(&self) -> Result<Option<Scope>, Refusal> {
@@ -82,6 +82,16 @@ impl Share {
         with_whole_sequences(&Scope::parse(&self.paths)?, &Scope::everything(), exists)
             .await
             .map(Some)
+    }
+}
+
+/// The first few of `paths`, for a message.
+fn named(paths: &[SharePath]) -> String {
+    const SHOWN: usize = 10;
+    let first: Vec<_> = paths.iter().take(SHOWN).map(|path| format!("`{path}`")).collect();
+    match paths.len().saturating_sub(SHOWN) {
+        0 => first.join(", "),
+        more => format!("{} and {} more", first.join(", "), number(more as u64)),
     }
 }
 

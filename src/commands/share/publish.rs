@@ -1,20 +1,26 @@
 //! One publication: makes a version of the folder, tells the group, and reports it.
 
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Library, LibraryError, Loss, ShareOptions, Shared, Watched};
+use countdown_content::{
+    Catalog, Excludes, Library, LibraryError, Loss, ShareOptions, Shared, Watched,
+};
 use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning};
 use countdown_model::command::Version;
+use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::ways::Ways;
-use countdown_model::{Hash, Name, Refusal, Scope};
+use countdown_model::{Hash, Refusal, Scope};
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
 
-use super::{Excludes, Share, hashing};
+use super::excludes::Rules;
+use super::reverts::{Candidate, Seen};
+use super::{Share, hashing, named};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;
@@ -32,6 +38,31 @@ pub(super) struct Round {
     pub changes: Option<(Hash, Option<Scope>)>,
 }
 
+/// The share as a publication finds it.
+pub(super) struct Start {
+    myself: DeviceView,
+    /// `None` if it is yet to be made.
+    share: Option<ShareView>,
+    basis: Basis,
+    /// The newest version, if this device has it.
+    catalog: Option<Catalog>,
+    pub rules: Rules,
+}
+
+impl Start {
+    fn newest(&self) -> Option<Version> {
+        self.share.as_ref().filter(|share| !share.ended).map(|share| share.newest)
+    }
+
+    fn has_new_rules(&self) -> bool {
+        self.basis.excludes.as_ref() != Some(&self.rules.published)
+    }
+
+    fn is_by_another(&self) -> bool {
+        self.share.as_ref().is_some_and(|share| share.publisher != self.myself.name)
+    }
+}
+
 impl Share {
     /// Returns the version, and what was not taken into it.
     pub(super) async fn publish(
@@ -41,19 +72,37 @@ impl Share {
         library: &Library,
         round: Round,
     ) -> Result<Shared> {
-        let unpruned = hold_off_pruning(&context.home, &self.name).await?;
+        let turn = (self.take_turn(context)?, hold_off_pruning(&context.home, &self.name).await?);
         let last = round.changes.as_ref().map(|(root, _)| *root);
-        let (myself, earlier) = self.standing(client, last.is_some()).await?;
-        let newest = earlier.as_ref().filter(|share| !share.ended).map(|share| share.newest);
-        let shared = self.make_version(context, library, newest, round)?;
+        let start = self.start(context, client, library, last.is_none()).await?;
+        let scope = round.only.clone().unwrap_or_else(Scope::everything);
+        let shared = self.make_version(context, library, &start, round)?;
         let version = shared.version;
-        if last == Some(version.root) && newest == Some(version) {
+        // A watch whose folder has not changed leaves another owner's version alone.
+        let stands = start.newest() == Some(version) || start.is_by_another();
+        if last == Some(version.root) && stands && !start.has_new_rules() {
             return Ok(shared);
         }
-        self.announce(context, client, library, &myself.name, earlier.as_ref(), version).await?;
-        drop(unpruned);
+
+        let mut seen = Seen::load(&context.home, &self.name)?;
+        let missed = start.share.as_ref().filter(|it| seen.may_have_missed(it, &start.myself.name));
+        if let Some(share) = missed {
+            if !(self.allow_revert && last.is_none()) {
+                let candidate =
+                    Candidate { share, root: version.root, scope: &scope, rules: &start.rules };
+                candidate.require_no_revert(context, client, library, &seen).await?;
+            }
+            seen.fall_behind(&context.home, &self.name)?;
+        }
+        start.rules.keep_texts(&context.home)?;
+        self.announce(context, client, library, &start, version).await?;
+        start.rules.remember(&context.home)?;
+        let in_step = if missed.is_some() { scope } else { Scope::everything() };
+        seen.record(&context.home, &self.name, in_step, version.root)?;
+        drop(turn);
+
         if last.is_none() {
-            warn_if_unreachable(client, &myself, context.out).await;
+            warn_if_unreachable(client, &start.myself, context.out).await;
         }
         self.report(client, &shared, context.out).await?;
         if self.wait {
@@ -64,24 +113,42 @@ impl Share {
         Ok(shared)
     }
 
-    /// This device, and the share if it exists. Fails if this device may not publish it.
-    async fn standing(
+    /// Waits for any other publication of the share from this home, such as a watch's.
+    fn take_turn(&self, context: &Context) -> Result<File> {
+        let file =
+            File::create(context.home.path().join(format!("publishing-{}.lock", self.name)))?;
+        block_in_place(|| file.lock())?;
+        Ok(file)
+    }
+
+    /// Fails if this device may not publish the share. `first` is false once a watch has published.
+    pub(super) async fn start(
         &self,
+        context: &Context,
         client: &Client,
-        is_watching: bool,
-    ) -> Result<(DeviceView, Option<ShareView>)> {
+        library: &Library,
+        first: bool,
+    ) -> Result<Start> {
         let name = &self.name;
-        let (myself, share) = tokio::join!(client.myself(), client.share(name.clone()));
+        let (myself, share, basis) =
+            tokio::join!(client.myself(), client.share(name.clone()), client.basis(name.clone()));
         let myself = myself?;
-        match share {
+        let share = match share {
             Ok(share) if !share.owners.contains(&myself.name) => bail!(not_an_owner(name)),
-            Ok(share) if share.ended && is_watching => {
+            Ok(share) if share.ended && !first => {
                 bail!(Refusal::Denied(format!("`{name}` was unshared, so it is watched no longer")))
             }
-            Ok(share) => Ok((myself, Some(share))),
-            Err(Refusal::NoSuchName(_)) => Ok((myself, None)),
+            Ok(share) => Some(share),
+            Err(Refusal::NoSuchName(_)) => None,
             Err(refusal) => bail!(refusal),
-        }
+        };
+        // The two answers may differ in age. Publishing then fails, since it names a part of each.
+        let basis = Basis { newest: share.as_ref().map(|share| share.newest.root), ..basis? };
+        let catalog = share.as_ref().and_then(|it| library.catalog(it.id, it.newest.root).ok());
+        let group = client.group().roster().group;
+        let rules =
+            block_in_place(|| self.rules(&context.home, group, &basis, catalog.as_ref(), first))?;
+        Ok(Start { myself, share, basis, catalog, rules })
     }
 
     /// Hashes the folder into the library, and names what it left out.
@@ -89,18 +156,24 @@ impl Share {
         &self,
         context: &Context,
         library: &Library,
-        newest: Option<Version>,
+        start: &Start,
         round: Round,
     ) -> Result<Shared> {
         let progress = hashing(context.out.progress("hashing"));
-        let (last, changes) = round.changes.unzip();
-        // After somebody else's version, the changes are not all that differs.
-        let changes = changes.flatten().filter(|_| last == newest.map(|newest| newest.root));
+        let (newest, (last, changes)) = (start.newest(), round.changes.unzip());
+        // After somebody else's version, or under new rules, the changes are not all that differs.
+        let is_in_step = last == newest.map(|newest| newest.root) && !start.has_new_rules();
+        let only = match (changes.flatten().filter(|_| is_in_step).or(round.only), &start.catalog) {
+            (Some(only), Some(newest)) if start.has_new_rules() => {
+                Some(start.rules.widen(&only, newest)?)
+            }
+            (only, _) => only,
+        };
         let options = ShareOptions {
             newest,
-            only: changes.or(round.only),
+            only,
             watched: round.watched,
-            excludes: self.excludes.clone(),
+            excludes: Some(start.rules.excludes.clone()),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink,
         };
@@ -108,16 +181,21 @@ impl Share {
             block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));
         drop(progress);
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
+        if !shared.withheld.is_empty() {
+            let (paths, file) = (named(&shared.withheld), Excludes::FILE);
+            let why = format!(
+                "`{file}` no longer leaves out {paths}; put its patterns back, or publish that with \
+                 `share --allow-exposure`"
+            );
+            if !self.watch {
+                bail!(Refusal::BadInput(format!("nothing was published, as {why}")));
+            }
+            context.out.note(format_args!("still left out: {why}"));
+        }
         if let Some(item) = shared.unmatched.as_ref().filter(|_| last.is_none()) {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
-        }
-        // Before publishing, so that no later run can publish what this one has left out.
-        if last.is_none() && !self.excludes.is_empty() {
-            context
-                .home
-                .save(&self.excludes_file(), &Excludes { patterns: self.excludes.clone() })?;
         }
         for skipped in &shared.skipped {
             context.out.note(format_args!("skipped {skipped}"));
@@ -134,25 +212,26 @@ impl Share {
         context: &Context,
         client: &Client,
         library: &Library,
-        myself: &Name,
-        earlier: Option<&ShareView>,
+        start: &Start,
         version: Version,
     ) -> Result<()> {
         let name = &self.name;
-        let creator = earlier.map_or(myself, |share| &share.creator);
+        let creator = start.share.as_ref().map_or(&start.myself.name, |share| &share.creator);
         let bind = async |id| {
             ShareRecords::new(&context.home).record(client, name, id, creator).await?;
             library.bind(name, version.root, id).map_err(Refusal::from)
         };
-        let Some(share) = earlier else {
+        let (basis, excludes) = (start.basis.clone(), start.rules.published.clone());
+        let publish = client.publish_on(name.clone(), basis, version, excludes);
+        let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
-            return Ok(bind(client.publish(name.clone(), version).await?).await?);
+            return Ok(bind(publish.await?).await?);
         };
         // Publishing comes last, so that no kill leaves a newest version that nobody serves.
         bind(share.id).await?;
-        let is_new = (share.newest, &share.publisher) != (version, myself);
-        if is_new || share.ended || share.unconfirmed.is_some() {
-            client.publish(name.clone(), version).await?;
+        let is_new = start.newest() != Some(version) || start.is_by_another();
+        if is_new || start.has_new_rules() || share.unconfirmed.is_some() {
+            publish.await?;
         }
         if self.wait && !share.appointments.is_empty() {
             client.check_copies(name.clone()).await?;

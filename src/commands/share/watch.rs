@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Library, Watched};
-use countdown_model::{Outcome, Refusal, Scope};
+use countdown_model::excludes::ShareExcludes;
+use countdown_model::{Outcome, Refusal, Scope, SharePath};
 use futures::FutureExt;
 use tokio::task::block_in_place;
 
@@ -17,6 +18,9 @@ use crate::watcher::{Backlog, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
 const PAUSE: Duration = Duration::from_millis(500);
+/// How often a watch asks whether an exclude has ended, so that it must watch more folders. A new
+/// exclude does not wait for this, since every publication reads them.
+const EXCLUDES_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Share {
     pub(super) async fn watch(
@@ -29,8 +33,13 @@ impl Share {
         // Hashing cannot be interrupted, and needs no tidying up.
         tokio::spawn(stop_signal()?.map(|()| std::process::exit(0)));
         let watched = only.clone().unwrap_or_else(Scope::everything);
-        let start = || Watcher::start(&self.folder, watched.clone(), self.excludes.clone());
-        let watcher = block_in_place(start)?;
+        let start = |excludes: &ShareExcludes| {
+            block_in_place(|| {
+                Watcher::start(&self.folder, watched.clone(), excludes.patterns.clone())
+            })
+        };
+        let mut excludes = self.start(context, client, library, true).await?.rules.published;
+        let (mut watcher, mut asked_at) = (start(&excludes)?, Instant::now());
         // So that the files which were finished just before this are in the first version.
         tokio::time::sleep(Watched::QUIET).await;
         let first = Round { only: only.clone(), watched: Some(watcher.watched()), changes: None };
@@ -43,6 +52,16 @@ impl Share {
             if trouble != told {
                 context.out.note(trouble.as_deref().unwrap_or("the watch is well again"));
                 told = trouble;
+            }
+            if asked_at.elapsed() > EXCLUDES_INTERVAL {
+                let now = client.basis(self.name.clone()).await.ok().and_then(|it| it.excludes);
+                if let Some(now) = now.filter(|now| *now != excludes)
+                    && let Ok(restarted) = start(&now)
+                {
+                    (watcher, excludes) = (restarted, now);
+                    backlog.add([SharePath::root()].into());
+                }
+                asked_at = Instant::now();
             }
             backlog.add(watcher.changed(Instant::now() + PAUSE).await);
             let Some(changed) = backlog.due(Instant::now()) else { continue };

@@ -1,15 +1,17 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use countdown_model::command::Version;
-use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::folder::Totals;
 use crate::source::Fault;
-use crate::{Measure, Wait, survey};
+use crate::tree::{At, Node};
+use crate::{Kind, Measure, Wait, survey};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
 pub struct Catalog(Box<StoredVersion>);
@@ -18,6 +20,13 @@ impl Library {
     /// The catalog of a bound version. Refused as [`Refusal::NotHere`] if there is none.
     pub fn catalog(&self, share: ShareId, root: Hash) -> Result<Catalog, LibraryError> {
         self.bound_version(share, root).map(|version| Catalog(version.into()))
+    }
+
+    /// The catalog of a version that [`Self::share_with`] has made, before it is bound.
+    pub fn unbound_catalog(&self, name: &Name, root: Hash) -> Result<Catalog, LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let unusable = |fault| LibraryError::unusable(&share_dir.version(root), fault);
+        Ok(Catalog(StoredVersion::open(share_dir.clone(), root).map_err(unusable)?.into()))
     }
 
     pub(super) fn bound_version(
@@ -50,6 +59,26 @@ impl Catalog {
     /// See [`crate::Manifest::measure`].
     pub fn measure(&self, scope: &Scope) -> Result<Measure, LibraryError> {
         self.told(self.0.top(Wait::Yes).and_then(|top| survey::measure(top, scope)))
+    }
+
+    /// What `path` is, if it exists. No link is followed.
+    pub fn kind_of(&self, path: &SharePath) -> Result<Option<Kind>, LibraryError> {
+        let found = self.told(self.0.top(Wait::Yes).and_then(|top| top.get(path)))?;
+        Ok(found.map(|found| match found.at {
+            At::Folder(folder) => Kind::Folder(folder.folder().modified),
+            At::Leaf(target) => target.kind(),
+        }))
+    }
+
+    /// All that `scope` shows, with the top folder.
+    pub fn entries(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, LibraryError> {
+        let top = self.told(self.0.top(Wait::Yes))?;
+        let mut all = BTreeMap::from([(SharePath::root(), Kind::Folder(top.folder().modified))]);
+        for visit in top.walk(scope) {
+            let shown = self.told(visit)?.shown.into_iter();
+            all.extend(shown.map(|(path, row)| (path, row.target.kind())));
+        }
+        Ok(all)
     }
 
     /// Where this device has the bytes of the file `path`, if it does.

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
-use countdown_model::Refusal;
+use countdown_model::{Refusal, SharePath};
 use rustix::fs::{Mode, OFlags};
 
 use super::patterns::Patterns;
@@ -83,6 +83,11 @@ impl Excludes {
     /// Whether the canonical `path` is left out, given that the folder above it is not.
     pub fn exclude(&self, path: impl AsRef<Path>, is_folder: bool) -> bool {
         self.choose(path.as_ref(), is_folder) != Choice::Shared
+    }
+
+    /// Whether `path` or a folder above it is left out.
+    pub fn hide(&self, path: &SharePath, is_folder: bool) -> bool {
+        path.lineage().skip(1).any(|it| self.exclude(it, is_folder || it != path.as_str()))
     }
 
     pub(super) fn choose(&self, path: &Path, is_folder: bool) -> Choice {

@@ -79,6 +79,8 @@ pub struct Shared {
     pub left_out: Vec<LeftOut>,
     /// These too. Empty without [`ShareOptions::skip_unshareable`].
     pub skipped: Vec<Unshareable>,
+    /// What only an earlier text of the ignore file left out. See [`Excludes::new`].
+    pub withheld: Vec<SharePath>,
     /// The first item of [`ShareOptions::only`] that is not on disk and was not in the share.
     pub unmatched: Option<String>,
     /// The files that stay as they were, as they are being written. Empty without

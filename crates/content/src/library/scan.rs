@@ -13,6 +13,7 @@ use rustix::io::Errno;
 
 use super::copy::{FileCopy, is_gone};
 use super::disk::{Status, Tree, blames_the_path};
+use super::excludes::Choice;
 use super::{Excludes, LeftOut, LibraryError, Unshareable};
 use crate::row::canonical;
 use crate::{Link, Modified};
@@ -23,6 +24,7 @@ pub(super) struct Scan {
     pub folders: Vec<ScannedFolder>,
     pub left_out: Vec<LeftOut>,
     pub unshareable: Vec<Unshareable>,
+    pub withheld: Vec<SharePath>,
 }
 
 pub(super) struct ScannedFolder {
@@ -56,6 +58,7 @@ enum Seen {
     Item(Item),
     LeftOut(LeftOut),
     Unshareable(Unshareable),
+    Withheld(SharePath),
     Nothing,
 }
 
@@ -100,6 +103,7 @@ impl Scanner<'_> {
                         Seen::Item(item) => items.push(item),
                         Seen::LeftOut(left_out) => scan.left_out.push(left_out),
                         Seen::Unshareable(unshareable) => scan.unshareable.push(unshareable),
+                        Seen::Withheld(path) => scan.withheld.push(path),
                         Seen::Nothing => {}
                     }
                 }
@@ -177,8 +181,10 @@ impl Scanner<'_> {
     fn look(&self, dir: &File, path: SharePath, name: &str, on_disk: String) -> io::Result<Seen> {
         let status = Status::within(dir, name);
         let is_folder = status.as_ref().is_ok_and(|it| it.kind == FileType::Directory);
-        if self.excludes.exclude(path.as_str(), is_folder) {
-            return Ok(Seen::Nothing);
+        match self.excludes.choose(Path::new(path.as_str()), is_folder) {
+            Choice::Shared => {}
+            Choice::Excluded => return Ok(Seen::Nothing),
+            Choice::Withheld => return Ok(Seen::Withheld(path)),
         }
         let status = status?;
         let link = match status.kind {

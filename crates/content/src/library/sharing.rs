@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
+use std::sync::Arc;
 
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Scope, SharePath};
@@ -29,8 +30,8 @@ pub struct ShareOptions {
     pub newest: Option<Version>,
     /// Looks only at this. All else stays as it is in `newest`.
     pub only: Option<Scope>,
-    /// Patterns besides those in [`Excludes::FILE`].
-    pub excludes: Vec<String>,
+    /// Default: the patterns in the folder's [`Excludes::FILE`].
+    pub excludes: Option<Arc<Excludes>>,
     /// Leaves out what cannot be shared, rather than fail.
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
@@ -77,7 +78,10 @@ impl Library {
             None => None,
         };
         let mut rest = Rest { earlier: earlier.as_ref(), only: &only, unfinished: BTreeSet::new() };
-        let mut scan = run.scan(&only, &Excludes::of(&run.folder, &options.excludes)?)?;
+        let mut scan = match &options.excludes {
+            Some(excludes) => run.scan(&only, excludes)?,
+            None => run.scan(&only, &Excludes::of(&run.folder, &[])?)?,
+        };
         let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let unmatched = rest.unmatched(&scan).map_err(unusable)?;
         if let Some(newest) = options.newest.filter(|_| !options.allow_shrink) {
@@ -106,11 +110,12 @@ impl Library {
         // Freeing a million rows takes a while.
         rayon::spawn(|| drop(earlier));
         require_shareable(&mut scan, options)?;
-        let Scan { left_out, unshareable: skipped, .. } = scan;
+        let Scan { left_out, unshareable: skipped, withheld, .. } = scan;
         Ok(Shared {
             version: Version { root, files, bytes },
             left_out,
             skipped,
+            withheld,
             unmatched,
             unfinished,
             hashed_bytes,

@@ -1,0 +1,264 @@
+//! Works out what one publication leaves out, from the ledger, the options and the ignore file.
+//!
+//! The ledger has only the hashes of the ignore file's texts, which can be long. Each publisher
+//! keeps the texts in its home.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use countdown_content::{Catalog, Excludes, FileEntry};
+use countdown_model::excludes::{Basis, ShareExcludes};
+use countdown_model::{GroupId, Hash, Refusal, Scope, escape};
+use countdown_wire::Home;
+use serde::{Deserialize, Serialize};
+
+use super::Share;
+use crate::input::shown;
+
+/// What a home remembers of the excludes that it last published a share with.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Remembered {
+    patterns: Vec<String>,
+    /// The group whose ledger has them. Release 0.3 told none, and a restored group may lack some.
+    group: Option<GroupId>,
+    #[serde(default)]
+    ignore_texts: Vec<String>,
+}
+
+/// The excludes of one publication.
+pub(super) struct Rules {
+    pub excludes: Arc<Excludes>,
+    /// The same, for the ledger.
+    pub published: ShareExcludes,
+    /// The `--exclude` patterns and the ignore texts that were in force before.
+    earlier: (Vec<String>, Vec<String>),
+    file: String,
+    before: Remembered,
+    after: Remembered,
+}
+
+impl Share {
+    /// Options count only for the `first` publication, so that a watch never undoes a later change.
+    /// `newest` is the share's newest version, if this device has it.
+    pub(super) fn rules(
+        &self,
+        home: &Home,
+        group: GroupId,
+        basis: &Basis,
+        newest: Option<&Catalog>,
+        first: bool,
+    ) -> Result<Rules> {
+        let (file, listed) =
+            (format!("excludes-{}.json", self.name), Excludes::read(&self.folder)?);
+        let before: Remembered = home.load(&file)?.unwrap_or_default();
+        let earlier_patterns = before.patterns_in_force(group, basis);
+        let earlier_texts = match &basis.excludes {
+            _ if before.group.is_some_and(|it| it != group) => Some(before.ignore_texts.clone()),
+            Some(published) => before.texts_of(&published.ignore_texts, &listed),
+            None if basis.newest.is_none() => Some(Vec::new()),
+            None => self.has_ignore_file_of(newest)?.then(|| vec![as_in_release_0_3(&listed)]),
+        };
+        let mut former = match earlier_texts.clone() {
+            _ if first && self.allow_exposure => Vec::new(),
+            texts => texts.ok_or_else(|| self.unknown_text())?,
+        };
+        former.retain(|text| !leaves_out_all_of(&listed, text));
+        let mut patterns = earlier_patterns.clone();
+        if first {
+            self.change_patterns(&mut patterns, basis)?;
+        }
+        let excludes = Arc::new(Excludes::new(&listed, &patterns, &former));
+        let ignore_texts: Vec<_> =
+            former.into_iter().chain([listed]).filter(|text| !text.is_empty()).collect();
+        let published = ShareExcludes {
+            patterns: patterns.clone(),
+            ignore_texts: ignore_texts.iter().map(|text| hash(text)).collect(),
+        };
+        published.require_within_limits()?;
+        let after = Remembered { patterns, group: Some(group), ignore_texts };
+        let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
+        Ok(Rules { excludes, published, earlier, file, before, after })
+    }
+
+    fn change_patterns(&self, patterns: &mut Vec<String>, basis: &Basis) -> Result<(), Refusal> {
+        let name = &self.name;
+        for ended in &self.unexcludes {
+            let Some(at) = patterns.iter().position(|it| it == ended) else {
+                let all: Vec<_> = patterns.iter().map(|it| format!("`{}`", escape(it))).collect();
+                let all = if all.is_empty() { "none".into() } else { all.join(", ") };
+                let ended = escape(ended);
+                let why = format!("`{ended}` is not an exclude of `{name}`, which has {all}");
+                return Err(Refusal::BadInput(why));
+            };
+            patterns.remove(at);
+        }
+        for added in &self.excludes {
+            if patterns.contains(added) {
+                continue;
+            }
+            if added.starts_with('!') && basis.newest.is_some() && !self.allow_exposure {
+                return Err(Refusal::BadInput(format!(
+                    "`{}` may publish what `{name}` has left out; add --allow-exposure",
+                    escape(added)
+                )));
+            }
+            patterns.push(added.clone());
+        }
+        Ok(())
+    }
+
+    /// False if `version` was made with an ignore file that the folder no longer has.
+    fn has_ignore_file_of(&self, version: Option<&Catalog>) -> Result<bool> {
+        let path = Excludes::FILE.parse()?;
+        let kind = version.map(|version| version.kind_of(&path)).transpose()?.flatten();
+        let Some(then) = kind.and_then(|kind| kind.file()) else { return Ok(true) };
+        let now = std::fs::read(self.folder.join(Excludes::FILE));
+        Ok(now.is_ok_and(|bytes| FileEntry::of(&bytes).hash == then.hash))
+    }
+
+    fn unknown_text(&self) -> Refusal {
+        Refusal::BadInput(format!(
+            "`{}` was published with another `{}` than `{}` has, and this device cannot tell what \
+             that left out; copy that file here, or check the folder and add --allow-exposure",
+            self.name,
+            Excludes::FILE,
+            shown(&self.folder)
+        ))
+    }
+}
+
+impl Rules {
+    /// The excludes that were in force before this publication.
+    pub fn earlier(&self) -> Excludes {
+        Excludes::new("", &self.earlier.0, &self.earlier.1)
+    }
+
+    /// `only`, and whatever these rules take out of `newest` elsewhere.
+    pub fn widen(&self, only: &Scope, newest: &Catalog) -> Result<Scope> {
+        let mut paths = only.paths().to_vec();
+        for (path, kind) in newest.entries(&Scope::everything())? {
+            let is_top = || path.parent().is_some_and(|it| !self.excludes.hide(&it, true));
+            if self.excludes.exclude(path.as_str(), kind.is_folder()) && is_top() {
+                paths.push(path);
+            }
+        }
+        let Ok(scope) = Scope::new(paths, only.frames().to_vec()) else {
+            let why = "the new excludes match too much for --path; share the whole folder once";
+            bail!(Refusal::BadInput(why.into()));
+        };
+        Ok(scope)
+    }
+
+    /// Before publishing, so that the ledger never names a text that a kill has lost.
+    pub fn keep_texts(&self, home: &Home) -> Result<()> {
+        let new =
+            self.after.ignore_texts.iter().filter(|it| !self.before.ignore_texts.contains(it));
+        let mut both = self.before.clone();
+        both.ignore_texts.extend(new.cloned());
+        if both != self.before {
+            home.save(&self.file, &both)?;
+        }
+        Ok(())
+    }
+
+    /// Once the ledger has these rules.
+    pub fn remember(&self, home: &Home) -> Result<()> {
+        if self.after != self.before {
+            home.save(&self.file, &self.after)?;
+        }
+        Ok(())
+    }
+}
+
+impl Remembered {
+    /// The ledger's patterns, after any of this home's that the ledger was never given.
+    fn patterns_in_force(&self, group: GroupId, basis: &Basis) -> Vec<String> {
+        let mut own = match self.group {
+            Some(told) if told == group => Vec::new(),
+            Some(_) => self.patterns.clone(),
+            None => as_in_release_0_3(&self.patterns.join("\n")).lines().map(Into::into).collect(),
+        };
+        let published = basis.excludes.as_ref().map_or(&[][..], |it| &it.patterns);
+        own.retain(|pattern| !published.contains(pattern));
+        [&own, published].concat()
+    }
+
+    /// `None` if this device has never seen one of them.
+    fn texts_of(&self, hashes: &[Hash], listed: &str) -> Option<Vec<String>> {
+        let known = || self.ignore_texts.iter().map(String::as_str).chain([listed]);
+        hashes.iter().map(|it| known().find(|text| hash(text) == *it).map(Into::into)).collect()
+    }
+}
+
+/// Checks the value of `--exclude`.
+pub(super) fn pattern(text: &str) -> Result<String, &'static str> {
+    match text {
+        _ if text.trim().is_empty() => Err("it is empty; to end an exclude, use --unexclude GLOB"),
+        _ if text.contains(['\r', '\n']) => {
+            Err("it has several lines; give each its own --exclude")
+        }
+        _ if text.starts_with('#') => Err(r"that is a comment; write `\#` for a name's first `#`"),
+        _ => Ok(text.into()),
+    }
+}
+
+fn hash(text: &str) -> Hash {
+    FileEntry::of(text.as_bytes()).hash
+}
+
+/// Whether the lines alone show that `new` leaves out every path that `old` does.
+fn leaves_out_all_of(new: &str, old: &str) -> bool {
+    let is_exception = |line: &str| line.starts_with('!');
+    if let Some(added) = new.strip_prefix(old) {
+        return !added.lines().any(is_exception);
+    }
+    // An exception undoes only the patterns above it.
+    let last: HashSet<_> = new.lines().rev().take_while(|line| !is_exception(line)).collect();
+    old.lines().all(|line| line.starts_with(['#', '!']) || last.contains(line))
+}
+
+/// Lines that leave out what these did in release 0.3, where `{a,b}` stood for either.
+fn as_in_release_0_3(text: &str) -> String {
+    const MOST_BYTES: usize = 32 << 20;
+    let trimmed = |line| if str::ends_with(line, "\\ ") { line } else { line.trim_end() };
+    let mut waiting: Vec<String> = text.lines().rev().map(trimmed).map(Into::into).collect();
+    let mut done = String::new();
+    while let Some(line) = waiting.pop() {
+        let unescaped = |sign, part: &str| -> Vec<usize> {
+            let all = part.match_indices::<char>(sign).map(|(at, _)| at);
+            all.filter(|at| !part[..*at].ends_with(['\\', '['])).collect()
+        };
+        let close = unescaped('}', &line).first().copied().filter(|_| done.len() < MOST_BYTES);
+        match close.and_then(|close| Some((unescaped('{', &line[..close]).pop()?, close))) {
+            Some((open, close)) if !line.starts_with('#') => {
+                let with = |choice| format!("{}{choice}{}", &line[..open], &line[close + 1..]);
+                waiting.extend(line[open + 1..close].rsplit(',').map(with));
+            }
+            _ if line.is_empty() => {}
+            _ => done.extend([&line, "\n"]),
+        }
+    }
+    done
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_text_replaces_another_only_if_it_cannot_expose_anything() {
+        for new in ["a\n!b\n", "a\n!b\nc\n", "c\na\n", "!c\na\n"] {
+            assert!(leaves_out_all_of(new, "a\n!b\n"), "{new:?}");
+        }
+        for new in ["", "ab\n", "a\n!b\n!c\n", "a\n!c\n!b\n"] {
+            assert!(!leaves_out_all_of(new, "a\n!b\n"), "{new:?}");
+        }
+    }
+
+    #[test]
+    fn old_patterns_keep_their_meaning() {
+        let old = "*.{key,pem}\t\n\n\\{a,b\\}\n{a,b}/{c,d}\nend\\ ";
+        assert_eq!(as_in_release_0_3(old), "*.key\n*.pem\n\\{a,b\\}\na/c\na/d\nb/c\nb/d\nend\\ \n");
+    }
+}

@@ -1,0 +1,131 @@
+//! What a share leaves out stays out, until an owner says otherwise.
+
+use std::fs;
+
+use crate::common::{BINARY, Cluster, eventually, write};
+use crate::folder_in_use::names;
+use crate::true_copies::shell;
+
+const SHARE: &str = "share reel --name reel";
+
+/// A share of `good`, in whose folder two secrets have appeared since.
+fn with_secrets() -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("good", 9)]);
+    shell(&cluster, "cd reel && touch a.key budget");
+    cluster
+}
+
+/// Has a watch publish a new file, and returns the other names in that version.
+fn after_next_version(cluster: &Cluster, marker: &str) -> String {
+    write(cluster.path("reel").join(marker), "");
+    let listed = || Some(names(cluster, "")).filter(|names| names.contains(marker));
+    let listed = eventually(marker, listed);
+    listed.split(' ').filter(|name| !name.starts_with(['~', '.'])).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn excludes_add_up_and_end_one_at_a_time() {
+    let cluster = with_secrets();
+    let share = |options: &str| {
+        cluster.admin().ok(format!("{SHARE} {options}").trim_end());
+        names(&cluster, "")
+    };
+    assert_eq!(share("--exclude budget"), "a.key good");
+    assert_eq!([share("--exclude *.key --allow-shrink"), share("")], ["good", "good"]);
+    assert!(cluster.admin().refused(2, &format!("{SHARE} --unexclude a.key")).contains("`*.key`"));
+    assert!(cluster.admin().refused(2, &format!("{SHARE} --exclude=")).contains("--unexclude"));
+    cluster.admin().refused(2, &format!("{SHARE} --exclude !budget"));
+    assert_eq!([share("--unexclude *.key"), share("")], ["a.key good", "a.key good"]);
+}
+
+#[test]
+fn another_owner_leaves_out_the_same() {
+    let cluster = with_secrets();
+    let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+    write(cluster.path("reel/.countdownignore"), "*.key\n");
+    admin.ok(&format!("{SHARE} --exclude budget"));
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel copy && rm copy/.countdownignore");
+    let told = other.refused(2, "share copy --name reel --allow-revert");
+    assert!(told.contains("another `.countdownignore`"), "{told}");
+    shell(&cluster, "cp reel/.countdownignore copy");
+    other.ok("share copy --name reel");
+    assert_eq!(names(&cluster, ""), ".countdownignore good");
+}
+
+#[test]
+fn a_new_exclude_applies_beyond_the_paths_that_are_shared() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a/plate", 9), ("b/plate", 9), ("b/c/budget", 9)]);
+    cluster.admin().ok(&format!("{SHARE} --path a --exclude budget"));
+    assert_eq!([names(&cluster, "b"), names(&cluster, "b/c")], ["c/ plate", ""]);
+}
+
+#[test]
+fn a_running_watch_obeys_later_excludes_and_their_end() {
+    let cluster = with_secrets();
+    write(cluster.path("reel/cache/old"), "");
+    let _watch = cluster.admin().start(&format!("{SHARE} --watch --exclude cache"));
+    cluster.admin().ok(&format!("{SHARE} --exclude budget"));
+    write(cluster.path("reel/budget"), "changed");
+    assert_eq!(after_next_version(&cluster, "~1"), "a.key good");
+
+    cluster.admin().ok(&format!("{SHARE} --unexclude cache"));
+    write(cluster.path("reel/cache/new"), "");
+    eventually("the folder is watched", || (names(&cluster, "cache") == "new old").then_some(()));
+}
+
+#[test]
+fn a_running_watch_obeys_another_owners_exclude() {
+    let cluster = with_secrets();
+    let _watch = cluster.admin().start(&format!("{SHARE} --watch"));
+    cluster.admin().ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel copy");
+    cluster.device("peer-1").ok("share copy --name reel --exclude budget");
+    assert_eq!(after_next_version(&cluster, "~1"), "a.key good");
+}
+
+#[test]
+fn an_ignore_file_that_is_rewritten_slowly_exposes_nothing() {
+    let cluster = with_secrets();
+    let rewrite = |text| write(cluster.path("reel/.countdownignore"), text);
+    rewrite("budget\n*.key\n*.pem\n");
+    let _watch = cluster.admin().start(&format!("{SHARE} --watch --allow-exposure"));
+    rewrite("");
+    assert_eq!(after_next_version(&cluster, "~1"), "good");
+    rewrite("budget\n");
+    write(cluster.path("reel/made-meanwhile.pem"), "");
+    assert_eq!(after_next_version(&cluster, "~2"), "good");
+
+    let told = cluster.admin().refused(2, SHARE);
+    assert!(told.contains("`a.key`, `made-meanwhile.pem`"), "{told}");
+    rewrite("budget\n*.pem\n");
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure --skip-unshareable"));
+    assert_eq!(after_next_version(&cluster, "~3"), "a.key good");
+}
+
+#[test]
+fn the_excludes_that_release_0_3_kept_in_a_home_pass_to_the_share() {
+    let cluster = with_secrets();
+    let remembered = cluster.path("homes/admin/excludes-reel.json");
+    write(&remembered, r#"{"format": 1, "patterns": ["*.{key,pem}"]}"#);
+    cluster.admin().ok(&format!("{SHARE} --exclude budget"));
+    assert_eq!(names(&cluster, ""), "good");
+    fs::remove_file(remembered).unwrap();
+    cluster.admin().ok(SHARE);
+    assert_eq!(names(&cluster, ""), "good");
+}
+
+#[test]
+fn two_hundred_thousand_patterns_fit_in_a_gigabyte() {
+    let cluster = with_secrets();
+    let patterns = (0..200_000).map(|shot| format!("sh{shot:06}/**/*.tmp[0-9]\n"));
+    write(cluster.path("reel/.countdownignore"), patterns.collect::<String>() + "budget\n");
+    shell(&cluster, "mkdir reel/sh199999 && touch reel/sh199999/a.tmp1 reel/sh199999/plate");
+    // Each thread's stack counts as data, so their number must not depend on the machine.
+    let limited = "ulimit -d 1000000 && RAYON_NUM_THREADS=2 TOKIO_WORKER_THREADS=2";
+    shell(&cluster, &format!("{limited} {BINARY} --home homes/admin {SHARE}"));
+    assert_eq!(names(&cluster, ""), ".countdownignore a.key good sh199999/");
+    assert_eq!(names(&cluster, "sh199999"), "plate");
+}
