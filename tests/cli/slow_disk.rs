@@ -1,7 +1,9 @@
 //! Downloads onto a disk whose syncs hang or fail, by way of a preloaded `fdatasync` or `fsync`.
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
 
@@ -101,18 +103,42 @@ fn downloads_of_two_versions_into_one_folder_agree_on_a_file_that_both_have() {
     assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
 }
 
+#[test]
+fn a_mirror_of_many_equal_files_with_their_own_times_is_waited_for() {
+    let cluster = Cluster::with(1, 1);
+    // Each needs a copy of its own in the tree. One after the other, their syncs take 75 s.
+    for number in 0..1500 {
+        let path = cluster.path(format!("reel/{number}"));
+        write(&path, "black frame");
+        File::open(path).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(number)).unwrap();
+    }
+    cluster.share(&[]);
+    cluster.stop("peer-1");
+    let slow = preloaded(&cluster, "fsync", "usleep(50000); return 0;");
+    let _peer = Process::start(cluster.device("peer-1").command("serve").env("LD_PRELOAD", slow));
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let tree = cluster.path("homes/peer-1/mirrors/reel/newest");
+    assert_same_folders(&cluster.path("reel"), &tree);
+    let modified = tree.join("1499").metadata().unwrap().modified().unwrap();
+    assert_eq!(modified, UNIX_EPOCH + Duration::from_secs(1499));
+}
+
 fn get_with_sync(cluster: &Cluster, body: &str) -> Command {
     get_with(cluster, "fdatasync", body)
 }
 
-/// `body` is that of `function`, in C.
 fn get_with(cluster: &Cluster, function: &str, body: &str) -> Command {
+    let mut get = cluster.agent(1).command(&format!("get {} out --json", cluster.grant(400)));
+    get.env("LD_PRELOAD", preloaded(cluster, function, body));
+    get
+}
+
+/// A library in which `body`, in C, is that of `function`.
+fn preloaded(cluster: &Cluster, function: &str, body: &str) -> PathBuf {
     let includes =
         "#include <errno.h>\n#include <fcntl.h>\n#include <sys/stat.h>\n#include <unistd.h>";
     write(cluster.path("sync.c"), format!("{includes}\nint {function}(int file) {{ {body} }}"));
     let compiled = cluster.command("cc").args(["-shared", "-fPIC", "-osync.so", "sync.c"]).status();
     assert!(compiled.unwrap().success());
-    let mut get = cluster.agent(1).command(&format!("get {} out --json", cluster.grant(400)));
-    get.env("LD_PRELOAD", cluster.path("sync.so"));
-    get
+    cluster.path("sync.so")
 }

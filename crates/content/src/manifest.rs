@@ -109,6 +109,16 @@ impl Manifest {
         rows.map(|(path, row)| (path, row.entry()))
     }
 
+    /// The same by folder, with the top folder first.
+    pub fn listings(
+        &self,
+        scope: &Scope,
+    ) -> impl Iterator<Item = (SharePath, Vec<(SharePath, Entry)>)> {
+        (&*self.top).walk(scope).map(|visit| visit.expect(WHOLE)).map(|visit| {
+            (visit.path, visit.shown.into_iter().map(|(path, row)| (path, row.entry())).collect())
+        })
+    }
+
     /// The folders among [`Self::entries`] whose own entries are not. See
     /// [`crate::Library::manifest_for`].
     pub fn left_out(&self, scope: &Scope) -> impl Iterator<Item = SharePath> {

@@ -1,18 +1,18 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
-use std::collections::{BTreeMap, HashSet};
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_client::{Capability, Inventory};
-use countdown_content::{Adopted, Adoption, Manifest, Pass, Progress};
+use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress};
 use countdown_model::command::Version;
 use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
 use countdown_model::query::{CapState, CapView};
-use countdown_model::{CapId, Hash, Refusal};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -24,6 +24,8 @@ use crate::{Replicator, blocking, is_publisher_serving, tree, while_awaited};
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The units that the largest manifest costs. A version does not say how large its own is.
 const MAX_MANIFEST_READS: u64 = 8 << 10;
+/// A download takes several times the memory of its list, so a long list is fetched in parts.
+const FILES_PER_DOWNLOAD: usize = 16_384;
 
 pub(crate) struct Attempt<'a> {
     replicator: &'a Replicator,
@@ -225,12 +227,12 @@ impl<'a> Attempt<'a> {
         self.replicator.keep_later_work(self.appointment, true).await?;
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
+        let bytes_done = self.bytes_done.clone();
         let update = move || {
-            let (manifest, catalog) = (
-                library.manifest_for(share_id, newest.root, &scope, since)?,
-                library.catalog(share_id, newest.root)?,
-            );
-            tree::update(&folder, &manifest, &scope, &catalog)
+            let manifest = library.manifest_for(share_id, newest.root, &scope, since)?;
+            let catalog = || library.catalog(share_id, newest.root);
+            let progress = |bytes| _ = bytes_done.fetch_add(bytes, Ordering::Relaxed);
+            tree::update(&folder, &manifest, &scope, catalog, &progress)
                 .map(|touched| touched.then_some(manifest))
         };
         let Some(manifest) = blocking(update).await? else { return Ok(()) };
@@ -276,26 +278,45 @@ impl<'a> Attempt<'a> {
         let mut files =
             self.look_in(Folder::Fetched(folder.clone()), &manifest, drop).await?.missing;
         // One copy serves all names of the same bytes.
-        let mut contents = HashSet::new();
-        files.retain(|(_, entry)| contents.insert(entry.content()));
+        files.sort_unstable_by(|a, b| (a.1.content(), &a.0).cmp(&(b.1.content(), &b.0)));
+        files.dedup_by_key(|(_, entry)| entry.content());
+        files.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         if files.is_empty() {
             return Ok(());
         }
-
-        let inventory = Inventory { files, ..Inventory::default() };
-        let before = self.bytes_done.load(Ordering::Relaxed);
-        let progress = |so_far: &countdown_client::Progress| {
-            self.bytes_done.store(before + so_far.bytes_done, Ordering::Relaxed);
-            let (files, bytes) =
-                (so_far.files - so_far.files_done, so_far.bytes - so_far.bytes_done);
-            self.set_missing(root, Missing { files, bytes });
-        };
-        let capability = self.capability(root, version).await?;
-        let fetched = capability.download_to_serve(&folder, inventory, progress).await;
+        let fetched =
+            self.fetch(&self.capability(root, version).await?, root, files, &folder).await;
         // Serve what did arrive, also if the rest did not.
         let found = self.look_in(Folder::Fetched(folder), &manifest, drop).await;
         fetched?;
         found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
+    }
+
+    /// A file with no good copy fails it only after the others are done.
+    async fn fetch(
+        &self,
+        capability: &Capability,
+        root: Hash,
+        files: Vec<(SharePath, FileEntry)>,
+        folder: &Path,
+    ) -> Result<(), Refusal> {
+        let bytes = files.iter().map(|(_, entry)| entry.size).sum();
+        let (mut left, mut skipped) = (Missing { files: files.len() as u64, bytes }, Ok(()));
+        for batch in files.chunks(FILES_PER_DOWNLOAD) {
+            let inventory = Inventory { files: batch.to_vec(), ..Inventory::default() };
+            let (before, lacked) = (self.bytes_done.load(Ordering::Relaxed), left);
+            let progress = |so_far: &countdown_client::Progress| {
+                self.bytes_done.store(before + so_far.bytes_done, Ordering::Relaxed);
+                left.files = lacked.files.saturating_sub(so_far.files_done);
+                left.bytes = lacked.bytes.saturating_sub(so_far.bytes_done);
+                self.set_missing(root, left);
+            };
+            match capability.download_to_serve(folder, inventory, progress).await {
+                Err(refusal) if !refusal.concerns_one_file() => return Err(refusal),
+                fetched => skipped = skipped.and(fetched.map(drop)),
+            }
+        }
+        skipped
     }
 
     async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {

@@ -10,13 +10,16 @@
 //! that a kill leaves it in is put right by the next update.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread::Builder;
 
 use countdown_client::{has_attributes, set_attributes, timestamps, write_sparsely};
-use countdown_content::{Catalog, FileEntry, Kind, Manifest, Modified};
+use countdown_content::{Catalog, Entry, FileEntry, Kind, LibraryError, Manifest, Modified};
 use countdown_host::durable;
 use countdown_model::{Refusal, Scope, SharePath};
 use rustix::fs::{AtFlags, CWD, utimensat};
@@ -28,45 +31,47 @@ const TWINS: &str = "twins";
 /// The name under which a file or link is made, before it is renamed into the tree.
 const DRAFT: &str = "draft";
 const COPY_BYTES: u64 = 1 << 20;
+/// Copies are synced one by one, and a disk joins the syncs of this many threads.
+const COPIES_AT_ONCE: usize = 32;
+/// A catalog keeps all that it has loaded, so a new one is taken after this many entries.
+const ENTRIES_PER_CATALOG: usize = 16_384;
 
-/// What each path below the tree should be.
-type Wanted = Vec<(PathBuf, Kind)>;
+/// A file that the tree should have, and the fetched file that has its bytes.
+struct Wanted {
+    source: PathBuf,
+    place: PathBuf,
+    entry: FileEntry,
+}
 
-/// Makes the tree in `folder` what `scope` shows of `manifest`, whose files `catalog` finds. There is
-/// no tree if some of them lie elsewhere, such as in an adopted folder, which is never touched. The
-/// folders that `manifest` leaves out must be in the tree already, if there is one.
+/// Makes the tree in `folder` what `scope` shows of `manifest`, whose files a `catalog` finds. There
+/// is no tree if some of them lie elsewhere, such as in an adopted folder, which is never touched. The
+/// folders that `manifest` leaves out must be in the tree already, if there is one. `progress` is
+/// given the bytes that were copied, and 1 for each name.
 ///
 /// Returns whether a fetched file was changed so that the library must look at it again.
 pub(crate) fn update(
     folder: &Path,
     manifest: &Manifest,
     scope: &Scope,
-    catalog: &Catalog,
+    catalog: impl Fn() -> Result<Catalog, LibraryError>,
+    progress: &(dyn Fn(u64) + Sync),
 ) -> Result<bool, Refusal> {
     let folder = folder.canonicalize().map_err(local)?;
     let top = folder.join(TREE);
-    let left_out: HashSet<_> = manifest.left_out(scope).collect();
-    if !left_out.is_empty() && !top.exists() {
+    if !top.exists() && manifest.left_out(scope).next().is_some() {
         return Ok(false);
     }
-    let mut places = HashMap::from([(SharePath::root(), top.clone())]);
-    let mut wanted = vec![(top.clone(), Kind::Folder(manifest.modified()))];
-    let mut files = HashMap::<PathBuf, Vec<(PathBuf, FileEntry)>>::new();
-    for (path, entry) in manifest.entries(scope) {
-        let place = places[&path.parent().unwrap_or_default()].join(entry.spelled());
-        match entry.kind {
-            Kind::Folder(_) => drop(places.insert(path, place.clone())),
-            Kind::File(file) => match catalog.place_of(&path)?.filter(|it| it.starts_with(&folder))
-            {
-                Some(source) => files.entry(source).or_default().push((place.clone(), file)),
-                None => return remove(&top).map(|()| false).map_err(local),
-            },
-            Kind::Link(_) => {}
+    let (mut current, mut asked) = (catalog()?, 0);
+    let source_of = |path: &SharePath| {
+        asked += 1;
+        if asked % ENTRIES_PER_CATALOG == 0 {
+            current = catalog()?;
         }
-        wanted.push((place, entry.kind));
-    }
-    let unchanged = left_out.iter().map(|path| places[path].clone()).collect();
-    match (Tree { folder, unchanged, changed: HashSet::new() }).update(&wanted, files) {
+        current.place_of(path)
+    };
+    let (changed, to_copy) = Default::default();
+    let tree = Tree { folder, changed, to_copy, has_touched: false, progress };
+    match tree.update(manifest, scope, source_of) {
         // A share's longest paths do not fit below the home. They are served all the same.
         Err(error) if error.kind() == ErrorKind::InvalidFilename => {
             tracing::warn!("the tree in {} is not complete: {error}", top.display());
@@ -83,35 +88,60 @@ pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
     Ok(was_there)
 }
 
-struct Tree {
+struct Tree<'a> {
     folder: PathBuf,
-    /// The folders that are right already, with all below them.
-    unchanged: HashSet<PathBuf>,
     /// The folders whose names have changed.
     changed: HashSet<PathBuf>,
+    /// The files that cannot be links to their sources.
+    to_copy: Vec<Wanted>,
+    /// Whether the library will find a fetched file touched.
+    has_touched: bool,
+    progress: &'a (dyn Fn(u64) + Sync),
 }
 
-impl Tree {
-    /// `files` has, for each fetched file, the names that hold its bytes.
+impl Tree<'_> {
+    /// Goes a folder at a time, and remembers only the files whose sources have another time or mode.
     fn update(
         mut self,
-        wanted: &Wanted,
-        files: HashMap<PathBuf, Vec<(PathBuf, FileEntry)>>,
+        manifest: &Manifest,
+        scope: &Scope,
+        mut source_of: impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
     ) -> io::Result<bool> {
-        self.make_folders(wanted)?;
-        let mut touched = false;
-        for (source, names) in files {
-            touched |= self.place_files(&source, &names)?;
-        }
-        for (place, kind) in wanted {
-            if let Kind::Link(link) = kind
-                && !fs::read_link(place).is_ok_and(|target| target.as_os_str() == link.target())
-            {
-                self.put(place, |draft| symlink(link.target(), draft))?;
+        let top = self.folder.join(TREE);
+        let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
+        let mut unlike = Vec::new();
+        for (path, entries) in manifest.listings(scope) {
+            let folder = folders[&path].0.clone();
+            self.make_folder(&folder, &entries)?;
+            for (path, entry) in entries {
+                let place = folder.join(entry.spelled());
+                match entry.kind {
+                    Kind::Folder(modified) => drop(folders.insert(path, (place, modified))),
+                    Kind::Link(ref link) => {
+                        if !fs::read_link(&place).is_ok_and(|it| it.as_os_str() == link.target()) {
+                            self.put(&place, |draft| symlink(link.target(), draft))?;
+                        }
+                        entry.kind.modified().map_or(Ok(()), |time| set_time(&place, time))?;
+                    }
+                    Kind::File(entry) => {
+                        let source = source_of(&path).map_err(io::Error::other)?;
+                        let Some(source) = source.filter(|it| it.starts_with(&self.folder)) else {
+                            return remove(&top).map(|()| self.has_touched);
+                        };
+                        let (found, file) =
+                            (source.symlink_metadata()?, Wanted { source, place, entry });
+                        if has_attributes(&found, entry.attributes) {
+                            self.link(file, &found)?;
+                        } else {
+                            unlike.push(file);
+                        }
+                    }
+                }
             }
         }
-        for (place, kind) in wanted.iter().filter(|(_, kind)| kind.file().is_none()) {
-            kind.modified().map_or(Ok(()), |modified| set_time(place, modified))?;
+        self.place_unlike(unlike)?;
+        for (place, modified) in folders.values() {
+            modified.map_or(Ok(()), |modified| set_time(place, modified))?;
         }
         for twin in fs::read_dir(self.folder.join(TWINS)).into_iter().flatten() {
             let twin = twin?;
@@ -119,112 +149,153 @@ impl Tree {
                 fs::remove_file(twin.path())?;
             }
         }
-        self.changed.iter().try_for_each(|folder| durable::sync_folder(&File::open(folder)?))?;
-        Ok(touched)
+        for folder in &self.changed {
+            durable::sync_folder(&File::open(folder)?)?;
+            (self.progress)(1);
+        }
+        Ok(self.has_touched)
     }
 
-    /// Also removes all that is not wanted. Each folder is made real before anything goes into it,
-    /// so nothing is written through a link.
-    fn make_folders(&mut self, wanted: &Wanted) -> io::Result<()> {
-        let kinds: HashMap<_, _> = wanted.iter().map(|(place, kind)| (&**place, kind)).collect();
-        for (folder, _) in wanted.iter().filter(|(_, kind)| kind.is_folder()) {
-            if self.unchanged.contains(folder) {
-                continue;
-            }
-            if !folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
-                remove(folder)?;
-                fs::create_dir(folder)?;
-                self.changed.extend(folder.parent().map(Path::to_owned));
-            }
-            for entry in fs::read_dir(folder)? {
-                let (entry, place) = entry.map(|entry| (entry.file_type(), entry.path()))?;
-                let is_folder = entry?.is_dir();
-                if kinds.get(&*place).is_none_or(|kind| kind.is_folder() != is_folder) {
-                    remove(&place)?;
-                    self.changed.insert(folder.clone());
-                }
+    /// Also removes all that is not among `entries`. A folder is made real before anything goes into
+    /// it, so nothing is written through a link.
+    fn make_folder(&mut self, folder: &Path, entries: &[(SharePath, Entry)]) -> io::Result<()> {
+        if !folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
+            remove(folder)?;
+            fs::create_dir(folder)?;
+            self.changed.extend(folder.parent().map(Path::to_owned));
+        }
+        let wanted: HashSet<_> =
+            entries.iter().map(|(_, it)| (OsStr::new(it.spelled()), it.kind.is_folder())).collect();
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if !wanted.contains(&(&entry.file_name(), entry.file_type()?.is_dir())) {
+                remove(&entry.path())?;
+                self.changed.insert(folder.to_owned());
             }
         }
         Ok(())
     }
 
-    /// Returns whether the library will find `source` touched.
-    fn place_files(&mut self, source: &Path, names: &[(PathBuf, FileEntry)]) -> io::Result<bool> {
-        let mut found = source.symlink_metadata()?;
-        let redated = !names.iter().any(|(_, entry)| has_attributes(&found, entry.attributes))
-            && !self.may_have_other_names(&found, names);
-        let mut touched = redated;
-        if redated {
-            set_attributes(&File::open(source)?, names[0].1.attributes)?;
-            found = source.symlink_metadata()?;
-        }
-        for (place, entry) in names {
+    /// A source that no other name needs as it is takes the time and mode of one of these files. The
+    /// others are linked to twins.
+    fn place_unlike(&mut self, mut files: Vec<Wanted>) -> io::Result<()> {
+        files.sort_by(|one, other| one.source.as_os_str().cmp(other.source.as_os_str()));
+        let mut twins = HashMap::new();
+        for names in files.chunk_by_mut(|one, other| one.source == other.source) {
+            let (found, first) = (names[0].source.symlink_metadata()?, names[0].entry);
+            let is_it = |file: &&Wanted| {
+                file.place.symlink_metadata().is_ok_and(|it| it.ino() == found.ino())
+            };
+            let is_redated = found.nlink() <= 1 + names.iter().filter(is_it).count() as u64;
+            if is_redated {
+                set_attributes(&File::open(&names[0].source)?, first.attributes)?;
+                self.has_touched = true;
+            }
+            let found = names[0].source.symlink_metadata()?;
             // The file system may have rounded the time.
-            let is_own =
-                has_attributes(&found, entry.attributes) || (redated && *entry == names[0].1);
-            let source = if is_own { source.into() } else { self.twin(source, *entry)? };
-            let wanted = if is_own { found.ino() } else { source.symlink_metadata()?.ino() };
-            let there = place.symlink_metadata().ok();
-            if there.as_ref().is_some_and(|there| there.ino() == wanted) {
-                continue;
-            }
-            // Files that were fetched before release 0.3 count as touched by a new link.
-            touched |= entry.attributes.modified.is_none();
-            // A file system may allow a file no further name, or no hard link at all.
-            if self.put(place, |draft| fs::hard_link(&source, draft)).is_err()
-                && !there.is_some_and(|there| looks_like(&there, *entry))
-            {
-                self.put(place, |draft| copy(&source, draft, *entry))?;
+            let is_own = |entry: FileEntry| {
+                has_attributes(&found, entry.attributes) || (is_redated && entry == first)
+            };
+            for Wanted { source, entry, .. } in names.iter_mut().filter(|it| !is_own(it.entry)) {
+                let twin = self.twin(*entry);
+                let source = std::mem::replace(source, twin.clone());
+                if !twin.symlink_metadata().is_ok_and(|found| looks_like(&found, *entry)) {
+                    twins.insert(twin.clone(), Wanted { source, place: twin, entry: *entry });
+                }
             }
         }
-        Ok(touched)
+        if !twins.is_empty() {
+            fs::create_dir_all(self.folder.join(TWINS))?;
+            self.copy_all(twins.into_values().collect())?;
+        }
+        for file in files {
+            let found = file.source.symlink_metadata()?;
+            self.link(file, &found)?;
+        }
+        let to_copy = std::mem::take(&mut self.to_copy);
+        self.copy_all(to_copy)
     }
 
-    /// Whether an unchanged folder may hold the file that `found` describes, and need its time.
-    fn may_have_other_names(&self, found: &Metadata, names: &[(PathBuf, FileEntry)]) -> bool {
-        let is_it = |place: &Path| place.symlink_metadata().is_ok_and(|it| it.ino() == found.ino());
-        !self.unchanged.is_empty()
-            && found.nlink() > 1 + names.iter().filter(|(place, _)| is_it(place)).count() as u64
+    /// `found` describes the file's source.
+    fn link(&mut self, file: Wanted, found: &Metadata) -> io::Result<()> {
+        (self.progress)(1);
+        let there = file.place.symlink_metadata().ok();
+        if there.as_ref().is_some_and(|there| there.ino() == found.ino()) {
+            return Ok(());
+        }
+        // Files that were fetched before release 0.3 count as touched by a new link.
+        self.has_touched |= file.entry.attributes.modified.is_none();
+        // A file system may allow a file no further name, or no hard link at all.
+        if self.put(&file.place, |draft| fs::hard_link(&file.source, draft)).is_err()
+            && !there.is_some_and(|there| looks_like(&there, file.entry))
+        {
+            self.to_copy.push(file);
+        }
+        Ok(())
     }
 
-    /// A file with the bytes of `source`, and the time and mode of `entry`.
-    fn twin(&mut self, source: &Path, entry: FileEntry) -> io::Result<PathBuf> {
+    /// Where the copy belongs that has the bytes, the time and the mode of `entry`.
+    fn twin(&self, entry: FileEntry) -> PathBuf {
         let modified = entry.attributes.modified.map_or(0, |modified| modified.0);
         let name = format!("{}-{modified}-{}", entry.hash, entry.attributes.executable);
-        let twin = self.folder.join(TWINS).join(name);
-        if !twin.symlink_metadata().is_ok_and(|found| looks_like(&found, entry)) {
-            fs::create_dir_all(self.folder.join(TWINS))?;
-            self.put(&twin, |draft| copy(source, draft, entry))?;
-        }
-        Ok(twin)
+        self.folder.join(TWINS).join(name)
+    }
+
+    fn copy_all(&mut self, files: Vec<Wanted>) -> io::Result<()> {
+        self.changed.extend(files.iter().filter_map(|it| it.place.parent().map(Path::to_owned)));
+        let copy_part = |number: usize, part: &[Wanted]| {
+            let draft = self.folder.join(format!("{DRAFT}-{number}"));
+            part.iter()
+                .try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, self.progress)))
+        };
+        std::thread::scope(|threads| {
+            let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
+            let start = |(number, part)| {
+                Builder::new().spawn_scoped(threads, move || copy_part(number, part))
+            };
+            let started: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
+            started
+                .into_iter()
+                .try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     fn put(&mut self, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
-        let draft = self.folder.join(DRAFT);
-        remove(&draft)?;
-        make(&draft)?;
         self.changed.extend(place.parent().map(Path::to_owned));
-        fs::rename(draft, place)
+        put(&self.folder.join(DRAFT), place, make)
     }
+}
+
+fn put(draft: &Path, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    remove(draft)?;
+    // Half a copy would keep a disk full.
+    make(draft).and_then(|()| fs::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
 }
 
 fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
     found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
 }
 
-/// Where the file system can, the copy shares its blocks with `source`.
-fn copy(source: &Path, to: &Path, entry: FileEntry) -> io::Result<()> {
-    let (mut source, mut to) = (File::open(source)?, File::create_new(to)?);
-    if entry.attributes.holes == 0 {
-        io::copy(&mut source, &mut to)?;
-    } else {
-        to.set_len(entry.size)?;
-        for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
-            let mut bytes = vec![0; (entry.size - offset).min(COPY_BYTES) as usize];
+/// Where the file system can, the copy shares its blocks with the source.
+fn copy(
+    Wanted { source, entry, .. }: &Wanted,
+    to: &Path,
+    progress: impl Fn(u64),
+) -> io::Result<()> {
+    let (source, mut to) = (File::open(source)?, File::create_new(to)?);
+    for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
+        let length = (entry.size - offset).min(COPY_BYTES);
+        if entry.attributes.holes == 0 {
+            io::copy(&mut (&source).take(length), &mut to)?;
+        } else {
+            let mut bytes = vec![0; length as usize];
             source.read_exact_at(&mut bytes, offset)?;
+            to.set_len(offset + length)?;
             write_sparsely(&to, &bytes, offset)?;
         }
+        progress(length);
     }
+    progress(1);
     set_attributes(&to, entry.attributes)?;
     to.sync_all()
 }

@@ -60,7 +60,7 @@ pub struct CopyReport {
 /// How a mirror's work on its target stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyState {
-    /// The mirror is at work, and has hashed or fetched this much in this attempt.
+    /// The mirror is at work, and has hashed, fetched or copied about this much in this attempt.
     Copying { bytes_done: u64 },
     /// Every file of the appointment is on the mirror's disk and is served.
     Complete,

@@ -1,29 +1,37 @@
 //! Finds the copies that a mirror has of someone else's files.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::Path;
 
-use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
-use rayon::iter::Either;
 use rayon::prelude::*;
 
-use super::copy::FileCopy;
-use super::disk::blames_the_path;
-use super::hashing::Job;
+use super::copy::{FileCopy, Spot};
 use super::run::Run;
-use super::scan::Item;
+use super::searching::{Lack, Search};
 use super::stored_folder::{Below, FolderWriter, Held};
 use super::stored_version::StoredVersion;
-use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads, problems};
+use super::{Adopted, Library, LibraryError, Origin, Progress, on_own_threads, problems};
+use crate::folder::Folder;
 use crate::row::Target;
 use crate::{FileEntry, Manifest};
 
-const MAX_SOUGHT: usize = 1_000;
+/// Folders are worked on in batches of about this many entries. Looking for a file takes ten times
+/// the memory of knowing where it is.
+const BATCH_ROWS: usize = 16_384;
 
-type Copies = HashMap<SharePath, FileCopy>;
-type Missing = BTreeMap<SharePath, FileEntry>;
-/// One sound copy of each content, with the path that it is the copy of.
+/// One folder of the version, and what has been found of its files.
+struct Findings<'a> {
+    path: SharePath,
+    folder: &'a Folder,
+    /// By row.
+    spots: Vec<Option<Spot>>,
+    /// The rows whose copies this run has come upon.
+    new: Vec<u32>,
+}
+
+/// A sound copy of each content, with the path that it is the copy of.
 type Found = HashMap<(u64, Hash), (SharePath, FileCopy)>;
 
 /// What [`Library::take_up`] is to serve.
@@ -84,35 +92,33 @@ impl Library {
             bound.filter(|share_dir| share_dir.name == *name).and_then(|_| run.version(root))
         };
         let newest = self.layout.newest(share)?.filter(|newest| *newest != manifest.root());
-        let earlier: Vec<_> =
-            [manifest.root()].into_iter().chain(newest).filter_map(open).collect();
-        let files = manifest.entries(scope).filter_map(|(path, it)| Some((path, it.kind.file()?)));
-        let (mut copies, mut missing): (Copies, Missing) = files
-            .collect::<Vec<_>>()
-            .into_par_iter()
-            .partition_map(|(path, entry)| match untouched(&run, &earlier, &path, entry) {
-                Some(copy) => Either::Left((path, copy)),
-                None => Either::Right((path, entry)),
-            });
-        if !missing.is_empty() {
-            let (roots, mut found) = (self.layout.roots(share)?, Found::new());
-            let contents = self.contents.lock().entry(share).or_default().clone();
-            let versions = || roots.iter().copied().filter_map(open);
-            let elsewhere = contents.lock().find(versions, missing.values());
-            for item in hash(&run, scope, &missing, elsewhere, origin, progress)? {
-                let Some(copy) = item.copy else { continue };
-                if let Some(&entry) =
-                    missing.get(&item.path).filter(|it| it.content() == copy.entry.content())
-                {
-                    missing.remove(&item.path);
-                    copies.insert(item.path.clone(), FileCopy { entry, ..(*copy).clone() });
-                }
-                found.insert(copy.entry.content(), (item.path, *copy));
-            }
-            settle(&found, &mut missing, &mut copies);
+        // Opened for each batch, as a version keeps every folder that it has loaded.
+        let earlier =
+            || Vec::from_iter([manifest.root()].into_iter().chain(newest).filter_map(open));
+        let mut search = Search::new(&run, scope, origin, progress);
+        let (mut folders, mut missing, mut found) =
+            (folders_of(manifest)?, Vec::new(), Found::new());
+        for batch in batches(&folders) {
+            let mut lacks = keep_untouched(&run, scope, &mut folders, batch, &earlier())?;
+            found.extend(settle(search.in_folder(&lacks)?, &mut lacks, &mut folders));
+            missing.append(&mut lacks);
         }
-        let (files, bytes) = (copies.len() as u64, copies.values().map(|it| it.entry.size).sum());
-        store(&run, manifest, copies, &earlier)?;
+        add_namesakes(&folders, &missing, &mut found)?;
+        settle_by_content(&found, &mut missing, &mut folders);
+        if !missing.is_empty() {
+            let (roots, contents) =
+                (self.layout.roots(share)?, self.contents.lock().entry(share).or_default().clone());
+            let versions = || roots.iter().copied().filter_map(open);
+            let elsewhere = contents.lock().find(versions, missing.iter().map(|it| &it.entry));
+            missing.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+            found = settle(search.elsewhere(elsewhere)?, &mut missing, &mut folders);
+            add_namesakes(&folders, &missing, &mut found)?;
+            settle_by_content(&found, &mut missing, &mut folders);
+        }
+        let held = folders.iter().flat_map(|it| it.folder.rows.iter().zip(&it.spots));
+        let sizes = held.filter_map(|(row, spot)| spot.as_ref().and(row.target.kind().file()));
+        let (files, bytes) = sizes.fold((0, 0), |(files, bytes), it| (files + 1, bytes + it.size));
+        store(&run, manifest.root(), folders, earlier)?;
         if is_earlier {
             self.layout.bind_earlier(share, manifest.root(), name)?;
         } else {
@@ -122,8 +128,64 @@ impl Library {
                 problems::clear(&run.share_dir)?;
             }
         }
-        Ok(Adopted { files, bytes, missing: missing.into_iter().collect() })
+        let missing = missing.into_iter().map(|lack| (lack.path, lack.entry)).collect();
+        Ok(Adopted { files, bytes, missing })
     }
+}
+
+/// The folders that `manifest` does not leave out. Each precedes those in it.
+fn folders_of(manifest: &Manifest) -> Result<Vec<Findings<'_>>, Refusal> {
+    let (mut waiting, mut folders) = (vec![(SharePath::root(), &*manifest.top)], Vec::new());
+    while let Some((path, subtree)) = waiting.pop() {
+        let folder = &subtree.folder;
+        for (position, below) in subtree.below.iter().filter(|(_, below)| !below.is_left_out) {
+            waiting.push((path.join(&folder.rows[*position].name)?, below));
+        }
+        folders.push(Findings { path, folder, spots: vec![None; folder.rows.len()], new: vec![] });
+    }
+    Ok(folders)
+}
+
+fn batches(folders: &[Findings]) -> Vec<Range<usize>> {
+    let (mut batches, mut start, mut rows) = (Vec::new(), 0, 0);
+    for (at, findings) in folders.iter().enumerate() {
+        rows += findings.spots.len();
+        if rows >= BATCH_ROWS || at + 1 == folders.len() {
+            batches.push(start..at + 1);
+            (start, rows) = (at + 1, 0);
+        }
+    }
+    batches
+}
+
+/// Gives the files in `batch` the copies that `earlier` versions have of them. Returns the other
+/// files in `scope`, sorted by path.
+fn keep_untouched(
+    run: &Run,
+    scope: &Scope,
+    folders: &mut [Findings],
+    batch: Range<usize>,
+    earlier: &[StoredVersion],
+) -> Result<Vec<Lack>, Refusal> {
+    let mut files = Vec::new();
+    for folder in batch {
+        for (position, row) in folders[folder].folder.rows.iter().enumerate() {
+            let Target::File(entry) = row.target else { continue };
+            let path = folders[folder].path.join(&row.name)?;
+            if scope.covers(&path) {
+                files.push(Lack { path, entry, folder: folder as u32, row: position as u32 });
+            }
+        }
+    }
+    let look = |file: &Lack| untouched(run, earlier, &file.path, file.entry);
+    let mut spots = files.par_iter().map(look).collect::<Vec<_>>().into_iter();
+    files.retain(|file| {
+        let spot = &mut folders[file.folder as usize].spots[file.row as usize];
+        *spot = spots.next().flatten();
+        spot.is_none()
+    });
+    files.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+    Ok(files)
 }
 
 /// A trusted copy of `entry` at the same path, that is still on disk as it was.
@@ -132,116 +194,96 @@ fn untouched(
     versions: &[StoredVersion],
     path: &SharePath,
     entry: FileEntry,
-) -> Option<FileCopy> {
+) -> Option<Spot> {
     let mut copies = versions.iter().filter_map(|version| version.copy_of(path).ok()?);
     let copy = copies.find(|copy| {
         copy.entry.content() == entry.content() && run.trusts(path, copy) && copy.is_untouched(path)
     });
-    copy.map(|copy| FileCopy { entry, ..copy })
+    copy.map(|copy| copy.spot)
+}
+
+/// Takes out of the sorted `missing` each file whose path has its bytes among `copies`. Returns the
+/// other copies.
+fn settle(
+    copies: Vec<(SharePath, FileCopy)>,
+    missing: &mut Vec<Lack>,
+    folders: &mut [Findings],
+) -> Found {
+    let mut others = Found::new();
+    for (path, copy) in copies {
+        let lack = missing.binary_search_by(|it| it.path.cmp(&path)).ok().map(|at| &missing[at]);
+        match lack.filter(|lack| lack.entry.content() == copy.entry.content()) {
+            Some(lack) => {
+                let findings = &mut folders[lack.folder as usize];
+                findings.spots[lack.row as usize] = Some(copy.spot);
+                findings.new.push(lack.row);
+            }
+            None => drop(others.insert(copy.entry.content(), (path, copy))),
+        }
+    }
+    missing.retain(|lack| folders[lack.folder as usize].spots[lack.row as usize].is_none());
+    others
+}
+
+/// Adds to `found` the new copies whose bytes a `missing` file has under another name.
+fn add_namesakes(folders: &[Findings], missing: &[Lack], found: &mut Found) -> Result<(), Refusal> {
+    if folders.iter().all(|findings| findings.new.is_empty()) {
+        return Ok(());
+    }
+    let wanted: HashSet<_> = missing.iter().map(|lack| lack.entry.content()).collect();
+    for Findings { path, folder, spots, new } in folders {
+        for (row, spot) in new.iter().map(|&at| (&folder.rows[at as usize], &spots[at as usize])) {
+            if let (&Target::File(entry), Some(spot)) = (&row.target, spot)
+                && wanted.contains(&entry.content())
+            {
+                let copy = FileCopy { entry, spot: spot.clone() };
+                found.insert(entry.content(), (path.join(&row.name)?, copy));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Gives each missing file the copy of its bytes that was `found`.
-fn settle(found: &Found, missing: &mut Missing, copies: &mut Copies) {
-    missing.retain(|path, entry| {
+fn settle_by_content(found: &Found, missing: &mut Vec<Lack>, folders: &mut [Findings]) {
+    missing.retain(|Lack { path, entry, folder, row }| {
         let Some((other, copy)) = found.get(&entry.content()) else { return true };
-        copies.insert(path.clone(), copy.standing_for(other, path, *entry));
+        let spot = copy.standing_for(other, path, *entry).spot;
+        folders[*folder as usize].spots[*row as usize] = Some(spot);
         false
     });
 }
 
-/// Hashes the files in the run's folder that have a missing file's path and size, and the
-/// copies that are held `elsewhere`.
-fn hash(
-    run: &Run,
-    scope: &Scope,
-    missing: &Missing,
-    elsewhere: Vec<(SharePath, FileCopy)>,
-    origin: Origin,
-    progress: &(dyn Fn(Progress) + Sync),
-) -> Result<Vec<Item>, LibraryError> {
-    // Looking for a few files by name spares a scan of all the others.
-    let few = (missing.len() <= MAX_SOUGHT).then(|| missing.keys().cloned().collect());
-    let few = few.and_then(|paths| Scope::new(paths, Vec::new()).ok());
-    let scope = few.as_ref().unwrap_or(scope);
-    let items = run.scan(scope, &Excludes::default())?.folders.into_iter().flat_map(|it| it.items);
-    let is_wanted = |item: &Item| {
-        item.is_file() && missing.get(&item.path).is_some_and(|it| it.size == item.status.size)
-    };
-    let mut files: Vec<_> = items.filter(is_wanted).collect();
-    sync_names(run, &files)?;
-    if let Some(latest) = run.latest() {
-        run.recognise(&mut files.iter_mut().collect::<Vec<_>>(), &latest);
-    }
-    let scanned: HashSet<_> = files.iter().map(|item| run.folder.join(item.on_disk())).collect();
-    let again = |(path, copy): (SharePath, FileCopy)| {
-        let status = copy.status(&path).ok().filter(|it| it.size == copy.entry.size)?;
-        let is_new = !scanned.contains(&copy.place(&path));
-        let item = Item {
-            path,
-            spelling: copy.spot.site.spelling.clone(),
-            status,
-            link: None,
-            copy: None,
-        };
-        is_new.then_some((copy.spot.site.clone(), item))
-    };
-    let (sites, mut others): (Vec<_>, Vec<_>) = elsewhere.into_iter().filter_map(again).unzip();
-    let unknown = files.iter_mut().filter(|item| item.copy.is_none());
-    let here = unknown.map(|item| Job { site: &run.site, tree: Some(&run.tree), item });
-    let there = sites.iter().zip(&mut others).map(|(site, item)| Job { site, tree: None, item });
-    let is_missing = |error: &_| durable::is_lost(error) || blames_the_path(error);
-    run.hasher(origin, progress)?.run(here.chain(there).collect(), is_missing)?;
-    files.append(&mut others);
-    Ok(files)
-}
-
-/// Makes the names of `files` durable. Whoever made them may have been killed before it could.
-fn sync_names(run: &Run, files: &[Item]) -> Result<(), LibraryError> {
-    if files.is_empty() {
-        return Ok(());
-    }
-    durable::sync_path(&run.folder).map_err(LibraryError::unreadable(&run.folder))?;
-    let paths = files.iter().map(Item::on_disk);
-    let above = paths.flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
-    above.collect::<BTreeSet<_>>().into_par_iter().try_for_each(|folder| {
-        let synced = run.tree.entry(folder).and_then(|folder| durable::sync_folder(&folder));
-        synced.map_err(LibraryError::unreadable(&run.folder.join(folder)))
-    })
-}
-
 fn store(
     run: &Run,
-    manifest: &Manifest,
-    mut copies: Copies,
-    earlier: &[StoredVersion],
+    root: Hash,
+    mut folders: Vec<Findings>,
+    earlier: impl Fn() -> Vec<StoredVersion>,
 ) -> Result<(), LibraryError> {
-    let (mut waiting, mut folders) = (vec![(SharePath::root(), &*manifest.top)], Vec::new());
-    while let Some((path, subtree)) = waiting.pop() {
-        for (position, below) in subtree.below.iter().filter(|(_, below)| !below.is_left_out) {
-            waiting.push((path.join(&subtree.folder.rows[*position].name)?, below));
-        }
-        folders.push((path, &subtree.folder));
-    }
     let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, HashMap::new());
-    for (path, folder) in folders.into_iter().rev() {
-        let mut held = Vec::new();
-        for row in &folder.rows {
-            let path = path.join(&row.name)?;
-            let Target::Folder(wanted) = &row.target else {
-                held.push(copies.remove(&path).map_or(Held::Nothing, |copy| Held::File(copy.spot)));
-                continue;
-            };
-            let left_out = || {
-                let mut usable = earlier.iter().filter(|version| !version.is_in_format_1());
-                usable.find_map(|version| version.address_if(&path, wanted))
-            };
-            let address = done.remove(&path).or_else(left_out).ok_or_else(|| {
-                Refusal::Unavailable("an earlier version was deleted meanwhile; try again".into())
-            })?;
-            held.push(Held::Folder(Below::new(address)));
+    for batch in batches(&folders).into_iter().rev() {
+        let earlier = earlier();
+        for Findings { path, folder, spots, .. } in folders.drain(batch).rev() {
+            let mut held = Vec::new();
+            for (row, spot) in folder.rows.iter().zip(spots) {
+                let Target::Folder(wanted) = &row.target else {
+                    held.push(spot.map_or(Held::Nothing, Held::File));
+                    continue;
+                };
+                let path = path.join(&row.name)?;
+                let left_out = || {
+                    let mut usable = earlier.iter().filter(|version| !version.is_in_format_1());
+                    usable.find_map(|version| version.address_if(&path, wanted))
+                };
+                let address = done.remove(&path).or_else(left_out).ok_or_else(|| {
+                    let why = "an earlier version was deleted meanwhile; try again";
+                    Refusal::Unavailable(why.into())
+                })?;
+                held.push(Held::Folder(Below::new(address)));
+            }
+            let earlier = earlier.first().and_then(|earlier| earlier.folder(&path).ok()?);
+            done.insert(path, writer.add(folder, &held, earlier)?);
         }
-        let earlier = earlier.first().and_then(|earlier| earlier.folder(&path).ok()?);
-        done.insert(path, writer.add(folder, &held, earlier)?);
     }
-    run.finish(writer, manifest.root(), done[&SharePath::root()])
+    run.finish(writer, root, done[&SharePath::root()])
 }

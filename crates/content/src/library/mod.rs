@@ -20,6 +20,7 @@ mod peaks;
 mod problems;
 mod run;
 mod scan;
+mod searching;
 mod serve;
 mod served_file;
 mod sharing;

@@ -97,7 +97,12 @@ impl Run {
         origin: Origin,
         progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Hasher<'a>, LibraryError> {
-        Hasher::new(&self.share_dir, layout::next_number(&self.packs), origin, progress)
+        Hasher::new(
+            &self.share_dir,
+            layout::next_number(&self.share_dir.packs(&TREES)?),
+            origin,
+            progress,
+        )
     }
 
     /// Makes the version durable, and the one whose hashes the next run reuses.

@@ -90,6 +90,11 @@ impl Scan {
 impl Scanner<'_> {
     /// Goes down a level at a time, so that a deep folder needs neither stack nor descriptors.
     pub fn run(&self) -> Result<Scan, LibraryError> {
+        self.run_within(|_| true)
+    }
+
+    /// Lists the top folder, and only those below it that it `enters`.
+    pub fn run_within(&self, enters: impl Fn(&SharePath) -> bool) -> Result<Scan, LibraryError> {
         let mut scan = Scan::default();
         let mut level = vec![(SharePath::root(), String::new())];
         while !level.is_empty() {
@@ -108,6 +113,7 @@ impl Scanner<'_> {
                     }
                 }
                 let below = items.iter().filter(|item| item.status.kind == FileType::Directory);
+                let below = below.filter(|item| enters(&item.path));
                 level.extend(below.map(|item| (item.path.clone(), item.on_disk().into())));
                 scan.folders.extend(modified.map(|modified| ScannedFolder {
                     path,
