@@ -69,7 +69,7 @@ impl FaultKind {
         one_way: bool,
     ) -> Option<Self> {
         Some(match verb {
-            Verb::Revoke | Verb::Overdraw | Verb::Surge => return None,
+            Verb::Revoke | Verb::Overdraw | Verb::Surge | Verb::Slow => return None,
             Verb::Crash => Self::Crash,
             Verb::OldDisk => Self::OldDisk { age: micros(value) },
             Verb::EmptyDisk => Self::EmptyDisk,

@@ -12,6 +12,7 @@ pub mod scenario;
 mod checks;
 mod fault_list;
 mod histogram;
+mod period;
 mod random;
 mod summary;
 mod versions;

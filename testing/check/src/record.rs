@@ -1,18 +1,21 @@
 //! What one machine saw. The runner fills it in; nothing in it comes from the product's counters
-//! except [`RefillSample`], which the check on refill waits is defined by.
+//! except [`RefillSample`], which the check on refill waits is defined by, and [`Work`].
 //!
 //! Times are microseconds since the agreed start, by this machine's clock. Take a `sent` time
 //! before the request leaves, and an `ended` or `acknowledged` time after the answer has arrived.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use countdown_model::Refusal;
 use countdown_model::limits::OPERATION_BYTES;
 use serde::{Deserialize, Serialize};
 
+use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
+use crate::scenario::Plain;
 use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, NEVER, Versions};
+use crate::{Histogram, LATE, Micros, NEVER, Plan, Versions};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ pub struct Record {
     /// The faults that this machine applied, offline spells included.
     pub faults: Vec<Fault>,
     pub refills: Vec<RefillSample>,
+    /// What each serving peer that is a process did, from each moment until its next.
+    pub work: Vec<(DeviceIndex, Micros, Work)>,
     /// CPU time used between the end of the warm-up and the end of the load.
     pub cpu: Cpu,
     /// How late the generator took up each scheduled read after the warm-up.
@@ -49,10 +54,12 @@ pub struct Record {
 pub struct ControlWaits {
     pub(crate) small: Histogram,
     pub(crate) large: Histogram,
-    /// The schedule was played up to here.
-    pub until: Micros,
+    /// The part of the schedule that was timed.
+    pub timed: Range<Micros>,
     /// The reads that were late or missed, by their agent, scheduled time and offset.
     pub(crate) late: BTreeSet<(u32, Micros, u64)>,
+    /// For every kind of plain server, where the rest is for the first.
+    pub(crate) periods: BTreeMap<Period, Tally>,
 }
 
 /// One request and its answer.
@@ -221,6 +228,15 @@ pub struct Refilled {
     pub waits: Vec<(Micros, u64)>,
 }
 
+/// What a server did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    pub reads: u64,
+    /// Of replies, proofs included.
+    pub bytes: u64,
+    pub cpu: Micros,
+}
+
 /// Seconds of CPU time, by role.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cpu {
@@ -238,6 +254,7 @@ impl Record {
         self.probes.append(&mut other.probes);
         self.faults.append(&mut other.faults);
         self.refills.append(&mut other.refills);
+        self.work.append(&mut other.work);
         self.versions.absorb(&other.versions);
         self.gaps.append(&mut other.gaps);
         self.cpu += other.cpu;
@@ -277,17 +294,41 @@ impl ControlWaits {
         }
     }
 
+    /// Records the same in each second and phase that lies wholly within [`Self::timed`].
+    pub fn add_to_periods(
+        &mut self,
+        (plan, plain): (&Plan, Plain),
+        agent: u32,
+        read: &PlannedRead,
+        wait: Option<Micros>,
+    ) {
+        for period in plan.periods(read.at) {
+            let Range { start, end } = plan.bounds(period);
+            if self.timed.start <= start && end <= self.timed.end {
+                let groups = self.periods.entry(period).or_default().plain.entry(plain);
+                let group = plan.agents[agent as usize].group;
+                groups.or_default().entry(group).or_default().add(read.length, wait);
+            }
+        }
+    }
+
     /// Whether a plain server delivered the same read in time.
     pub(crate) fn was_in_time(&self, agent: u32, read: &Read) -> bool {
-        read.scheduled < self.until && !self.late.contains(&(agent, read.scheduled, read.offset))
+        self.timed.contains(&read.scheduled)
+            && !self.late.contains(&(agent, read.scheduled, read.offset))
     }
 
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: &Self) {
         self.small.merge(&other.small);
         self.large.merge(&other.large);
-        self.until = self.until.max(other.until);
+        if self.timed.is_empty() {
+            self.timed = other.timed.clone();
+        }
         self.late.extend(&other.late);
+        for (period, tally) in &other.periods {
+            self.periods.entry(*period).or_default().merge(tally);
+        }
     }
 }
 
@@ -373,6 +414,14 @@ impl FaultKind {
             Self::Lie => "lie",
             Self::Clone => "clone",
         }
+    }
+}
+
+impl std::ops::AddAssign for Work {
+    fn add_assign(&mut self, other: Self) {
+        self.reads += other.reads;
+        self.bytes += other.bytes;
+        self.cpu += other.cpu;
     }
 }
 

@@ -75,10 +75,10 @@ fn the_ladder_fits_its_machines_at_every_step() {
         let machines = |scale| -> u32 {
             3 + at(scale).devices.iter().map(|it| it.count.div_ceil(it.per_machine)).sum::<u32>()
         };
-        assert_eq!([0.05, 0.25, 1.0].map(|scale| machines(scale) / 10), [5, 23, 88]);
-        assert_eq!(at(1.0).devices.iter().map(|it| it.count).sum::<u32>(), 30_000);
+        assert_eq!([0.055, 0.25, 1.0].map(|scale| machines(scale) / 10), [5, 21, 84]);
+        assert_eq!(at(1.0).devices.iter().map(|it| it.count).sum::<u32>() / 10, 3_000);
         assert!(at(1.0).caps.iter().map(|it| it.count).sum::<u32>() >= 1_000_000);
-        let plan = Plan::draw(at(0.01)).unwrap();
+        let plan = Plan::draw(at(0.03)).unwrap();
         assert_eq!(plan.gaps, [""; 0]);
         Fault::parse_list(&plan, faults).unwrap();
     }

@@ -31,6 +31,7 @@ enum Command {
     Run(run::Args),
     /// List the machines that a scenario needs
     Plan(verdict::Story),
+    Hash(run::shelf::Args),
     Reduce(verdict::ReduceArgs),
     Merge(verdict::MergeArgs),
     Forecast(forecast::Args),
@@ -85,6 +86,7 @@ fn execute(command: Command) -> Result<bool> {
         }
         Command::Merge(args) => return verdict::merge(&args),
         Command::Plan(story) => verdict::describe(&story)?,
+        Command::Hash(args) => args.run()?,
         Command::Reduce(args) => verdict::reduce(&args)?,
         Command::Forecast(args) => forecast::run(&args)?,
         Command::Bench(Bench::Serve(args)) => bench::serve::run(&args)?,

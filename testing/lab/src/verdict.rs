@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use countdown_check::record::Fault;
 use countdown_check::{Plan, Record, Report, Scenario, Size, Summary};
 
-const RECORD_HEADER: &[u8] = b"countdown record 4\n";
+const RECORD_HEADER: &[u8] = b"countdown record 5\n";
 
 /// What was, or is to be, played.
 #[derive(Debug, clap::Args)]
@@ -89,6 +89,7 @@ impl Story {
         seed.into_iter()
             .chain(fsync)
             .chain(self.scale.map(|scale| format!("--scale={scale}").into()))
+            .chain(self.pass.iter().map(|setting| format!("--pass={setting}").into()))
             .chain([size.into(), "--".into(), self.file.clone().into()])
             .collect()
     }

@@ -94,8 +94,11 @@ impl Run<'_> {
             ),
         ];
         let all = floors.map(|row| (row, true)).into_iter().chain(ceilings.map(|row| (row, false)));
+        let all = all.map(|((name, mark, figure), floor)| ((name.to_owned(), mark, figure), floor));
         let (mut finding, mut evidence) = (Finding::default(), Vec::new());
-        for ((name, mark, figure), floor) in all {
+        for ((name, mark, figure), floor) in
+            all.chain(self.phase_marks(figures).map(|it| (it, false)))
+        {
             let Some(mark) = mark else { continue };
             let decimals = if mark < 10.0 { 3 } else { 1 };
             evidence.push(format!("{figure:.decimals$} {name}"));
@@ -104,6 +107,32 @@ impl Run<'_> {
             }
         }
         finding.with(!evidence.is_empty(), evidence.join("; "))
+    }
+
+    /// The name, the pass mark and the figure of everything that a phase can set a ceiling on.
+    fn phase_marks(&self, figures: &Figures) -> impl Iterator<Item = (String, Option<f64>, f64)> {
+        let scenario = &self.plan.scenario;
+        scenario.phases.iter().zip(&figures.phases).flat_map(|(phase, found)| {
+            let (marks, waits) = (&phase.targets, found.readers.wait_ms);
+            let plain = scenario.pass.plain.first().and_then(|first| found.plain.get(first));
+            let times = plain.map(|plain| waits.over(plain.wait_ms));
+            let times = |ratio: fn(Ratios) -> f64| times.map_or(f64::INFINITY, ratio);
+            let busiest = found.server_mb_per_s.busiest_over_mean;
+            let rows = [
+                ("ms at p99", marks.wait_p99_ms, waits.p99),
+                ("% late", marks.late_pct, found.readers.late_pct),
+                ("times the plain p50", marks.times_plain_p50, times(|it| it.p50)),
+                ("times the plain p99", marks.times_plain_p99, times(|it| it.p99)),
+                ("% waited for units", marks.waited_for_units_pct, found.waited_for_units_pct),
+                ("refills a 100 reads", marks.refills_per_100_reads, found.refills_per_100_reads),
+                ("times the mean server's bytes", marks.busiest_over_mean, busiest),
+            ];
+            // A phase with no entitled read has shown nothing.
+            let floor = if found.readers.reads == 0 { f64::INFINITY } else { 0.0 };
+            rows.map(|(name, mark, figure)| {
+                (format!("{name} in {}", phase.name), mark, figure.max(floor))
+            })
+        })
     }
 
     /// Reasons why a timing check that failed says nothing about the product.

@@ -26,10 +26,15 @@ impl Plan {
         self.shot_of(file).files.start == file
     }
 
+    /// The number that the bytes of `file` in `version` follow from.
+    pub fn content_key(&self, file: FileIndex, version: u64) -> u64 {
+        let changes = if version > 1 && self.changes(file) { version - 1 } else { 0 };
+        Random::new(self.scenario.seed, "bytes", changes << 32 | u64::from(file)).bits()
+    }
+
     /// Fills `out` with the bytes of `file` in `version`, from `offset`.
     pub fn fill(&self, file: FileIndex, version: u64, offset: u64, out: &mut [u8]) {
-        let changes = if version > 1 && self.changes(file) { version - 1 } else { 0 };
-        let key = Random::new(self.scenario.seed, "bytes", changes << 32 | u64::from(file)).bits();
+        let key = self.content_key(file, version);
         let bytes = |index: u64| word(key, index).to_le_bytes();
         let skip = (offset % 8) as usize;
         let (head, rest) = out.split_at_mut(((8 - skip) % 8).min(out.len()));

@@ -90,6 +90,10 @@ impl Plan {
             let action = match self.fault_kind(&rule) {
                 Some(kind) => self.draw_fault(occurrence, kind, &load, &mut faulty_until),
                 None if rule.verb == Verb::Surge => continue,
+                None if rule.verb == Verb::Slow => {
+                    self.draw_slowing(occurrence, &rule, &load);
+                    continue;
+                }
                 None => self.draw_caps(occurrence, &rule, &load),
             };
             if matches!(&action, Action::Revoke(caps) | Action::Overdraw(caps) if caps.is_empty())
@@ -104,6 +108,18 @@ impl Plan {
         for index in 0..self.caps.len() {
             let dooms = self.lineage(index as CapIndex).take(2);
             self.caps[index].doomed = dooms.filter_map(|cap| self.caps[cap as usize].doomed).min();
+        }
+    }
+
+    fn draw_slowing(&mut self, occurrence: &Occurrence, rule: &EventRule, load: &Load) {
+        let (from, factor) = (occurrence.at, rule.value.unwrap_or(1.0));
+        let to = from + rule.for_s.map_or(NEVER, micros);
+        let mut devices = self.devices_in(&rule.target);
+        let all = devices.len();
+        let is_free = |it: &u32| self.devices[*it as usize].slow.iter().all(|it| it.to <= from);
+        devices.retain(|device| rule.overlap || is_free(device));
+        for device in self.pick(occurrence, all, devices, |it| load.devices[it as usize] as u64) {
+            self.devices[device as usize].slow.push(Surge { from, to, factor });
         }
     }
 

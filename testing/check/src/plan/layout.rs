@@ -4,7 +4,7 @@ use countdown_model::SharePath;
 
 use super::{Device, DeviceIndex, File, Grantor, Machine, Plan, Shot, Spell};
 use crate::random::{Random, Sizes, Weights};
-use crate::scenario::{DeviceGroup, Names, Size};
+use crate::scenario::{DeviceGroup, Length, Names, Size};
 use crate::{Error, micros};
 
 /// At full size, most bytes of files on one machine.
@@ -38,6 +38,7 @@ impl Plan {
                     machine: machine(number % group.per_machine == 0, group.cores),
                     shots: Vec::new(),
                     offline: self.draw_spells(group),
+                    slow: Vec::new(),
                 };
                 self.devices.push(device);
             }
@@ -76,6 +77,7 @@ impl Plan {
             let mut stores = self.devices_in(&set.on);
             random.shuffle(&mut stores);
             let weights = Weights::zipf(0..stores.len() as u32, set.place_skew);
+            let mut most = 0;
             for rank in 0..set.shots {
                 let (shot, first) = (self.shots.len() as u32, self.files.len() as u32);
                 let folder = format!("{}/sh{rank:05}", set.name);
@@ -84,8 +86,13 @@ impl Plan {
                     self.files.push(File { path, shot, size: sizes.draw(&mut random) });
                 }
                 let bytes: u64 = self.files[first as usize..].iter().map(|file| file.size).sum();
-                let hot = set.hot_copies.filter(|_| rank < set.shots.div_ceil(50));
-                let copies = (hot.unwrap_or(set.copies) as usize).min(stores.len());
+                let is_hot = rank < set.hot_shots.unwrap_or(set.shots.div_ceil(50));
+                let wanted = match (set.hot_copies.filter(|_| is_hot), set.copies) {
+                    (Some(copies), _) | (None, Length::Single(copies)) => copies,
+                    (None, Length::Range(range)) => random.within(range),
+                };
+                most = most.max(wanted as usize);
+                let copies = (wanted as usize).min(stores.len());
                 let drawn = weights.draw_distinct(copies, &mut random, |at| {
                     let device = &mut self.devices[stores[at] as usize];
                     let stored = &mut self.machines[device.machine as usize].bytes;
@@ -111,7 +118,7 @@ impl Plan {
                     keeper,
                 });
             }
-            if set.copies.max(set.hot_copies.unwrap_or(0)) as usize > stores.len() {
+            if most > stores.len() {
                 self.gaps.push(format!("{place} asks for more copies than there are devices"));
             }
         }

@@ -5,6 +5,7 @@ mod arrivals;
 mod contents;
 mod events;
 mod layout;
+mod plain;
 mod reads;
 mod tree;
 
@@ -15,6 +16,7 @@ use countdown_model::{Name, Refusal, Scope, SharePath};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::STRETCH_BYTES;
+pub use plain::PlainRoutes;
 pub use reads::{PlannedRead, Reads};
 
 use crate::record::{Fault, FaultKind};
@@ -91,6 +93,8 @@ pub struct Device {
     pub shots: Vec<ShotIndex>,
     /// In order. Every device is online when the load begins.
     pub offline: Vec<Spell>,
+    /// When it runs at a share of its speed. That is no fault, so it excuses nothing.
+    pub slow: Vec<Surge>,
 }
 
 /// A time offline.
@@ -176,7 +180,7 @@ pub struct Agent {
     pub lurk: Option<Lurk>,
 }
 
-/// A time during which an agent's rate is multiplied.
+/// A time during which an agent's rate, or a server's speed, is multiplied.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Surge {
     pub from: Micros,

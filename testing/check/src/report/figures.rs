@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::faults::{InReach, Recovery, in_reach, recoveries};
+use super::periods::{PeriodFigures, Server, periods};
 use super::refills::{Refills, refills};
 use crate::checks::Run;
 use crate::summary::{Count, SIZE_CLASSES, SMALL_KIB, Wait, bin_width};
@@ -64,6 +65,9 @@ pub struct Figures {
     pub lost_budget: u64,
     /// Every fault but offline spells.
     pub faults: Vec<Recovery>,
+    pub phases: Vec<PeriodFigures>,
+    pub seconds: Vec<PeriodFigures>,
+    pub servers: Vec<Server>,
     pub timeline: Vec<Step>,
 }
 
@@ -181,6 +185,7 @@ impl Figures {
         });
         let (revoke_wait_ms, revocations) = revocations(run);
         let is_miss = |what: &Count| matches!(what, Count::Miss(_));
+        let (phases, each_second, servers) = periods(run);
         Self {
             duration_s: seconds(plan.duration),
             warmup_s: seconds(plan.warmup),
@@ -223,6 +228,9 @@ impl Figures {
             revocations,
             lost_budget: run.dry_accounts().values().map(|account| account.left).sum(),
             faults: recoveries(run),
+            phases,
+            seconds: each_second,
+            servers,
             timeline: timeline(run),
         }
     }
@@ -235,7 +243,7 @@ impl Quantiles {
         Self { count: waits.count(), p50, p99, p999, longest }
     }
 
-    fn over(self, other: Self) -> Ratios {
+    pub(crate) fn over(self, other: Self) -> Ratios {
         Ratios {
             p50: self.p50 / other.p50,
             p99: self.p99 / other.p99,

@@ -138,6 +138,8 @@ fn waits(figures: &Figures) -> String {
     rows.extend(
         figures.wait_ms_by_size.iter().map(|(size, waits)| (format!("Reads {size}"), *waits)),
     );
+    let phases = figures.phases.iter();
+    rows.extend(phases.map(|it| (format!("Phase {}, up to 64 KiB", it.name), it.readers.wait_ms)));
     rows.extend(
         figures.worst_second.map(|(at, waits)| (format!("Worst second (from {at} s)"), waits)),
     );

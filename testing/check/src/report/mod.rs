@@ -3,6 +3,7 @@
 mod faults;
 mod figures;
 mod html;
+mod periods;
 mod plot;
 mod refills;
 mod text;
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 pub use faults::*;
 pub use figures::*;
+pub use periods::{PeriodFigures, Readers, Server, Spread};
 pub use refills::*;
 
 use crate::checks::Run;

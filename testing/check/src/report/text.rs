@@ -30,6 +30,7 @@ impl fmt::Display for Report {
         }
         write_waits(f, &self.figures)?;
         write_stalls(f, &self.figures)?;
+        self.figures.phases.iter().try_for_each(|phase| writeln!(f, "{phase}"))?;
         let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
         writeln!(
             f,

@@ -49,6 +49,8 @@ pub struct Scenario {
     #[serde(default)]
     pub events: Vec<EventRule>,
     #[serde(default)]
+    pub phases: Vec<Phase>,
+    #[serde(default)]
     pub pass: Pass,
 }
 
@@ -117,9 +119,11 @@ pub struct FileSet {
     #[serde(default)]
     pub skew: f64,
     pub on: Names,
-    #[serde(default = "one")]
-    pub copies: u32,
+    #[serde(default = "single")]
+    pub copies: Length<u32>,
     pub hot_copies: Option<u32>,
+    /// How many shots get `hot_copies`, if not the top 2%.
+    pub hot_shots: Option<u32>,
     #[serde(default)]
     pub place_skew: f64,
 }
@@ -158,11 +162,11 @@ pub struct AgentGroup {
     pub on: Names,
     pub caps: Names,
     pub rate: (f64, f64),
-    #[serde(default = "one_read")]
+    #[serde(default = "single")]
     pub burst: Length<u32>,
     #[serde(default)]
     pub pattern: Pattern,
-    #[serde(default = "one_read")]
+    #[serde(default = "single")]
     pub run: Length<f64>,
     pub read_kib: Mix,
     #[serde(default)]
@@ -203,6 +207,35 @@ pub struct EventRule {
     pub value: Option<f64>,
 }
 
+/// A part of the load that gets figures of its own.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    #[serde(default)]
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    /// The groups whose waits it is about, if not all.
+    pub agents: Option<Names>,
+    #[serde(default)]
+    pub targets: PhaseMarks,
+}
+
+/// Pass marks for the figures of a phase. If any is set, the check `targets` applies.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PhaseMarks {
+    pub wait_p99_ms: Option<f64>,
+    pub late_pct: Option<f64>,
+    /// As multiples of the first of [`Pass::plain`]. They need a control run.
+    pub times_plain_p50: Option<f64>,
+    pub times_plain_p99: Option<f64>,
+    pub waited_for_units_pct: Option<f64>,
+    pub refills_per_100_reads: Option<f64>,
+    /// For the servers' bytes.
+    pub busiest_over_mean: Option<f64>,
+}
+
 /// What a run must show.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -213,6 +246,8 @@ pub struct Pass {
     /// Every figure is always reported, so this only has to name known ones.
     pub report: Vec<Figure>,
     pub targets: Marks,
+    /// The control runs. Targets are judged against the first. After parsing, it is not empty.
+    pub plain: Vec<Plain>,
 }
 
 /// Pass marks for figures. If any is set, the check `targets` applies.
@@ -250,9 +285,9 @@ pub type Mix = Vec<(f64, f64)>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Names(pub Vec<String>);
 
-/// A number of reads, or `[low, high]` to draw from evenly, both ends included.
+/// A number of reads or copies, or `[low, high]` to draw from evenly, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[serde(untagged, expecting = "expected a number of reads, or a range of whole ones: [4, 16]")]
+#[serde(untagged, expecting = "expected a number, or a range of whole ones: [4, 16]")]
 pub enum Length<T> {
     Single(T),
     Range([u32; 2]),
@@ -292,6 +327,10 @@ words! {
     PeerChoice { #[default] Any, Rotate }
 }
 words! {
+    /// Which files the plain range servers of a control run have.
+    Plain { Everywhere, OwnCopies }
+}
+words! {
     /// What a hostile holder does.
     Trick { Lurk, Split, Repeat, Reconnect, Gulp, Stray, Stall, Hangup }
 }
@@ -304,7 +343,7 @@ words! {
     /// What an event does.
     Verb {
         Revoke, Crash, OldDisk, EmptyDisk, Pause, Cut, Surge, SlowDisk, Corrupt, Clock, Overdraw,
-        Lie, Clone,
+        Lie, Clone, Slow,
     }
 }
 words! {
@@ -357,7 +396,7 @@ fn one<T: From<u8>>() -> T {
     1.into()
 }
 
-fn one_read<T: From<u8>>() -> Length<T> {
+fn single<T: From<u8>>() -> Length<T> {
     Length::Single(one())
 }
 

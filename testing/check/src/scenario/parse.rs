@@ -6,7 +6,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use toml::{Table, Value};
 
-use super::{Check, Marks, Names, Pick, Scenario, Size};
+use super::{Check, Marks, Names, PhaseMarks, Pick, Plain, Scenario, Size};
 use crate::Error;
 
 impl Scenario {
@@ -38,8 +38,13 @@ impl Scenario {
         let mut scenario: Self = serde_path_to_error::deserialize(value)
             .map_err(|error| Error::at(error.path(), error.inner().message()))?;
         scenario.size = size;
-        if scenario.pass.targets != Marks::default() {
+        if scenario.pass.targets != Marks::default()
+            || scenario.phases.iter().any(|phase| phase.targets != PhaseMarks::default())
+        {
             scenario.pass.checks.push(Check::Targets);
+        }
+        if scenario.pass.plain.is_empty() {
+            scenario.pass.plain.push(Plain::OwnCopies);
         }
         scenario.validate()?;
         Ok(scenario)

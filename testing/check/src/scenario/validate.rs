@@ -83,6 +83,12 @@ impl Scenario {
         }
         self.validate_stores(&known)?;
         self.validate_readers(&known)?;
+        for (index, phase) in self.phases.iter().enumerate() {
+            let place = Place::of("phases", index);
+            let until = phase.until_s.unwrap_or(f64::INFINITY).min(self.duration_s);
+            place.needs(phase.from_s < until, "from_s", "must be below until_s and duration_s")?;
+            place.names("agents", phase.agents.as_ref(), &known.agents)?;
+        }
         self.events
             .iter()
             .enumerate()
@@ -111,11 +117,10 @@ impl Scenario {
             place.needs(folder, "name", "must be usable as the name of a folder")?;
             place.names("on", Some(&set.on), &known.devices)?;
             place.mix("size_kib", &set.size_kib)?;
-            place.needs(
-                set.copies > 0 && set.hot_copies != Some(0),
-                "copies",
-                "must be at least 1",
-            )?;
+            place.length("copies", set.copies)?;
+            place.needs(set.hot_copies != Some(0), "hot_copies", "must be at least 1")?;
+            let is_used = set.hot_shots.is_none() || set.hot_copies.is_some();
+            place.needs(is_used, "hot_shots", "goes with hot_copies")?;
         }
         Ok(())
     }
@@ -162,6 +167,7 @@ impl Scenario {
         let targets = match rule.verb {
             Revoke | Overdraw => [&known.caps[..], &known.agents, &known.devices].concat(),
             Surge => [&known.agents[..], &known.caps, &known.devices, &known.sites].concat(),
+            Slow => known.devices.clone(),
             Crash | Pause => [&nodes[..], &["merger", "mergers"]].concat(),
             _ => nodes.clone(),
         };
@@ -176,11 +182,15 @@ impl Scenario {
         place.names("from", rule.from.as_ref(), &[&nodes[..], &["all"]].concat())?;
         let sided = rule.from.is_some() || rule.one_way;
         place.needs(rule.verb == Cut || !sided, "from", "and one_way are only for `cut`")?;
-        let valued = matches!(rule.verb, OldDisk | Surge | SlowDisk | Corrupt | Clock);
-        let problem = "is for old_disk, surge, slow_disk, corrupt and clock, which all need it";
+        let valued = matches!(rule.verb, OldDisk | Surge | Slow | SlowDisk | Corrupt | Clock);
+        let problem =
+            "is for old_disk, surge, slow, slow_disk, corrupt and clock, which all need it";
         place.needs(valued == rule.value.is_some(), "value", problem)?;
         let signed = rule.verb == Clock || rule.value.is_none_or(|value| value >= 0.0);
         place.needs(signed, "value", "must not be negative")?;
+        let is_share = rule.value.is_some_and(|value| value > 0.0 && value < 1.0);
+        place.needs(rule.verb != Slow || is_share, "value", "must be between 0 and 1")?;
+        place.needs(rule.verb != Slow || rule.after.is_none(), "after", "is not for `slow`")?;
         let lasting = matches!(rule.verb, Revoke | Overdraw);
         place.needs(!lasting || rule.for_s.is_none(), "for_s", "this event cannot be undone")?;
         place.needs(rule.id.is_none() || rule.verb == Revoke, "id", "names only a `revoke`")?;

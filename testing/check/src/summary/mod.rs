@@ -13,13 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use countdown_model::limits::WINDOW;
 use serde::{Deserialize, Serialize};
 
+use crate::period::{Period, Tally};
 use crate::plan::CapIndex;
 use crate::record::{Cpu, Delegation, Probe, Revocation};
 use crate::world::World;
 use crate::{Error, Histogram, Micros, Plan, SECOND, Versions, random};
 
 /// Magic and format version.
-const HEADER: &[u8] = b"countdown-summary\x00\x03";
+const HEADER: &[u8] = b"countdown-summary\x00\x04";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
 /// The targets on waits are for reads up to this size.
@@ -115,6 +116,7 @@ pub(crate) struct Totals {
     pub waits: BTreeMap<Wait, Histogram>,
     /// By [`bin_width`].
     pub bins: BTreeMap<u32, Bin>,
+    pub periods: BTreeMap<Period, Tally>,
     /// By position of the fault: when the last read that it disturbed was over.
     pub disturbed_until: BTreeMap<u32, Micros>,
     pub cpu: Cpu,
@@ -278,6 +280,9 @@ impl Totals {
             own.waits.merge(&bin.waits);
             own.refill_waits.merge(&bin.refill_waits);
         }
+        for (period, tally) in &other.periods {
+            self.periods.entry(*period).or_default().merge(tally);
+        }
         other.disturbed_until.iter().for_each(|(fault, until)| self.disturb(*fault, *until));
         self.cpu += other.cpu;
     }
@@ -328,7 +333,9 @@ pub(crate) fn fingerprint(plan: &Plan, world: &World) -> u64 {
     ];
     let counts = plan.caps.iter().map(|cap| cap.count);
     let faults = world.faults.iter().flat_map(|fault| [fault.applying, fault.healed]);
-    shape.into_iter().chain(counts).chain(faults).fold(plan.scenario.seed, random::word)
+    let phases = (0..plan.scenario.phases.len()).map(|at| plan.bounds(Period::Phase(at)));
+    let shape = shape.into_iter().chain(phases.flat_map(|bounds| [bounds.start, bounds.end]));
+    shape.chain(counts).chain(faults).fold(plan.scenario.seed, random::word)
 }
 
 impl std::fmt::Display for Miss {

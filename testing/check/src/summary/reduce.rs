@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Count, Summary, Totals, Wait, fingerprint};
+use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex};
 use crate::record::{Answer, Fault, Probe, Read, Record};
 use crate::scenario::PeerChoice;
@@ -56,7 +57,8 @@ impl Summary {
             }
         };
 
-        let mut reducer = Reducer { plan, world: &world, record, totals: Totals::default() };
+        let totals = Totals { periods: record.control.periods.clone(), ..Totals::default() };
+        let mut reducer = Reducer { plan, world: &world, record, totals };
         let mut leaves = Vec::new();
         for (cap, mut reads) in by_leaf {
             reads.sort_by_key(|read| read.sent);
@@ -66,6 +68,9 @@ impl Summary {
             leaves.push(leaf);
         }
         record.refills.iter().for_each(|sample| reducer.time_refills(sample));
+        for (peer, at, work) in &record.work {
+            reducer.tally(*at, |tally| *tally.servers.entry(*peer).or_default() += *work);
+        }
         Ok(Self {
             fingerprint: fingerprint(plan, &world),
             machine: record.machine,
@@ -123,7 +128,14 @@ impl<'a> Reducer<'a> {
         });
     }
 
+    /// Changes each period that holds a moment.
+    pub fn tally(&mut self, at: Micros, change: impl Fn(&mut Tally)) {
+        self.plan.periods(at).for_each(|it| change(self.totals.periods.entry(it).or_default()));
+    }
+
     fn finish(mut self) -> Totals {
+        let seconds = self.totals.periods.range_mut(..Period::Phase(0));
+        seconds.for_each(|(_, tally)| tally.coarsen());
         self.totals.add(Count::Requests, self.record.reads.len() as u64);
         self.totals.add(Count::Probes, self.record.probes.len() as u64);
         self.totals.cpu = self.record.cpu;
@@ -163,6 +175,7 @@ fn validate(plan: &Plan, record: &Record) -> Result<BTreeMap<CapIndex, CapIndex>
         ("revocation", record.revocations.iter().all(|r| planned(r.cap) && device(r.by))),
         ("version's reader", record.versions.delivered.keys().all(|cap| planned(*cap))),
         ("probe", record.probes.iter().all(|probe| planned(probe.cap))),
+        ("server's work", record.work.iter().all(|(peer, ..)| device(Some(*peer)))),
         ("refill sample", record.refills.iter().all(|sample| device(Some(sample.peer)))),
     ];
     match parts.into_iter().find(|(_, fits)| !fits) {

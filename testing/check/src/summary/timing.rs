@@ -25,11 +25,19 @@ impl<'a> Reducer<'a> {
                 .and_modify(|at| *at = read.scheduled.min(*at))
                 .or_insert(read.scheduled);
         }
-        let mut started = BTreeSet::new();
+        let (mut started, mut last_peer) = (BTreeSet::new(), None);
         for read in reads {
             let Some(agent) = read.agent else { continue };
             let first = started.insert(agent);
             self.count_rate(agent, read);
+            if read.answer.bytes() > 0 {
+                let moved = std::mem::replace(&mut last_peer, read.peer)
+                    .is_some_and(|last| Some(last) != read.peer);
+                self.tally(read.scheduled, |tally| {
+                    tally.served += 1;
+                    tally.moves += u64::from(moved);
+                });
+            }
             let span =
                 self.span(read.scheduled, self.end(read).min(read.scheduled + self.plan.give_up));
             if !self.has_right(fate, agent, read, span) {
@@ -63,6 +71,10 @@ impl<'a> Reducer<'a> {
             self.totals.add(Count::SteadyRefills(via), steady * refills.count);
             self.totals.add(Count::SteadyWaiters(via), steady * refills.reads);
             self.bin(sample.from).refills += refills.count;
+            self.tally(sample.from, |tally| {
+                tally.refills += refills.count;
+                tally.waited += refills.reads;
+            });
             for &(wait, count) in &refills.waits {
                 let span = self.span(sample.from.saturating_sub(wait), sample.to);
                 let gate = self.gate(sample.from, &[sample.peer], span);
@@ -135,6 +147,8 @@ impl<'a> Reducer<'a> {
         let (reader, group) =
             (self.plan.agents[agent as usize].device, self.plan.agents[agent as usize].group);
         add(&mut self.bin(read.scheduled).waits, read.scheduled);
+        let wait = miss.is_none().then(|| read.ended.saturating_sub(read.scheduled));
+        self.tally(read.scheduled, |it| it.groups.entry(group).or_default().add(read.length, wait));
         if first {
             let gate = self.gate(read.scheduled, &[&[reader], self.answerers(read)].concat(), span);
             add(self.totals.wait_mut(Wait::FirstRead(gate)), read.sent);

@@ -96,7 +96,7 @@ fn a_read_that_a_plain_server_delivers_late_too_is_not_held_against_the_product(
     let mut run = with_target("late_beyond_plain_pct = 0");
     assert_eq!(run.fails(&[Check::Targets]).figures.in_reach.late_beyond_plain_pct, None);
 
-    run.record.control.until = 8 * SECOND;
+    run.record.control.timed = 0..8 * SECOND;
     run.record.control.of_length(1).add(MS, 1_000);
     let make_late = |run: &mut Run, from| {
         let read = run.reads(KEPT, from).next().unwrap();

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
-use countdown_check::Micros;
-use countdown_check::record::FaultKind;
+use countdown_check::record::{FaultKind, Work};
+use countdown_check::{Micros, SECOND};
 use countdown_content::{Source, Unserved, Wait};
 use countdown_host::OwnThread;
 use countdown_model::command::RunLocation;
@@ -26,10 +26,10 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use super::gaps;
 use super::layout::{self, Duty, listening_for};
 use super::part::Part;
 use super::samples::{Sampler, samples_in};
+use super::{gaps, slowing};
 use crate::cast;
 use crate::host::disk::SlowDisk;
 use crate::host::process::{Launch, Process};
@@ -241,6 +241,27 @@ impl Part {
         Ok(async move { output.prints(word).await }.boxed())
     }
 
+    /// Slows each serving process as the plan says, and records its processor time each second.
+    pub fn watch_servers(&'static self) {
+        for (&node, daemon) in &self.daemons {
+            let is_server = |_: &_| self.layout.places[node].duty == Duty::Process;
+            let Some(device) = self.layout.device_at(node).filter(is_server) else { continue };
+            let (spells, end) = (&self.plan.devices[device as usize].slow, self.plan.duration);
+            let stop = move |stops| if stops { daemon.pause() } else { daemon.resume() };
+            self.spawn(async move { Ok(slowing::play(spells, self.clock(), end, stop).await?) });
+            self.spawn_open(async move {
+                self.clock().sleep_until(0).await;
+                for from in (0..end).step_by(SECOND as usize) {
+                    let before = daemon.cpu_time();
+                    self.clock().sleep_until(end.min(from + SECOND)).await;
+                    let cpu = daemon.cpu_time().saturating_sub(before).as_micros() as Micros;
+                    self.record.lock().work.push((device, from, Work { cpu, ..Work::default() }));
+                }
+                Ok(())
+            });
+        }
+    }
+
     /// Adds the processes' figures to the record, and names those that ended by themselves.
     pub async fn settle_daemons(&self) -> Result<Vec<String>> {
         tokio::time::sleep(2 * STATS_EVERY).await;
@@ -253,7 +274,7 @@ impl Part {
             let Some(peer) = self.layout.device_at(node) else { continue };
             for (file, started) in daemon.state.lock().stats.clone() {
                 let samples = samples_in(&file, Sampler::new(peer, started), origin);
-                self.record.lock().refills.extend(samples.context("a peer's figures")?);
+                self.record.lock().absorb(samples.context("a peer's figures")?);
             }
         }
         Ok(casualties)

@@ -29,6 +29,10 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
     let fabric = layout.fabric(plan);
     let relayed =
         layout.processes().any(|it| (0..layout.grantors).any(|to| fabric.affects(it, to)));
+    let is_slowed = |test: &dyn Fn(Duty) -> bool| {
+        let mut slowed = (0..).zip(&plan.devices).filter(|(_, device)| !device.slow.is_empty());
+        slowed.any(|(device, _)| test(layout.places[layout.device(device)].duty))
+    };
     let conditions = [
         (scenario.grantors.fsync_ms > 0.0, HELD),
         (
@@ -61,6 +65,11 @@ pub fn of(plan: &Plan, layout: &Layout) -> Vec<String> {
             "the leader appointed no mergers, since one would be a way around a cut",
         ),
         (any_device(&|it| it.online_s.is_some()), NOT_FROZEN),
+        (
+            is_slowed(&|duty| duty == Duty::Process),
+            "a slow server is stopped for a part of every 5 ms, while its machine's network runs on",
+        ),
+        (is_slowed(&|duty| duty != Duty::Process), "slow spared a device that is not a process"),
         (
             layout.places.iter().any(|place| place.duty == Duty::Inline),
             "processor time of the peers that run inside the lab is counted with the clients'",

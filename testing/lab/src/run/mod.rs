@@ -20,6 +20,8 @@ mod relays;
 mod revoke;
 mod samples;
 mod setup;
+pub mod shelf;
+mod slowing;
 mod stock;
 mod tricks;
 
@@ -54,7 +56,7 @@ const LEAD_US: i64 = 300_000;
 /// After the last answer is due: time for the last probes, and for other hosts to finish too.
 const LINGER: u64 = 10 * SECOND;
 /// Time to put range servers in the peers' places.
-const CHANGE_OVER: u64 = 5 * SECOND;
+const CHANGE_OVER: u64 = 3 * SECOND;
 
 /// Play a scenario against the real product, check the record, and write the report
 #[derive(Debug, clap::Args)]
@@ -73,6 +75,12 @@ pub struct Args {
     /// Play only this much of the schedule against them
     #[arg(long, value_name = "SECONDS", requires = "control")]
     control_for: Option<u32>,
+    /// Begin at this second of the schedule. If that is not 0, the first two seconds are not timed
+    #[arg(long, value_name = "SECONDS", requires = "control", default_value_t = 0)]
+    control_from: u32,
+    /// Keep the files and their hashes here for later runs, on the same disk as --scratch
+    #[arg(long, value_name = "DIR")]
+    shelf: Option<PathBuf>,
     /// Also keep this machine's whole record, for `reduce`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -101,6 +109,8 @@ pub struct PartArgs {
     block: Option<u8>,
     #[arg(long, value_delimiter = ',', required_unless_present = "block")]
     hosts: Vec<IpAddr>,
+    #[arg(long)]
+    shelf: Option<PathBuf>,
     #[arg(long)]
     host: usize,
     #[arg(long)]
@@ -163,6 +173,8 @@ async fn take_part(
     let plan = args.story.plan()?;
     // It is read again after the load, but a mistake in it should not cost the run.
     args.story.outside_faults(&plan)?;
+    let is_within = Micros::from(args.control_from) * SECOND < plan.duration;
+    ensure!(is_within, "--control-from must be below the scenario's duration_s");
     std::fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot make {}", args.out.display()))?;
     let (index, rejoin) = (args.index.unwrap_or(0), agreed.is_some() && member.is_none());
@@ -199,8 +211,15 @@ pub async fn run_part(args: PartArgs) -> Result<()> {
     let hosts = args.block.map_or(Hosts::Many(args.hosts), |block| Hosts::One(Block(block)));
     let (layout, cast) =
         (Layout::new(&plan, &hosts)?, Cast::new(plan.scenario.seed, args.folders)?);
-    part::play(plan, layout, PartId { host: args.host, number: args.number }, cast, args.rejoin)
-        .await
+    part::play(
+        plan,
+        layout,
+        PartId { host: args.host, number: args.number },
+        cast,
+        args.shelf,
+        args.rejoin,
+    )
+    .await
 }
 
 /// The faults of a plan that the lab applies, as scheduled: for machines that see only their own.
@@ -292,31 +311,40 @@ impl Machine<'_> {
         let clock = Clock::starting_at(origin);
         clock.sleep_until(end).await;
         if self.wants_control() {
-            record.control = self.control(Some(origin + (end + CHANGE_OVER) as i64)).await?;
-            clock.sleep_until(end + CHANGE_OVER + self.control_length() + self.plan.give_up).await;
+            record.control = self.control(Some(origin + end as i64)).await?;
         }
         verdict::write_summary(&self.args.story, self.plan, record, &self.args.out)?;
         Ok(true)
     }
 
-    async fn control(&mut self, origin: Option<i64>) -> Result<ControlWaits> {
-        eprintln!("playing the schedule against plain range servers");
-        self.tell_all(&self.control_length().to_string()).await?;
-        self.all_print("ready").await?;
-        self.tell_all(&origin.unwrap_or(uptime_us() + LEAD_US).to_string()).await?;
-        self.all_print("done").await?;
+    /// Plays each control run. On many machines the first is changed over to at the uptime `from`.
+    async fn control(&mut self, mut from: Option<i64>) -> Result<ControlWaits> {
+        let start = Micros::from(self.args.control_from) * SECOND;
+        let length = self.args.control_for.map_or(NEVER, |seconds| Micros::from(seconds) * SECOND);
+        let played = start..(start + length).min(self.plan.duration);
         let mut waits = ControlWaits::default();
-        self.results("control")?.iter().for_each(|part| waits.merge(part));
+        for &plain in &self.plan.scenario.pass.plain {
+            eprintln!("playing the schedule against plain range servers ({plain})");
+            let run = control::Run { plain, played: played.clone() };
+            self.tell_all(&serde_json::to_string(&run)?).await?;
+            self.all_print("ready").await?;
+            let begins = from.map_or(uptime_us() + LEAD_US, |from| from + CHANGE_OVER as i64);
+            let origin = begins - start as i64;
+            self.tell_all(&origin.to_string()).await?;
+            self.all_print("done").await?;
+            self.results("control")?.iter().for_each(|part| waits.merge(part));
+            if let Some(from) = &mut from {
+                // The other machines' reads may be open until then.
+                let end = played.end + self.plan.give_up;
+                Clock::starting_at(origin).sleep_until(end).await;
+                *from = origin + end as i64;
+            }
+        }
         Ok(waits)
     }
 
     fn wants_control(&self) -> bool {
         self.args.control || self.plan.scenario.pass.targets.late_beyond_plain_pct.is_some()
-    }
-
-    fn control_length(&self) -> Micros {
-        let asked = self.args.control_for.map(|seconds| u64::from(seconds) * SECOND);
-        asked.unwrap_or(NEVER).min(self.plan.duration)
     }
 
     fn gather(&self, layout: &Layout) -> Result<(Record, Vec<String>)> {
@@ -365,7 +393,9 @@ impl Machine<'_> {
             ("--host", self.index.to_string().into()),
             ("--number", number.to_string().into()),
         ];
-        let options = options.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
+        let shelf = self.args.shelf.iter().map(|shelf| ("--shelf", shelf.into()));
+        let options =
+            options.into_iter().chain(shelf).flat_map(|(flag, value)| [flag.into(), value]);
         let arguments =
             ["part".into()].into_iter().chain(options).chain(self.args.story.arguments());
         Ok(Launch {

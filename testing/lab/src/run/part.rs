@@ -1,9 +1,10 @@
 //! One lab process from set-up to its record.
 //!
-//! Its parent reads `ready`, answers with the start time, reads `done`, and then either gives the
-//! length of a control run or closes its input.
+//! Its parent reads `ready`, answers with the start time, reads `done`, and then either
+//! describes a control run, which goes the same way, or closes its input.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -53,6 +54,7 @@ pub struct Part {
     pub layout: Layout,
     pub id: PartId,
     pub cast: Cast,
+    pub shelf: Option<PathBuf>,
     pub roster: Roster,
     pub admin: Group,
     pub manifests: OnceLock<Vec<Manifest>>,
@@ -93,9 +95,17 @@ pub struct NodeState {
 }
 
 /// Plays one part. To `rejoin` is only to start its grantors and peers again from their disks.
-pub async fn play(plan: Plan, layout: Layout, id: PartId, cast: Cast, rejoin: bool) -> Result<()> {
+pub async fn play(
+    plan: Plan,
+    layout: Layout,
+    id: PartId,
+    cast: Cast,
+    shelf: Option<PathBuf>,
+    rejoin: bool,
+) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let part: &'static Part = Box::leak(Box::new(Part::new(plan, layout, id, cast, failures)?));
+    let part: &'static Part =
+        Box::leak(Box::new(Part::new(plan, layout, id, cast, shelf, failures)?));
     let outcome = tokio::select! {
         biased;
         Some(failure) = failed.recv() => Err(failure),
@@ -200,6 +210,7 @@ impl Part {
         layout: Layout,
         id: PartId,
         cast: Cast,
+        shelf: Option<PathBuf>,
         failures: mpsc::Sender<anyhow::Error>,
     ) -> Result<Self> {
         let state = |place: &super::layout::Place| NodeState {
@@ -247,6 +258,7 @@ impl Part {
             layout,
             id,
             cast,
+            shelf,
             roster,
             nodes,
             failures,
@@ -269,6 +281,7 @@ impl Part {
         self.clock.get_or_init(|| start);
         if !rejoin {
             self.play_events();
+            self.watch_servers();
             self.start_gauges()?;
             self.start_agents()?;
             if self.is_first() && self.plan.versions() > 1 {
@@ -280,15 +293,16 @@ impl Part {
         self.store("findings", &findings)?;
         std::mem::drop(findings);
         println!("done");
-        if let Some(length) = parent.next_line().await? {
-            self.stop_daemons().await;
-            let _servers = control::listen(self).await?;
+        let mut servers = None;
+        while let Some(line) = parent.next_line().await? {
+            let servers = match &mut servers {
+                Some(servers) => servers,
+                none => none.insert(control::listen(self).await?),
+            };
             println!("ready");
-            let waits =
-                control::read(self, clock(parent.next_line().await?)?, length.parse()?).await?;
-            self.store("control", &waits)?;
+            let (run, clock) = (serde_json::from_str(&line)?, clock(parent.next_line().await?)?);
+            self.store("control", &control::play(self, servers, &run, clock).await?)?;
             println!("done");
-            parent.next_line().await?;
         }
         Ok(())
     }

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::Result;
-use countdown_check::Micros;
 use countdown_check::plan::DeviceIndex;
-use countdown_check::record::{RefillSample, Refilled};
+use countdown_check::record::{RefillSample, Refilled, Work};
+use countdown_check::{Micros, Record};
 use countdown_peer::{Histogram, PeerStats};
 
 /// Follows one run of a peer.
@@ -15,8 +15,8 @@ pub struct Sampler {
     last: PeerStats,
 }
 
-/// The samples in a file of `countdown serve --stats`. The load began at the Unix time `origin`.
-pub fn samples_in(file: &Path, mut sampler: Sampler, origin: Micros) -> Result<Vec<RefillSample>> {
+/// What a file of `countdown serve --stats` says. The load began at the Unix time `origin`.
+pub fn samples_in(file: &Path, mut sampler: Sampler, origin: Micros) -> Result<Record> {
     #[derive(serde::Deserialize)]
     struct Line {
         unix_ms: u64,
@@ -24,12 +24,15 @@ pub fn samples_in(file: &Path, mut sampler: Sampler, origin: Micros) -> Result<V
     }
     // A run that is killed early has no file, and one that is killed later may end in half a line.
     let text = std::fs::read_to_string(file).unwrap_or_default();
-    let mut samples = Vec::new();
+    let mut record = Record::default();
     for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
         let Line { unix_ms, stats } = serde_json::from_str(line)?;
-        samples.extend(sampler.step((unix_ms * 1_000).saturating_sub(origin), stats));
+        let (reads, bytes) =
+            (stats.served - sampler.last.served, stats.bytes_sent - sampler.last.bytes_sent);
+        record.work.push((sampler.peer, sampler.at, Work { reads, bytes, ..Work::default() }));
+        record.refills.extend(sampler.step((unix_ms * 1_000).saturating_sub(origin), stats));
     }
-    Ok(samples)
+    Ok(record)
 }
 
 impl Sampler {

@@ -5,23 +5,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use countdown_check::Plan;
-use countdown_check::plan::{DeviceIndex, FileIndex, ShotIndex};
+use countdown_check::plan::{DeviceIndex, ShotIndex};
 use countdown_check::record::FaultKind;
 use countdown_content::{FileEntry, Library, Manifest, Partial, Source};
-use countdown_model::{Hash, Scope};
+use countdown_model::Scope;
 use countdown_wire::Home;
 use rayon::prelude::*;
 
 use super::caps::SHARE;
 use super::layout::{self, Duty};
 use super::part::Part;
+use super::shelf;
 
 /// The share's versions, in order. Each part that needs them hashes every file, and gets the same roots.
 pub fn manifests(part: &Part) -> Result<&[Manifest]> {
@@ -30,15 +30,11 @@ pub fn manifests(part: &Part) -> Result<&[Manifest]> {
     }
     let (plan, mut manifests, mut rows) = (&part.plan, Vec::new(), BTreeMap::new());
     for version in 1..=plan.versions() {
-        let row = |file: FileIndex| {
-            let mut hasher = blake3::Hasher::new();
-            generate(plan, file, version, &mut hasher)?;
-            let file = &plan.files[file as usize];
-            Ok((file.path.clone(), FileEntry::new(file.size, Hash(hasher.finalize().into()))))
-        };
-        let files = (0..plan.files.len() as FileIndex).into_par_iter();
-        let new = files.filter(|file| version == 1 || plan.changes(*file)).map(row);
-        rows.extend(new.collect::<Result<Vec<_>>>()?);
+        let new = Vec::from_iter(shelf::new_in(plan, version));
+        for ((file, _), hash) in new.iter().zip(shelf::hashes(plan, &new, part.shelf.as_deref())?) {
+            let file = &plan.files[*file as usize];
+            rows.insert(file.path.clone(), FileEntry::new(file.size, hash));
+        }
         manifests.push(Manifest::build(&part.cast.secret("share", SHARE), rows.clone(), [])?);
     }
     Ok(part.manifests.get_or_init(|| manifests))
@@ -58,7 +54,10 @@ pub fn lay_in(part: &Part) -> Result<()> {
     manifests(part)?;
     let shots = |device: DeviceIndex| part.plan.devices[device as usize].shots.iter().copied();
     let all: BTreeSet<ShotIndex> = peers.iter().flat_map(|(_, device)| shots(*device)).collect();
-    write_shots(&part.plan, &common_folder(part), all.into_iter())?;
+    // A new link to a file would look like a change to another part's peers.
+    let own = |shelf: &PathBuf| shelf.join(format!("{}.{}", part.id.host, part.id.number));
+    let shelf = part.shelf.as_ref().map(own);
+    write_shots(&part.plan, &common_folder(part), all.into_iter(), shelf.as_deref())?;
     let damaged = layout::faults(&part.plan).filter(|it| matches!(it.0, FaultKind::Corrupt { .. }));
     let damaged: BTreeSet<usize> = damaged.map(|(_, node)| part.layout.number(node)).collect();
     let is_inline = |node: usize| part.layout.places[node].duty == Duty::Inline;
@@ -67,7 +66,7 @@ pub fn lay_in(part: &Part) -> Result<()> {
 
     apart.into_par_iter().try_for_each(|(node, device)| {
         if damaged.contains(&node) {
-            write_shots(&part.plan, &own_folder(part, device), shots(device))?;
+            write_shots(&part.plan, &own_folder(part, device), shots(device), None)?;
         }
         let home = part.cast.furnish(&part.layout.places[node].name, Some(&part.roster))?;
         let library = fill_library(part, device, &home)?;
@@ -143,7 +142,12 @@ fn in_version(folder: &Path, version: u64) -> PathBuf {
     if version == 1 { folder.into() } else { folder.with_added_extension(format!("v{version}")) }
 }
 
-fn write_shots(plan: &Plan, folder: &Path, shots: impl Iterator<Item = ShotIndex>) -> Result<()> {
+fn write_shots(
+    plan: &Plan,
+    folder: &Path,
+    shots: impl Iterator<Item = ShotIndex>,
+    shelf: Option<&Path>,
+) -> Result<()> {
     let mut files = Vec::new();
     for shot in shots.map(|shot| &plan.shots[shot as usize]) {
         for version in 1..=plan.versions() {
@@ -154,29 +158,6 @@ fn write_shots(plan: &Plan, folder: &Path, shots: impl Iterator<Item = ShotIndex
     }
     files.into_par_iter().try_for_each(|(index, version)| {
         let path = in_version(folder, version).join(plan.files[index as usize].path.as_str());
-        if path.exists() {
-            return Ok(());
-        }
-        let mut file = File::create(&path)?;
-        // Otherwise it would be written back during the load, in the way of the grantors' logs.
-        let written = generate(plan, index, version, &mut file).and_then(|()| file.sync_data());
-        written.with_context(|| format!("cannot write {}", path.display()))
+        if path.exists() { Ok(()) } else { shelf::place(plan, (index, version), &path, shelf) }
     })
-}
-
-fn generate(
-    plan: &Plan,
-    file: FileIndex,
-    version: u64,
-    out: &mut impl Write,
-) -> std::io::Result<()> {
-    const PIECE_BYTES: u64 = 256 << 10;
-    let size = plan.files[file as usize].size;
-    let mut buffer = vec![0; size.min(PIECE_BYTES) as usize];
-    for offset in (0..size).step_by(PIECE_BYTES as usize) {
-        let piece = &mut buffer[..(size - offset).min(PIECE_BYTES) as usize];
-        plan.fill(file, version, offset, piece);
-        out.write_all(piece)?;
-    }
-    Ok(())
 }

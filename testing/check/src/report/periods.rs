@@ -1,0 +1,182 @@
+//! The figures of each phase, each second and each server. They include the warm-up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use countdown_model::escape;
+use serde::Serialize;
+
+use super::Quantiles;
+use super::figures::seconds;
+use crate::SECOND;
+use crate::checks::Run;
+use crate::period::{Felt, Period, Tally};
+use crate::plan::DeviceIndex;
+use crate::record::Work;
+use crate::scenario::Plain;
+
+/// The figures of one phase or second. A second's waits may be a quarter too high.
+#[derive(Clone, Debug, Serialize)]
+pub struct PeriodFigures {
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub name: String,
+    pub from_s: f64,
+    pub until_s: f64,
+    /// The phase's `agents`, or all.
+    #[serde(flatten)]
+    pub readers: Readers,
+    pub groups: BTreeMap<String, Readers>,
+    /// The same readers at plain range servers, if the control run covered the whole period.
+    pub plain: BTreeMap<Plain, Readers>,
+    /// These are for all agents. The share of served reads that waited for a refill.
+    pub waited_for_units_pct: f64,
+    pub refills_per_100_reads: f64,
+    /// Reads that another peer served than the one that served the leaf's read before.
+    pub moves_per_100_reads: f64,
+    pub server_mb_per_s: Spread,
+    pub server_cores: Spread,
+}
+
+/// What entitled reads met with.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Readers {
+    pub reads: u64,
+    /// Of reads up to 64 KiB.
+    pub wait_ms: Quantiles,
+    /// Reads of any size that took 200 ms or more, or were missed.
+    pub late_pct: f64,
+}
+
+/// One figure over the servers.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Spread {
+    pub mean: f64,
+    pub busiest: f64,
+    pub busiest_over_mean: f64,
+}
+
+/// One serving peer that ran as a process, over the whole load.
+#[derive(Clone, Debug, Serialize)]
+pub struct Server {
+    pub name: String,
+    pub mb_per_s: f64,
+    pub cores: f64,
+    /// When the scenario began to slow it, and to what share of its speed.
+    pub slowed: Vec<(f64, f64)>,
+    pub reads_each_second: Vec<u64>,
+}
+
+/// The figures of the phases, the seconds and the servers.
+pub(super) fn periods(run: &Run) -> (Vec<PeriodFigures>, Vec<PeriodFigures>, Vec<Server>) {
+    let mut work: BTreeMap<DeviceIndex, Vec<Work>> = BTreeMap::new();
+    let length = run.plan.duration.div_ceil(SECOND);
+    for (period, tally) in &run.totals.periods {
+        let Period::Second(second) = *period else { continue };
+        for (server, done) in &tally.servers {
+            let idle = || vec![Work::default(); length as usize];
+            work.entry(*server).or_insert_with(idle)[second as usize] = *done;
+        }
+    }
+    let figures = |period| PeriodFigures::of(run, period, work.len());
+    (
+        (0..run.plan.scenario.phases.len()).map(Period::Phase).map(figures).collect(),
+        (0..length).map(Period::Second).map(figures).collect(),
+        work.iter().map(|(device, work)| Server::of(run, *device, work)).collect(),
+    )
+}
+
+impl PeriodFigures {
+    fn of(run: &Run, period: Period, servers: usize) -> Self {
+        let (scenario, bounds, empty) =
+            (&run.plan.scenario, run.plan.bounds(period), Tally::default());
+        let tally = run.totals.periods.get(&period).unwrap_or(&empty);
+        let phase = if let Period::Phase(at) = period { Some(&scenario.phases[at]) } else { None };
+        let name = |group: usize| &scenario.agents[group].name;
+        let readers = |groups: &BTreeMap<usize, Felt>| {
+            let chosen = phase.and_then(|phase| phase.agents.as_ref());
+            let mut sum = Felt::default();
+            let groups = groups.iter().filter(|it| chosen.is_none_or(|all| all.has(name(*it.0))));
+            groups.for_each(|(_, felt)| sum.merge(felt));
+            Readers::of(&sum)
+        };
+        let spread = |figure: fn(&Work) -> u64| {
+            let rate = |work| figure(work) as f64 / (bounds.end - bounds.start) as f64;
+            let rates = tally.servers.values().map(rate);
+            let mean = rates.clone().fold(0.0, |sum, rate| sum + rate) / servers.max(1) as f64;
+            let busiest = rates.fold(0.0, f64::max);
+            Spread { mean, busiest, busiest_over_mean: busiest / mean.max(f64::MIN_POSITIVE) }
+        };
+        let groups = tally.groups.iter().map(|(at, felt)| (name(*at).clone(), Readers::of(felt)));
+        Self {
+            name: phase.map(|phase| phase.name.clone()).unwrap_or_default(),
+            from_s: seconds(bounds.start),
+            until_s: seconds(bounds.end),
+            readers: readers(&tally.groups),
+            groups: groups.collect(),
+            plain: tally.plain.iter().map(|(plain, groups)| (*plain, readers(groups))).collect(),
+            waited_for_units_pct: percent(tally.waited, tally.served),
+            refills_per_100_reads: percent(tally.refills, tally.served),
+            moves_per_100_reads: percent(tally.moves, tally.served),
+            server_mb_per_s: spread(|work| work.bytes),
+            server_cores: spread(|work| work.cpu),
+        }
+    }
+}
+
+impl Readers {
+    fn of(felt: &Felt) -> Self {
+        let (reads, wait_ms) = (felt.reads, Quantiles::of(&felt.waits));
+        Self { reads, wait_ms, late_pct: percent(felt.late, reads) }
+    }
+}
+
+impl Server {
+    fn of(run: &Run, device: DeviceIndex, work: &[Work]) -> Self {
+        let device = &run.plan.devices[device as usize];
+        let rate = |figure: fn(&Work) -> u64| {
+            work.iter().map(figure).sum::<u64>() as f64 / run.plan.duration as f64
+        };
+        Self {
+            name: device.name.to_string(),
+            mb_per_s: rate(|work| work.bytes),
+            cores: rate(|work| work.cpu),
+            slowed: device.slow.iter().map(|spell| (seconds(spell.from), spell.factor)).collect(),
+            reads_each_second: work.iter().map(|work| work.reads).collect(),
+        }
+    }
+}
+
+impl fmt::Display for PeriodFigures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { from_s, until_s, readers, server_mb_per_s: bytes, server_cores: cores, .. } =
+            self;
+        writeln!(f, "phase {} ({from_s} to {until_s} s): {readers}", escape(&self.name))?;
+        for (name, group) in self.groups.iter().filter(|_| self.groups.len() > 1) {
+            writeln!(f, "  {}: {group}", escape(name))?;
+        }
+        for (plain, theirs) in &self.plain {
+            let times = readers.wait_ms.over(theirs.wait_ms);
+            writeln!(f, "  plain, {plain}: {theirs}; ours {:.2}x, {:.2}x", times.p50, times.p99)?;
+        }
+        writeln!(
+            f,
+            "  {:.1}% waited for units; {:.1} refills and {:.2} moves for each 100 reads",
+            self.waited_for_units_pct, self.refills_per_100_reads, self.moves_per_100_reads
+        )?;
+        write!(
+            f,
+            "  busiest server: {:.1} MB/s, {:.2}x the mean; {:.2} cores, {:.2}x",
+            bytes.busiest, bytes.busiest_over_mean, cores.busiest, cores.busiest_over_mean
+        )
+    }
+}
+
+impl fmt::Display for Readers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}; {:.3}% late of {}", self.wait_ms, self.late_pct, self.reads)
+    }
+}
+
+fn percent(part: u64, all: u64) -> f64 {
+    100.0 * part as f64 / all.max(1) as f64
+}
