@@ -125,6 +125,51 @@ fn laptops_behind_routers_outlast_relays_that_die_stall_and_alter_bytes() {
 }
 
 #[test]
+fn peers_that_refill_through_mergers_refuse_without_a_majority() {
+    play("mergers-cut-off");
+}
+
+#[test]
+fn devices_join_and_capabilities_are_made_beside_a_slow_server() {
+    let bench = Bench::new();
+    let scenario = bench.path("late.toml");
+    let text = r#"
+        name = "late"
+        duration_s = 6
+        sites = [{ name = "a" }]
+        grantors = { sites = ["a", "a", "a"] }
+        devices = [
+          { name = "servers", count = 3, site = "a" },
+          { name = "farm", count = 3, site = "a" },
+          { name = "guests", count = 20, site = "a", join_s = 1 },
+        ]
+        files = [{ name = "reel", shots = 8, size_kib = [[64, 1]], on = "servers", copies = [1, 2] }]
+        caps = [{ name = "job", count = 3, budget_x = 2.0 }, { name = "pass", count = 40, holder = "guests", made_s = 1 }]
+        agents = [{ name = "jobs", count = 3, on = "farm", caps = "job", rate = [80, 80], read_kib = [[4, 1]] }]
+        events = [{ at_s = 2, do = "slow", target = "servers", pick = 1, value = 0.2 }]
+        phases = [{ name = "end", from_s = 4 }]
+        [pass]
+        checks = ["count_bound", "bytes_match"]
+        plain = ["everywhere", "own_copies"]
+    "#;
+    fs::write(&scenario, text).unwrap();
+    // The second run takes its files and hashes from the shelf.
+    for _ in 0..2 {
+        let mut run = bench.lab("run", &scenario);
+        run.args(["--control", "--control-from=2", "--shelf"]).arg(bench.path("shelf"));
+        let report = bench.sound_report(&run.output().unwrap());
+        let errands = report["group"]["errands"].as_array().unwrap();
+        assert!(errands.len() == 2 && errands.iter().all(|it| it["until_s"].is_number()));
+        assert!(report["servers"][0]["mb_per_s"].as_f64() > Some(0.0));
+        let phase = &report["phases"][0];
+        for plain in ["everywhere", "own_copies"] {
+            assert_eq!(phase["plain"][plain]["reads"], phase["reads"]);
+            assert!(phase["plain"][plain]["wait_ms"]["p50"].is_number());
+        }
+    }
+}
+
+#[test]
 fn mergers_are_killed_and_paused_while_they_merge() {
     let bench = Bench::new();
     let scenario = bench.path("mergers.toml");
@@ -155,6 +200,16 @@ fn mergers_are_killed_and_paused_while_they_merge() {
 #[test]
 fn the_summaries_of_three_hosts_merge_into_one_report() {
     let bench = Bench::new();
+    let start = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15).to_string();
+    play_on_three_hosts(&bench, &["--start", &start]);
+}
+
+#[test]
+fn the_hosts_of_a_queued_run_need_no_start_time() {
+    play_on_three_hosts(&Bench::new(), &["--queued=1", "--control", "--control-for=2"]);
+}
+
+fn play_on_three_hosts(bench: &Bench, timing: &[&str]) {
     let scenario = bench.path("hosts.toml");
     let text = r#"
         name = "hosts"
@@ -178,21 +233,11 @@ fn the_summaries_of_three_hosts_merge_into_one_report() {
         must_see = ["reads_after_revoke"]
     "#;
     fs::write(&scenario, text).unwrap();
-    let start = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15).to_string();
     let id = std::process::id();
     let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", 1 + id / 256 % 60, id % 256));
     let runs = ["0", "1", "2"].map(|index| {
         let mut run = bench.lab("run", &scenario);
-        run.args([
-            "--size",
-            "full",
-            "--hosts",
-            &hosts.join(","),
-            "--index",
-            index,
-            "--start",
-            &start,
-        ]);
+        run.args(["--size", "full", "--hosts", &hosts.join(","), "--index", index]).args(timing);
         run.arg("--warm-paths").spawn().unwrap()
     });
     assert_eq!(runs.map(|mut run| run.wait().unwrap().code()), [Some(0); 3]);

@@ -1,5 +1,5 @@
 //! What one machine saw. The runner fills it in; nothing in it comes from the product's counters
-//! except [`RefillSample`], which the check on refill waits is defined by, and [`Work`].
+//! except [`RefillSample`], which the check on refill waits is defined by, [`Work`] and [`Office`].
 //!
 //! Times are microseconds since the agreed start, by this machine's clock. Take a `sent` time
 //! before the request leaves, and an `ended` or `acknowledged` time after the answer has arrived.
@@ -35,6 +35,10 @@ pub struct Record {
     pub refills: Vec<RefillSample>,
     /// What each serving peer that is a process did, from each moment until its next.
     pub work: Vec<(DeviceIndex, Micros, Work)>,
+    /// What this machine's grantors said of themselves, at the start and whenever it changed.
+    pub offices: Vec<Office>,
+    /// By name.
+    pub errands: BTreeMap<String, Errand>,
     /// CPU time used between the end of the warm-up and the end of the load.
     pub cpu: Cpu,
     /// How late the generator took up each scheduled read after the warm-up.
@@ -228,6 +232,25 @@ pub struct Refilled {
     pub waits: Vec<(Micros, u64)>,
 }
 
+/// A grantor's term, and the mergers that it has if it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Office {
+    pub at: Micros,
+    pub grantor: u32,
+    pub term: u64,
+    pub mergers: u32,
+}
+
+/// The commands with which devices joined, or capabilities were made, during the load.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    pub from: Micros,
+    /// [`NEVER`] if the run ended first.
+    pub until: Micros,
+    pub failed: u64,
+    pub first_failure: Option<String>,
+}
+
 /// What a server did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {
@@ -255,6 +278,8 @@ impl Record {
         self.faults.append(&mut other.faults);
         self.refills.append(&mut other.refills);
         self.work.append(&mut other.work);
+        self.offices.append(&mut other.offices);
+        Errand::merge(&mut self.errands, &other.errands);
         self.versions.absorb(&other.versions);
         self.gaps.append(&mut other.gaps);
         self.cpu += other.cpu;
@@ -332,7 +357,23 @@ impl ControlWaits {
     }
 }
 
+impl Errand {
+    pub(crate) fn merge(all: &mut BTreeMap<String, Self>, others: &BTreeMap<String, Self>) {
+        for (name, other) in others {
+            let own = all.entry(name.clone()).or_insert(Self { failed: 0, ..other.clone() });
+            own.until = own.until.max(other.until);
+            own.failed += other.failed;
+            own.first_failure = own.first_failure.take().or(other.first_failure.clone());
+        }
+    }
+}
+
 impl Read {
+    /// Whether it had not ended when the lab stopped.
+    pub(crate) fn is_open(&self) -> bool {
+        self.answer == Answer::Unanswered && self.ended <= self.sent
+    }
+
     /// Whether it was refused as exhausted after its leaf's last served read was sent.
     pub(crate) fn found_count_dry(&self, last_served: Option<Micros>) -> bool {
         self.answer == Answer::Exhausted && last_served.is_none_or(|sent| sent < self.ended)

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use countdown_check::plan::PlainRoutes;
 use countdown_check::plan::{Action, Node, PlannedRead, Targets};
 use countdown_check::record::{Answer, Fault, FaultKind};
+use countdown_check::scenario::Plain;
 use countdown_check::{Plan, SECOND, Scenario, Size};
 
 const BASE: &str = r#"
@@ -85,6 +87,46 @@ fn the_ladder_fits_its_machines_at_every_step() {
     let typo =
         include_str!("../../../scenarios/machines/cooperative.toml").replace("least", "lest");
     assert!(Scenario::parse(&typo, Size::Full).unwrap_err().to_string().contains("lest"));
+}
+
+#[test]
+fn the_scenarios_beside_the_ladder_fit_its_machines() {
+    for text in [
+        include_str!("../../../scenarios/machines/lost-peers.toml"),
+        include_str!("../../../scenarios/machines/premiere.toml"),
+        include_str!("../../../scenarios/machines/small-reads.toml"),
+        include_str!("../../../scenarios/machines/crowded-group.toml"),
+    ] {
+        for (scale, most) in [(0.055, 50), (0.25, 213)] {
+            let devices = Scenario::parse_with(text, Size::Full, Some(scale), &[]).unwrap().devices;
+            assert!(
+                3 + devices.iter().map(|it| it.count.div_ceil(it.per_machine)).sum::<u32>() <= most
+            );
+        }
+    }
+}
+
+#[test]
+fn copies_are_drawn_from_a_range_and_the_top_shots_get_more() {
+    let text = include_str!("../../../scenarios/machines/premiere.toml");
+    let plan =
+        Plan::draw(Scenario::parse_with(text, Size::Full, Some(0.055), &[]).unwrap()).unwrap();
+    let copies = Vec::from_iter(plan.shots[..100].iter().map(|shot| shot.holders.len()));
+    assert_eq!(copies[..3], [4; 3]);
+    assert_eq!(BTreeSet::from_iter(&copies[3..]), [&2, &3].into());
+    assert_eq!(plan.caps[plan.agents[0].caps[0] as usize].shots.len(), 40);
+    assert_eq!(plan.devices.iter().filter(|device| !device.slow.is_empty()).count(), 2);
+
+    // With every file on every server, an agent keeps to one, which has as many bytes to send.
+    let routes = PlainRoutes::new(&plan, Plain::Everywhere);
+    let mut servers = BTreeSet::new();
+    for read in plan.reads(0).take(2_000) {
+        let (server, file, offset) = routes.route(0, &read);
+        assert!(plan.shot_of(file).holders.contains(&server));
+        assert!(offset + u64::from(read.length) <= plan.files[file as usize].size);
+        servers.insert(server);
+    }
+    assert_eq!(servers.len(), 1);
 }
 
 #[test]

@@ -116,19 +116,25 @@ impl Cast {
 
     /// The same, for a device that may be a relay.
     pub async fn admit_as(&self, admin: &Group, name: &str, is_relay: bool) -> Result<()> {
-        let secret = self.secret("invitation", name);
-        let secret_hash = Hash(blake3::hash(&secret).into());
+        self.invite(admin, name, is_relay).await?;
+        let device = self.link(name, &admin.roster()).led_by(admin.leader());
+        let joined = patiently(|| device.command(self.join(name))).await;
+        joined.map(drop).with_context(|| format!("cannot admit {name}"))
+    }
+
+    pub async fn invite(&self, admin: &Group, name: &str, is_relay: bool) -> Result<()> {
+        let secret_hash = Hash(blake3::hash(&self.secret("invitation", name)).into());
         let invite = match is_relay {
             true => Command::InviteRelay { name: name.parse()?, secret_hash },
             false => Command::Invite { name: name.parse()?, secret_hash, admin: false },
         };
-        let device = self.link(name, &admin.roster()).led_by(admin.leader());
-        let admitted = async {
-            patiently(|| admin.command(invite.clone())).await?;
-            patiently(|| device.command(Command::Join { secret })).await
-        };
-        admitted.await.with_context(|| format!("cannot admit {name}"))?;
-        Ok(())
+        let invited = patiently(|| admin.command(invite.clone())).await;
+        invited.map(drop).with_context(|| format!("cannot invite {name}"))
+    }
+
+    /// The command with which an invited device joins.
+    pub fn join(&self, name: &str) -> Command {
+        Command::Join { secret: self.secret("invitation", name) }
     }
 
     fn dice(&self) -> u64 {

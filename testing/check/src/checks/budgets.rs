@@ -13,7 +13,7 @@ use crate::summary::{Count, DarkReads, Miss, Wait};
 pub(crate) struct Account {
     /// Its supply, less the units seen served.
     pub left: u64,
-    /// The most that crashes, and replies lost in faults, could have cost.
+    /// The most that crashes, replies lost in faults, and reads left open could have cost.
     pub excused: u64,
     /// A read that draws on it was refused as exhausted.
     pub exhausted: bool,
@@ -45,7 +45,9 @@ impl Run<'_> {
             let faults = strikes.iter().filter_map(|strike| self.world.strike(*strike));
             let crashes = faults.filter(|fault| fault.kind.forfeits()).count() as u64;
             let unsure: u64 = leaf.parts.iter().map(|(_, own)| own.unsure).sum();
-            let excused = WINDOW * crashes + unsure.min(WINDOW * (strikes.len() as u64 - crashes));
+            let open: u64 = leaf.parts.iter().map(|(_, own)| own.open).sum();
+            let lost_replies = unsure.min(WINDOW * (strikes.len() as u64 - crashes));
+            let excused = WINDOW * crashes + lost_replies + open;
             for cap in self.plan.accounts(leaf.planned) {
                 let (left, split) = (self.plan.caps[cap as usize].supply, split.contains(&cap));
                 let account = self.accounts.entry(cap).or_insert(Account {
@@ -103,14 +105,14 @@ impl Run<'_> {
             let (name, Account { left, excused, .. }) = (self.name(*cap), account);
             let how = if account.exhausted { "was told \"exhausted\"" } else { "found no window" };
             finding.wrong(format!(
-                "{name} {how} with {left} unserved, and faults explain only {excused}"
+                "{name} {how} with {left} unserved, and faults and open reads explain only {excused}"
             ));
         }
         let (lost, excused) =
             dry.values().fold((0, 0), |sum, one| (sum.0 + one.left, sum.1 + one.excused));
         let refusals = self.parts.iter().flat_map(|part| &part.leaves).flat_map(|it| &it.dry);
         let evidence = format!(
-            "{} counts ran out; {lost} units were lost, and faults allow {excused}; \
+            "{} counts ran out; {lost} units were lost, and faults and open reads allow {excused}; \
              {} windows came back only after the load",
             dry.len(),
             refusals.filter(|dry| dry.reopened).count()

@@ -120,6 +120,12 @@ impl<'a> Run<'a> {
                 leaves.any(|leaf| leaf.dark().values().any(|dark| dark.reached > WINDOW))
             }
             Sight::NewVersions => self.versions_named().exercised,
+            Sight::FaultWhileMerging => self.world.faults.iter().any(|fault| {
+                let offices = self.totals.offices.iter().filter(|it| it.at < fault.applying);
+                // Each grantor's offices are in order, so its last one stays.
+                let last: BTreeMap<_, _> = offices.map(|it| (it.grantor, it.mergers)).collect();
+                last.values().any(|mergers| *mergers > 0)
+            }),
             Sight::CorruptRangeAsked => self.totals.count(Count::CorruptAsked) > 0,
         }
     }

@@ -80,6 +80,8 @@ impl Run<'_> {
             ("ms at p99 in the first second", marks.first_second_p99_ms, first_second),
             ("ms for a refill at p99", marks.refill_p99_ms, figures.refills.p99_ms),
             ("ms for a revocation at p99", marks.revoke_p99_ms, figures.revoke_wait_ms.p99),
+            ("elections", marks.elections, figures.group.elections as f64),
+            ("failed commands", marks.failed_commands, figures.group.failed_commands()),
             ("% late or refused", marks.late_or_refused_pct, in_reach.late_or_refused_pct),
             (
                 "% late or refused where a plain server is in time",

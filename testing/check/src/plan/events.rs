@@ -125,6 +125,7 @@ impl Plan {
 
     fn draw_caps(&mut self, occurrence: &Occurrence, rule: &EventRule, load: &Load) -> Action {
         let mut caps = self.caps_named(&rule.target);
+        caps.retain(|cap| self.is_made_first(*cap));
         caps.retain(|cap| self.lineage(*cap).all(|up| self.caps[up as usize].doomed.is_none()));
         let caps = self.pick(occurrence, caps.len(), caps, |cap| load.caps[cap as usize]);
         if rule.verb == Verb::Overdraw {

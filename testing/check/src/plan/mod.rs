@@ -149,7 +149,7 @@ pub struct Cap {
     pub demand: u64,
     /// The limit on leaves.
     pub leaves: u32,
-    /// `None` if it is made before the load.
+    /// `None` unless it replaces another during the load.
     pub job: Option<Job>,
     /// The earliest time at which it or an ancestor is due to be revoked.
     pub doomed: Option<Micros>,
@@ -289,6 +289,12 @@ impl Plan {
     /// A capability and then its ancestors, nearest first.
     pub fn lineage(&self, cap: CapIndex) -> impl Iterator<Item = CapIndex> {
         std::iter::successors(Some(cap), |cap| self.caps[*cap as usize].parent)
+    }
+
+    /// Whether a capability exists when the load begins.
+    pub fn is_made_first(&self, cap: CapIndex) -> bool {
+        let cap = &self.caps[cap as usize];
+        cap.job.is_none() && self.scenario.caps[cap.class].made_s.is_none()
     }
 
     /// The shot that a file is in.

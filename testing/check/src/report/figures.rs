@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::faults::{InReach, Recovery, in_reach, recoveries};
+use super::group::GroupFigures;
 use super::periods::{PeriodFigures, Server, periods};
 use super::refills::{Refills, refills};
 use crate::checks::Run;
@@ -65,6 +66,7 @@ pub struct Figures {
     pub lost_budget: u64,
     /// Every fault but offline spells.
     pub faults: Vec<Recovery>,
+    pub group: GroupFigures,
     pub phases: Vec<PeriodFigures>,
     pub seconds: Vec<PeriodFigures>,
     pub servers: Vec<Server>,
@@ -228,6 +230,7 @@ impl Figures {
             revocations,
             lost_budget: run.dry_accounts().values().map(|account| account.left).sum(),
             faults: recoveries(run),
+            group: GroupFigures::of(run),
             phases,
             seconds: each_second,
             servers,

@@ -2,6 +2,7 @@
 
 mod faults;
 mod figures;
+mod group;
 mod html;
 mod periods;
 mod plot;
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 pub use faults::*;
 pub use figures::*;
+pub use group::{ErrandFigures, GroupFigures};
 pub use periods::{PeriodFigures, Readers, Server, Spread};
 pub use refills::*;
 

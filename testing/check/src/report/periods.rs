@@ -173,7 +173,8 @@ impl fmt::Display for PeriodFigures {
 
 impl fmt::Display for Readers {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}; {:.3}% late of {}", self.wait_ms, self.late_pct, self.reads)
+        let Self { reads, wait_ms, late_pct } = self;
+        write!(f, "{wait_ms}, longest {:.0}; {late_pct:.3}% late of {reads}", wait_ms.longest)
     }
 }
 

@@ -30,6 +30,7 @@ impl fmt::Display for Report {
         }
         write_waits(f, &self.figures)?;
         write_stalls(f, &self.figures)?;
+        writeln!(f, "{}", self.figures.group)?;
         self.figures.phases.iter().try_for_each(|phase| writeln!(f, "{phase}"))?;
         let Figures { reads_per_s, misses, wait_ms, refills, leak, .. } = &self.figures;
         writeln!(
@@ -94,6 +95,7 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
         ("round trip r", figures.round_trip_ms),
         ("durable write f", figures.sync_ms),
         ("first reads of new jobs", figures.new_job_ms),
+        ("revocations", figures.revoke_wait_ms),
     ];
     let first_second = figures.first_second_ms.map(|waits| ("first second in step", waits));
     for (name, waits) in probes.into_iter().chain(first_second).filter(|it| it.1.count > 0) {

@@ -79,6 +79,9 @@ pub struct Grantors {
     pub cores: Option<u32>,
     #[serde(default)]
     pub fsync_ms: f64,
+    /// The leader appoints mergers at any load, and even if a cut strikes peers.
+    #[serde(default)]
+    pub always_merge: bool,
 }
 
 /// Devices that are alike.
@@ -98,6 +101,8 @@ pub struct DeviceGroup {
     pub down_mbit: Option<f64>,
     pub online_s: Option<f64>,
     pub offline_s: Option<f64>,
+    /// They all join at this time, and not before the load.
+    pub join_s: Option<f64>,
     /// They are the group's relays.
     #[serde(default)]
     pub relay: bool,
@@ -150,6 +155,8 @@ pub struct CapClass {
     pub budget_x: f64,
     #[serde(default)]
     pub pooled: bool,
+    /// They are made from this time on, and not before the load.
+    pub made_s: Option<f64>,
 }
 
 /// Readers that are alike.
@@ -270,6 +277,9 @@ pub struct Marks {
     pub first_second_p99_ms: Option<f64>,
     pub refill_p99_ms: Option<f64>,
     pub revoke_p99_ms: Option<f64>,
+    pub elections: Option<f64>,
+    /// Of those for `join_s` and `made_s`.
+    pub failed_commands: Option<f64>,
     /// These three are for reads with a good mirror and a majority in reach, and excuse no settling.
     pub late_or_refused_pct: Option<f64>,
     pub stall_ms: Option<f64>,
@@ -355,7 +365,7 @@ words! {
 }
 words! {
     /// Something without which a run proved nothing.
-    Sight { ReadsAfterRevoke, Exhaustion, CrashAfterServing, ReadsWithoutMajority, CorruptRangeAsked, NewVersions }
+    Sight { ReadsAfterRevoke, Exhaustion, CrashAfterServing, ReadsWithoutMajority, CorruptRangeAsked, NewVersions, FaultWhileMerging }
 }
 words! {
     /// A figure with no pass mark.

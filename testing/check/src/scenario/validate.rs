@@ -83,6 +83,7 @@ impl Scenario {
         }
         self.validate_stores(&known)?;
         self.validate_readers(&known)?;
+        self.validate_latecomers()?;
         for (index, phase) in self.phases.iter().enumerate() {
             let place = Place::of("phases", index);
             let until = phase.until_s.unwrap_or(f64::INFINITY).min(self.duration_s);
@@ -155,6 +156,32 @@ impl Scenario {
                     "cannot replace capabilities that have children",
                 )?;
             }
+        }
+        Ok(())
+    }
+
+    /// What comes during the load only loads the group, so nothing else may depend on it.
+    fn validate_latecomers(&self) -> Result<(), Error> {
+        let is_struck = |name: &str| self.events.iter().any(|rule| rule.target.has(name));
+        let names = |names: &Option<Names>, name: &str| names.iter().any(|it| it.has(name));
+        for (index, group) in self.devices.iter().enumerate() {
+            let name = &group.name;
+            let is_used = group.relay
+                || is_struck(name)
+                || self.files.iter().any(|set| set.on.has(name))
+                || self.agents.iter().any(|agents| agents.on.has(name))
+                || self.caps.iter().any(|it| it.made_s.is_none() && names(&it.holder, name));
+            let fits = group.join_s.is_none_or(|at| at < self.duration_s && !is_used);
+            let problem = "must be within the load, for devices that only hold what has made_s";
+            Place::of("devices", index).needs(fits, "join_s", problem)?;
+        }
+        for (index, class) in self.caps.iter().enumerate() {
+            let is_used = is_struck(&class.name)
+                || self.agents.iter().any(|agents| agents.caps.has(&class.name))
+                || self.caps.iter().any(|other| names(&other.parent, &class.name));
+            let fits = class.made_s.is_none_or(|at| at < self.duration_s && !is_used);
+            let problem = "must be within the load, for a class with no agents, children or events";
+            Place::of("caps", index).needs(fits, "made_s", problem)?;
         }
         Ok(())
     }

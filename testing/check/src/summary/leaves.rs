@@ -1,6 +1,6 @@
 //! The evidence for the safety checks. It covers the warm-up too, and every request of a trick.
 
-use countdown_model::limits::WINDOW;
+use countdown_model::limits::{OPERATION_BYTES, WINDOW};
 
 use super::reduce::{Fate, Reducer};
 use super::{Count, Dry, LateRead, Leaf};
@@ -60,6 +60,9 @@ impl<'a> Reducer<'a> {
             }
         }
         match read.answer {
+            _ if read.is_open() && read.reached => {
+                leaf.open += u64::from(read.length.div_ceil(OPERATION_BYTES));
+            }
             Answer::Served { bytes: 0, .. } | Answer::Unanswered if read.reached => {
                 leaf.unsure += 1
             }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::period::{Period, Tally};
 use crate::plan::CapIndex;
-use crate::record::{Cpu, Delegation, Probe, Revocation};
+use crate::record::{Cpu, Delegation, Errand, Office, Probe, Revocation};
 use crate::world::World;
 use crate::{Error, Histogram, Micros, Plan, SECOND, Versions, random};
 
@@ -53,8 +53,10 @@ pub(crate) struct Leaf {
     pub cap: CapIndex,
     /// Units served.
     pub served: u64,
-    /// Requests that may have cost a unit, though no file bytes came back.
+    /// Requests that ended and may have cost a unit, though no file bytes came back.
     pub unsure: u64,
+    /// The most units that the reads still open when the lab stopped can have spent.
+    pub open: u64,
     /// Its last served reads, by time of sending, of those that ended once its revocation was due.
     pub tail: Vec<LateRead>,
     /// Whether `tail` lacks earlier ones.
@@ -120,6 +122,8 @@ pub(crate) struct Totals {
     /// By position of the fault: when the last read that it disturbed was over.
     pub disturbed_until: BTreeMap<u32, Micros>,
     pub cpu: Cpu,
+    pub offices: Vec<Office>,
+    pub errands: BTreeMap<String, Errand>,
 }
 
 /// Something counted over the whole run, unless it says otherwise.
@@ -285,6 +289,8 @@ impl Totals {
         }
         other.disturbed_until.iter().for_each(|(fault, until)| self.disturb(*fault, *until));
         self.cpu += other.cpu;
+        self.offices.extend(&other.offices);
+        Errand::merge(&mut self.errands, &other.errands);
     }
 
     pub fn count(&self, what: Count) -> u64 {

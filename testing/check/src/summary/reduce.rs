@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Count, Summary, Totals, Wait, fingerprint};
 use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex};
-use crate::record::{Answer, Fault, Probe, Read, Record};
+use crate::record::{Fault, Probe, Read, Record};
 use crate::scenario::PeerChoice;
 use crate::world::{Span, World};
 use crate::{Error, Micros, NEVER, Plan};
@@ -106,8 +106,7 @@ impl<'a> Reducer<'a> {
 
     /// When a read ended. One that never did was open for at least `give_up_ms`.
     pub fn end(&self, read: &Read) -> Micros {
-        let open = read.answer == Answer::Unanswered && read.ended <= read.sent;
-        if open { read.sent + self.plan.give_up } else { read.ended }
+        if read.is_open() { read.sent + self.plan.give_up } else { read.ended }
     }
 
     /// Counts a wrong, and keeps the first as an example.
@@ -139,6 +138,8 @@ impl<'a> Reducer<'a> {
         self.totals.add(Count::Requests, self.record.reads.len() as u64);
         self.totals.add(Count::Probes, self.record.probes.len() as u64);
         self.totals.cpu = self.record.cpu;
+        self.totals.offices = self.record.offices.clone();
+        self.totals.errands = self.record.errands.clone();
         self.totals.wait_mut(Wait::Lateness).merge(&self.record.lateness);
         self.totals.wait_mut(Wait::RoundTrip).merge(&self.record.round_trips);
         self.totals.wait_mut(Wait::Sync).merge(&self.record.syncs);

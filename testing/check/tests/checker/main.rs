@@ -240,6 +240,31 @@ fn a_crash_explains_64_lost_units_and_no_more() {
 }
 
 #[test]
+fn a_read_left_open_explains_its_own_unit_and_one_that_ended_explains_none() {
+    let lose = |units, ends_after| {
+        let mut run = Run::perfect();
+        run.use_up_all_but(units);
+        let refused = run.reads(TIGHT, 0).filter(|read| read.answer == Answer::Exhausted);
+        for read in refused.take(3) {
+            (read.answer, read.ended) = (Answer::Unanswered, read.sent + ends_after);
+        }
+        run
+    };
+    assert_eq!(lose(3, 0).fails(&[]).figures.lost_budget, 3);
+    lose(4, 0).fails(&[NotStranded]);
+    lose(1, 500).fails(&[NotStranded]);
+}
+
+#[test]
+fn reads_left_open_do_not_explain_a_window_that_never_came_back() {
+    let mut run = Run::perfect();
+    run.spoil((9, 10), |read| read.cap == KEPT, Answer::Starved);
+    run.read_after_load(KEPT, Answer::Unanswered);
+    run.reads(KEPT, 10 * SECOND).for_each(|read| read.ended = read.sent);
+    run.fails(&[EntitledServed, NotStranded]);
+}
+
+#[test]
 fn units_that_stay_out_after_all_has_healed_are_stranded() {
     let mut run = Run::perfect();
     run.fault(FaultKind::Pause, &[Device(0)], (2, 3));

@@ -1,10 +1,10 @@
 //! Summaries travel and merge safely, and reports have the promised shape.
 
 use countdown_check::plan::Node;
-use countdown_check::record::{Answer, Delegation, FaultKind};
+use countdown_check::record::{Answer, Delegation, Errand, FaultKind, Office, Work};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Report, SECOND, Size, Summary};
+use countdown_check::{NEVER, Report, SECOND, Size, Summary};
 
 use crate::perfect::*;
 
@@ -72,6 +72,49 @@ fn a_new_jobs_first_burst_is_timed_from_when_its_capability_was_made() {
     run.record.delegations.push(Delegation { cap: KEPT, parent: Some(0), count: 1, sent, made });
     let waits = run.report_on(1).figures.new_job_ms;
     assert_eq!((waits.count, waits.longest), (4, 2.047));
+}
+
+#[test]
+fn a_phase_has_the_figures_of_its_own_time_and_agents() {
+    let phase = "phases = [{ name = 'p', from_s = 2, until_s = 4, agents = 'staff', \
+                 targets = { late_pct = 0 } }]\n[pass]";
+    let mut run = Run::of(&SCENARIO.replace("[pass]", phase), Size::Small);
+    for (server, at, bytes) in [(0, 2, 4_000_000), (1, 3, 2_000_000), (2, 5, 9_000_000)] {
+        run.record.work.push((server, at * SECOND, Work { reads: 1, bytes, cpu: 0 }));
+    }
+    let delay = |run: &mut Run, cap, from| run.reads(cap, from).nth(5).unwrap().ended += 200_000;
+    delay(&mut run, KEPT, 4 * SECOND);
+    delay(&mut run, REVOKED, 3 * SECOND);
+    run.record.reads.iter_mut().for_each(|read| read.peer = Some(0));
+    run.reads(KEPT, 3 * SECOND).nth(9).unwrap().peer = Some(1);
+    let figures = run.fails(&[]).figures;
+    let (phase, served) =
+        (&figures.phases[0], figures.phases[0].groups.values().map(|it| it.reads));
+    let percent = |count: f64| 100.0 * count / served.clone().sum::<u64>() as f64;
+    assert_eq!((phase.server_mb_per_s.mean, phase.server_mb_per_s.busiest_over_mean), (1.0, 2.0));
+    assert_eq!(phase.moves_per_100_reads, percent(2.0));
+    assert_eq!(
+        (phase.refills_per_100_reads, phase.waited_for_units_pct),
+        (percent(200.0), percent(400.0))
+    );
+    assert!(phase.groups["vendor"].late_pct > 0.0 && figures.seconds[4].readers.late_pct > 0.0);
+    delay(&mut run, KEPT, 3 * SECOND);
+    run.fails(&[Check::Targets]);
+}
+
+#[test]
+fn elections_and_errands_that_fail_or_never_end_miss_their_targets() {
+    let marks = "targets = { elections = 0, failed_commands = 0 }";
+    let mut run = Run::of(&(SCENARIO.to_owned() + marks), Size::Small);
+    let office = |at, term| Office { at, grantor: 0, term, mergers: 0 };
+    run.record.offices.push(office(0, 2));
+    for (until, failed, fails) in [(9, 1, true), (NEVER, 0, true), (9, 0, false)] {
+        let errand = Errand { from: 0, until, failed, first_failure: None };
+        run.record.errands.insert("join".into(), errand);
+        assert_eq!(run.report().failed(), fails);
+    }
+    run.record.offices.push(office(SECOND, 5));
+    assert_eq!(run.fails(&[Check::Targets]).figures.group.elections, 3);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 pub mod addresses;
 pub mod fabric;
+pub mod meeting;
 pub mod probe;
 pub mod roll;
 pub mod shaped;

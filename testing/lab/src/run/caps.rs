@@ -18,6 +18,7 @@ use countdown_model::{CapId, Hash, Name, Refusal, limits};
 use countdown_wire::Group;
 use tokio::sync::{Semaphore, SetOnce};
 
+use super::latecomers::Failures;
 use super::part::Part;
 use crate::cast::{eventually, in_bulk, issued, patiently, when_known};
 
@@ -61,19 +62,29 @@ impl Part {
     pub async fn make_caps(&self) -> Result<()> {
         let all = 0..self.plan.caps.len() as CapIndex;
         for level in self.levels(all) {
-            let mut by_issuer = BTreeMap::<usize, BTreeMap<Likeness, Vec<CapIndex>>>::new();
-            for cap in level {
-                let alike = by_issuer.entry(self.issuer(cap)).or_default();
-                alike.entry(self.likeness(cap)).or_default().push(cap);
-            }
-            in_bulk(by_issuer.into_iter().map(|(issuer, kinds)| async move {
-                let link = self.set_up_link(&self.layout.places[issuer].name);
-                in_bulk(kinds.into_values().map(|caps| self.make_alike(&link, caps))).await
-            }))
-            .await?;
+            self.make_level(level, None).await?;
         }
         let nothing = Version { root: Hash::default(), files: 0, bytes: 0 };
         self.admin.command(Command::Publish { share: MARKER.parse()?, version: nothing }).await?;
+        Ok(())
+    }
+
+    /// Makes capabilities whose parents exist. A refusal is an error, unless `failures` counts it.
+    pub async fn make_level(
+        &self,
+        level: Vec<CapIndex>,
+        failures: Option<&Failures>,
+    ) -> Result<()> {
+        let mut by_issuer = BTreeMap::<usize, BTreeMap<Likeness, Vec<CapIndex>>>::new();
+        for cap in level {
+            let alike = by_issuer.entry(self.issuer(cap)).or_default();
+            alike.entry(self.likeness(cap)).or_default().push(cap);
+        }
+        in_bulk(by_issuer.into_iter().map(|(issuer, kinds)| async move {
+            let link = self.set_up_link(&self.layout.places[issuer].name);
+            in_bulk(kinds.into_values().map(|caps| self.make_alike(&link, caps, failures))).await
+        }))
+        .await?;
         Ok(())
     }
 
@@ -154,7 +165,12 @@ impl Part {
         self.cast.link(name, &self.roster).led_by(self.admin.leader())
     }
 
-    async fn make_alike(&self, issuer: &Group, mut caps: Vec<CapIndex>) -> Result<()> {
+    async fn make_alike(
+        &self,
+        issuer: &Group,
+        mut caps: Vec<CapIndex>,
+        failures: Option<&Failures>,
+    ) -> Result<()> {
         let holder = |cap: &CapIndex| self.plan.caps[*cap as usize].holder;
         caps.sort_by_key(holder);
         let mut ids = Vec::new();
@@ -163,6 +179,10 @@ impl Part {
             let command = self.command_for(call)?;
             // A holder on another host may not have joined yet.
             let made = when_known(|| issued(issuer, command.clone())).await;
+            if let (Err(refusal), Some(failures)) = (&made, failures) {
+                failures.note(refusal);
+                return Ok(());
+            }
             ids.extend(made.with_context(|| format!("cannot make capability {}", call[0]))?);
         }
         let mut ids = ids.into_iter();
@@ -197,7 +217,7 @@ impl Part {
     /// Those of `caps` that exist before the load, by depth.
     fn levels(&self, caps: impl Iterator<Item = CapIndex>) -> Vec<Vec<CapIndex>> {
         let mut levels = BTreeMap::<usize, Vec<CapIndex>>::new();
-        for cap in caps.filter(|cap| self.plan.caps[*cap as usize].job.is_none()) {
+        for cap in caps.filter(|cap| self.plan.is_made_first(*cap)) {
             levels.entry(self.plan.lineage(cap).count()).or_default().push(cap);
         }
         levels.into_values().collect()

@@ -294,6 +294,8 @@ impl Part {
             None => {
                 let mut launch = self.cast.grantor(&name, listening_for(place.address));
                 let never = gaps::forbids_mergers(&self.plan, &self.layout);
+                let always = self.plan.scenario.grantors.always_merge;
+                launch.environment.extend(always.then(|| (gaps::MERGERS, "always".into())));
                 launch.environment.extend(never.then(|| (gaps::MERGERS, "never".into())));
                 (launch, "listening", self.plan.scenario.grantors.cores.unwrap_or(2))
             }

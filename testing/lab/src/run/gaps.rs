@@ -101,6 +101,7 @@ pub fn forbids_mergers(plan: &Plan, layout: &Layout) -> bool {
     layout.parts.len() == 1
         && layout::faults(plan).any(cuts_peer)
         && !plan.events.iter().any(|event| strikes_mergers(&event.action))
+        && !plan.scenario.grantors.always_merge
         && std::env::var_os(MERGERS).is_none()
 }
 

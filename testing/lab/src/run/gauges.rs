@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use countdown_check::record::Office;
 use countdown_check::{Micros, SECOND};
 use countdown_model::group::{FromGrantor, Hello, ToGrantor};
 use countdown_wire::{Connection, Network};
@@ -29,6 +30,8 @@ const PAUSE: Duration = Duration::from_millis(40);
 const MAX_PINGERS: usize = 4;
 /// After this long without an answer, a pinger tries the next grantor.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+/// How often each grantor is asked for its term.
+const ROUND: Duration = Duration::from_millis(250);
 /// The size of a small entry's write.
 const PAGE: [u8; 4096] = [1; 4096];
 
@@ -45,6 +48,7 @@ impl Part {
         thread::spawn(move || runtime.block_on(join_all(pingers)));
 
         for (&grantor, daemon) in self.daemons.range(..self.layout.grantors) {
+            self.spawn(self.watch_office(grantor));
             let gauge = move || {
                 let outcome = self.time_syncs(grantor).context("cannot time a durable write");
                 outcome.unwrap_or_else(|error| self.fail(error));
@@ -65,6 +69,24 @@ impl Part {
             let mut tally = Tally { leader: self.leader.lock().take(), ..Tally::default() };
             self.readers.lock().iter().for_each(|reader| tally.merge(&reader.take_tally()));
             teller.tell(second, tally);
+        }
+        Ok(())
+    }
+
+    /// Records a grantor's term and mergers whenever they change.
+    async fn watch_office(&self, grantor: usize) -> Result<()> {
+        self.clock().sleep_until(0).await;
+        let mut last = None;
+        while self.now() < self.plan.duration {
+            let status = timeout(ANSWER_LIMIT, self.admin.status_of(&self.roster.members[grantor]));
+            if let Ok(Ok(status)) = status.await {
+                let (term, mergers) = (status.term, status.mergers.len() as u32);
+                if last.replace((term, mergers)) != Some((term, mergers)) {
+                    let office = Office { at: self.now(), grantor: grantor as u32, term, mergers };
+                    self.record.lock().offices.push(office);
+                }
+            }
+            sleep(ROUND).await;
         }
         Ok(())
     }

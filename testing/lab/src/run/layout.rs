@@ -30,6 +30,8 @@ const PROCESSES_PER_MACHINE: u32 = 16;
 pub const PROBE_PORT: u16 = 4_000;
 /// The last host keeps the roll on this UDP port.
 pub const ROLL_PORT: u16 = 4_001;
+/// And the machines of a queued run meet on this one.
+pub const MEETING_PORT: u16 = 4_002;
 const PORT_LIMIT: u16 = 16_384;
 
 /// The machines of a run.

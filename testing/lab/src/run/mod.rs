@@ -1,7 +1,7 @@
 //! `run`: plays a scenario on this machine, alone or as one of many.
 //!
 //! The command itself only supervises. It starts the machine's parts, gives them one start time, and
-//! reduces what they recorded. Machines take nothing from each other but the time, and whether all are set up.
+//! reduces what they recorded. Machines take nothing from each other but the time, and how far all have come.
 
 mod agent;
 mod caps;
@@ -10,6 +10,7 @@ mod daemon;
 mod faults;
 mod gaps;
 mod gauges;
+mod latecomers;
 mod layout;
 mod line;
 mod part;
@@ -28,7 +29,7 @@ mod tricks;
 use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use countdown_check::record::{ControlWaits, Fault};
@@ -38,13 +39,14 @@ use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
-use self::layout::{Hosts, Layout, PROBE_PORT, PartId, ROLL_PORT, listening_for};
+use self::layout::{Hosts, Layout, MEETING_PORT, PROBE_PORT, PartId, ROLL_PORT, listening_for};
 use self::part::{Findings, LAST_ANSWER, result_file};
 use crate::cast::{Cast, LOGS};
 use crate::host::clock::{Clock, uptime_us};
 use crate::host::process::{Launch, Process};
 use crate::host::scratch::{self, Folders, Scratch};
 use crate::net::addresses::{Block, Loopback};
+use crate::net::meeting::{self, Meeting};
 use crate::net::roll::{Keeper, Member};
 use crate::net::{probe, warming};
 use crate::verdict::{self, Story};
@@ -57,6 +59,8 @@ const LEAD_US: i64 = 300_000;
 const LINGER: u64 = 10 * SECOND;
 /// Time to put range servers in the peers' places.
 const CHANGE_OVER: u64 = 3 * SECOND;
+/// In a queued run: time to measure the clocks once all machines are set up.
+const CLOCKS_US: i64 = 2_000_000;
 
 /// Play a scenario against the real product, check the record, and write the report
 #[derive(Debug, clap::Args)]
@@ -85,14 +89,26 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     /// The names or addresses of all machines, separated by commas
-    #[arg(long, value_name = "LIST", value_delimiter = ',', requires_all = ["index", "start"])]
+    #[arg(long, value_name = "LIST", value_delimiter = ',', requires_all = ["index", "timing"])]
     hosts: Vec<String>,
     /// This machine's place in --hosts, from 0
     #[arg(long, value_name = "N", requires = "hosts")]
     index: Option<usize>,
     /// When the load begins, by the first machine's clock. Set-up must be over by then
-    #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts")]
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts", group = "timing")]
     start: Option<u32>,
+    /// Instead of --start: take each step as soon as all machines can. NUMBER tells queued runs apart
+    #[arg(
+        long,
+        value_name = "NUMBER",
+        requires = "hosts",
+        group = "timing",
+        conflicts_with = "faults"
+    )]
+    queued: Option<u32>,
+    /// How long the machines of a queued run wait for each other at one step
+    #[arg(long, value_name = "SECONDS", requires = "queued", default_value_t = 120)]
+    patience: u32,
     /// Send every other machine a datagram each 15 s, for networks that set paths up on demand
     #[arg(long, requires = "hosts")]
     warm_paths: bool,
@@ -127,6 +143,8 @@ struct Machine<'a> {
     index: usize,
     /// On many machines: when the load begins, by this one's wall clock.
     agreed: Option<i64>,
+    /// In a queued run. `agreed` is then only the limit for the set-up.
+    meeting: Option<Meeting>,
     /// The machine lost power during the load, and comes back with what its disk kept.
     rejoin: bool,
     parts: Vec<Process>,
@@ -142,7 +160,9 @@ pub async fn run(args: &Args) -> Result<bool> {
         None => Hosts::Many(args.hosts.iter().map(|host| resolve(host)).collect::<Result<_>>()?),
     };
     ensure!(index < args.hosts.len().max(1), "--index must be less than the number of --hosts");
-    let agreed = args.start.map(uptime_at).transpose()?;
+    let meeting = args.meeting(&hosts, index).await?;
+    let patience = meeting.as_ref().map(|_| uptime_us() + i64::from(args.patience) * SECOND as i64);
+    let agreed = args.start.map(uptime_at).transpose()?.or(patience);
     if let (true, Hosts::Many(hosts)) = (args.warm_paths, &hosts) {
         warming::keep_warm(hosts.clone(), index, ROLL_PORT)?;
     }
@@ -155,12 +175,31 @@ pub async fn run(args: &Args) -> Result<bool> {
     let keeper = (index + 1 >= args.hosts.len()).then(keep).transpose();
     let keeper = keeper.with_context(|| format!("cannot listen on {}", hosts.roll()))?;
     let member = ahead.map(|origin| Member::join(hosts.roll(), index, origin)).transpose()?;
-    let outcome = take_part(args, hosts, agreed, member.as_ref()).await;
+    let outcome = take_part(args, hosts, agreed, meeting, member.as_ref()).await;
     if let (Err(error), Some(member)) = (&outcome, member) {
         member.fail(error);
     }
-    keeper.inspect(|(keeper, _)| keeper.linger());
+    if let Some((keeper, _)) = keeper {
+        keeper.linger();
+        std::thread::sleep(args.queued.map_or(Duration::ZERO, |_| meeting::FAREWELL));
+    }
     outcome
+}
+
+impl Args {
+    /// In a queued run, returns once no machine is still busy with the run before.
+    async fn meeting(&self, hosts: &Hosts, index: usize) -> Result<Option<Meeting>> {
+        let Some(run) = self.queued else { return Ok(None) };
+        let last = SocketAddr::new(hosts.roll().ip(), MEETING_PORT);
+        if index + 1 == self.hosts.len() {
+            let hosted = meeting::host(listening_for(last), run, self.hosts.len());
+            hosted.with_context(|| format!("cannot listen on {last}"))?;
+        }
+        let patience = Duration::from_secs(self.patience.into());
+        let mut meeting = Meeting::at(last, run, index, patience).await?;
+        meeting.meet().await?;
+        Ok(Some(meeting))
+    }
 }
 
 /// On many machines, only one that comes back during the load is no `member` of the roll.
@@ -168,6 +207,7 @@ async fn take_part(
     args: &Args,
     hosts: Hosts,
     agreed: Option<i64>,
+    meeting: Option<Meeting>,
     member: Option<&Member>,
 ) -> Result<bool> {
     let plan = args.story.plan()?;
@@ -188,7 +228,8 @@ async fn take_part(
         Some(folders) => Scratch::create(folders)?,
     };
     let parts = Vec::new();
-    let mut machine = Machine { args, plan: &plan, hosts, index, agreed, rejoin, parts, scratch };
+    let mut machine =
+        Machine { args, plan: &plan, hosts, index, agreed, meeting, rejoin, parts, scratch };
     let outcome = match member {
         None => machine.play(|| ()).await,
         Some(member) => tokio::select! {
@@ -233,18 +274,27 @@ pub fn scheduled_faults(plan: &Plan) -> Vec<Fault> {
 
 impl Machine<'_> {
     /// Returns whether all went well.
-    async fn play(&mut self, on_ready: impl FnOnce()) -> Result<bool> {
+    async fn play(&mut self, on_ready: impl Fn()) -> Result<bool> {
         let layout = Layout::new(self.plan, &self.hosts)?;
         let first = SocketAddr::new(layout.places[0].address.ip(), PROBE_PORT);
-        let agreed = self.agreed;
-        if let Some(origin) = agreed.filter(|_| self.index == 0) {
-            probe::answer(listening_for(first), origin).context("cannot answer clock probes")?;
-        }
+        let (mut agreed, is_first) = (self.agreed, self.index == 0);
+        let answer_probes = |agreed: Option<i64>| {
+            let answering =
+                agreed.filter(|_| is_first).map(|at| probe::answer(listening_for(first), at));
+            answering.transpose().context("cannot answer clock probes")
+        };
+        answer_probes(agreed.filter(|_| self.meeting.is_none()))?;
         for number in 0..layout.parts[self.index] {
             self.parts.push(self.launch(number, layout.parts[self.index])?.start()?);
         }
         let began = uptime_us();
         self.all_print("ready").await?;
+        if let Some(meeting) = &mut self.meeting {
+            on_ready();
+            agreed = Some(meeting.meet().await? + CLOCKS_US);
+            answer_probes(agreed)?;
+            meeting.meet().await?;
+        }
         let follows = agreed.is_some() && self.index > 0;
         let measure = || follows.then(|| probe::ask(first).ok()).flatten();
         let before = measure();
@@ -308,13 +358,26 @@ impl Machine<'_> {
 
     async fn summarise(&mut self, record: &mut Record, origin: i64) -> Result<bool> {
         let end = self.plan.duration + self.plan.give_up.max(LAST_ANSWER) + LINGER;
-        let clock = Clock::starting_at(origin);
-        clock.sleep_until(end).await;
-        if self.wants_control() {
-            record.control = self.control(Some(origin + end as i64)).await?;
-        }
+        let played = async {
+            self.wait_for_others(origin + end as i64).await?;
+            if self.wants_control() {
+                record.control = self.control(Some(origin + end as i64)).await?;
+            }
+            Ok(true)
+        };
+        // The load's record is worth having, whatever became of the other machines.
+        let played = played.await;
         verdict::write_summary(&self.args.story, self.plan, record, &self.args.out)?;
-        Ok(true)
+        played
+    }
+
+    /// Returns when all machines have come as far, which the schedule allows until the uptime `due`.
+    async fn wait_for_others(&mut self, due: i64) -> Result<i64> {
+        if let Some(meeting) = &mut self.meeting {
+            return meeting.meet().await;
+        }
+        Clock::starting_at(due).sleep_until(0).await;
+        Ok(due)
     }
 
     /// Plays each control run. On many machines the first is changed over to at the uptime `from`.
@@ -328,16 +391,18 @@ impl Machine<'_> {
             let run = control::Run { plain, played: played.clone() };
             self.tell_all(&serde_json::to_string(&run)?).await?;
             self.all_print("ready").await?;
-            let begins = from.map_or(uptime_us() + LEAD_US, |from| from + CHANGE_OVER as i64);
-            let origin = begins - start as i64;
+            let ready = match from {
+                Some(from) => self.wait_for_others(from + CHANGE_OVER as i64).await?,
+                None => uptime_us(),
+            };
+            let origin = ready + LEAD_US - start as i64;
             self.tell_all(&origin.to_string()).await?;
             self.all_print("done").await?;
             self.results("control")?.iter().for_each(|part| waits.merge(part));
             if let Some(from) = &mut from {
                 // The other machines' reads may be open until then.
-                let end = played.end + self.plan.give_up;
-                Clock::starting_at(origin).sleep_until(end).await;
-                *from = origin + end as i64;
+                *from =
+                    self.wait_for_others(origin + (played.end + self.plan.give_up) as i64).await?;
             }
         }
         Ok(waits)

@@ -281,6 +281,7 @@ impl Part {
         self.clock.get_or_init(|| start);
         if !rejoin {
             self.play_events();
+            self.play_latecomers();
             self.watch_servers();
             self.start_gauges()?;
             self.start_agents()?;

@@ -32,7 +32,7 @@ pub struct Kin {
 impl Kin {
     pub fn of(plan: &Plan) -> Self {
         let mut children = BTreeMap::<_, Vec<CapIndex>>::new();
-        for (index, cap) in (0..).zip(&plan.caps).filter(|(_, cap)| cap.job.is_none()) {
+        for (index, cap) in (0..).zip(&plan.caps).filter(|(index, _)| plan.is_made_first(*index)) {
             children.entry(cap.parent).or_default().push(index);
         }
         Self { parents: plan.caps.iter().map(|cap| cap.parent).collect(), children }

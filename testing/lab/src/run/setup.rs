@@ -101,9 +101,11 @@ impl Part {
     }
 
     async fn enrol(&self, device: DeviceIndex, share: &Name) -> Result<()> {
-        let is_relay = self.plan.device_group(device).relay;
-        let device = &self.plan.devices[device as usize];
-        self.cast.admit_as(&self.admin, device.name.as_str(), is_relay).await?;
+        let (group, device) = (self.plan.device_group(device), &self.plan.devices[device as usize]);
+        if group.join_s.is_some() {
+            return self.cast.invite(&self.admin, device.name.as_str(), group.relay).await;
+        }
+        self.cast.admit_as(&self.admin, device.name.as_str(), group.relay).await?;
         if !device.shots.is_empty() {
             let (share, peer) = (share.clone(), device.name.clone());
             let appoint = Command::Appoint { share, peer, scope: self.plan.scope(&device.shots)? };
