@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use countdown_model::command::{Command, Done};
+use countdown_model::command::{Command, Done, Issue};
+use countdown_model::limits::WINDOW;
 use countdown_model::{DeviceId, Position, Refusal};
 
+use crate::devices::DeviceRef;
 use crate::{Ledger, Request, unfinished};
 
 /// Senders that give up leave their rows behind. A command whose row is dropped only waits anew.
@@ -27,10 +29,12 @@ impl Waiting {
     ) -> Result<Done, Refusal> {
         let key = (request.by, request.id.nonce);
         let arrived = self.0.remove(&key).unwrap_or(request.position);
-        // A repeat of a command that has had its result gets that again.
-        let waits = result.as_ref().is_err_and(|refusal| may_lack(&request.command, refusal))
-            && ledger.first_sent_by(request.by, request.id).is_some()
-            && ledger.sweeps_up_to(arrived);
+        let waits = result.as_ref().is_err_and(|refusal| {
+            // A repeat of a command that has had its result gets that again.
+            let by = ledger.first_sent_by(request.by, request.id);
+            ledger.sweeps_up_to(arrived)
+                && by.is_some_and(|by| may_lack(ledger, by, &request.command, refusal))
+        });
         if !waits {
             return result;
         }
@@ -42,17 +46,32 @@ impl Waiting {
     }
 }
 
-/// Whether the command may have been refused for want of units, or of room under a limit.
-fn may_lack(command: &Command, refusal: &Refusal) -> bool {
-    use Command::{Delegate, DelegatePinned, Grant, GrantVersion, Renew, RenewAlone, TopUp};
+/// Whether the command may have been refused for want of units, or of room under a limit. No sweep
+/// lifts any other refusal, so those are given at once.
+fn may_lack(ledger: &Ledger, by: DeviceRef, command: &Command, refusal: &Refusal) -> bool {
+    use Command::{Delegate, DelegatePinned, Grant, GrantVersion, Renew, RenewAlone};
+    let has_room = |share, issue: &Issue| {
+        ledger.require_room_for_capabilities(share, issue.to.len()).is_ok()
+            && issue.scope.iter().all(|scope| ledger.scopes.require_room(by, scope).is_ok())
+    };
+    let live = |id| ledger.live(id, |slot| ledger.may_revoke(by, slot));
     match command {
-        Grant { .. }
-        | GrantVersion { .. }
-        | Delegate { .. }
-        | DelegatePinned { .. }
-        | TopUp { .. }
-        | Renew { .. } => matches!(refusal, Refusal::Denied(_) | Refusal::TooFewLeft { .. }),
-        RenewAlone { .. } => *refusal != unfinished(),
+        _ if matches!(refusal, Refusal::TooFewLeft { .. }) => true,
+        Grant { share, issue, .. } | GrantVersion { share, issue, .. } => {
+            ledger.shares.named(share).is_ok_and(|share| {
+                !has_room(share, issue) || ledger.require_room_for_repair(share, by).is_err()
+            })
+        }
+        Delegate { parent, issue, .. } | DelegatePinned { parent, issue, .. } => live(*parent)
+            .is_ok_and(|slot| {
+                !has_room(ledger.caps[slot].share, issue)
+                    || ledger.require_leaves(slot, WINDOW * issue.to.len() as u64, 0).is_err()
+            }),
+        Renew { cap } | RenewAlone { cap } => live(*cap).is_ok_and(|slot| {
+            ledger.require_room_for_capabilities(ledger.caps[slot].share, 1).is_err()
+                || ledger.require_room_to_renew(slot).is_err()
+                || (matches!(command, RenewAlone { .. }) && ledger.caps[slot].subtree().live > 1)
+        }),
         _ => false,
     }
 }
