@@ -27,8 +27,10 @@ impl Replica {
         bytes: usize,
     ) -> (Position, Result<Reply, Refusal>) {
         let result = self.while_in_majority(self.work_on(by, call, bytes)).await;
-        if result == Err(Refusal::NoMajority) {
-            self.core.counters.no_majority.add(1);
+        match result {
+            Err(Refusal::NoMajority) => _ = self.core.counters.no_majority.add(1),
+            Err(Refusal::Overloaded) => _ = self.core.counters.overloaded.add(1),
+            _ => {}
         }
         (*self.core.position.borrow(), result)
     }
@@ -42,14 +44,15 @@ impl Replica {
             for _ in 0..CHECKS {
                 sleep(CHECK_EVERY).await;
                 if !self.in_majority() {
-                    break;
+                    return Refusal::NoMajority;
                 }
             }
+            Refusal::Overloaded
         };
         tokio::select! {
             biased;
             result = work => result,
-            () = patience => Err(Refusal::NoMajority),
+            refusal = patience => Err(refusal),
         }
     }
 
@@ -97,6 +100,10 @@ impl Replica {
     ) -> Result<Done, Refusal> {
         let command = &command;
         let execute = |leader| async move {
+            let _place = match command.ends_access() {
+                true => None,
+                false => Some(self.open_commands.acquire().await),
+            };
             if leader == self.members.me() {
                 return self.execute_as_leader(by, id, command.clone()).await;
             }

@@ -38,8 +38,7 @@ pub struct GrantorConfig {
     pub digest_every: Duration,
     /// Milliseconds since 1970, for the audit trail only.
     pub clock: fn() -> u64,
-    /// Gives consensus a thread of its own, where it never queues behind devices' connections, and
-    /// queries another.
+    /// Gives beacons, consensus, queries and queued batches a thread each, however few the cores.
     /// Otherwise everything runs on the caller's runtime, as a simulation needs.
     pub own_thread: bool,
     pub merging: Merging,
@@ -57,7 +56,7 @@ impl GrantorConfig {
         Ok(Self {
             roster: home.roster()?,
             save_roster: Box::new(move |roster| owned.save_roster(roster)),
-            own_thread: std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1),
+            own_thread: true,
             ..Self::new(network, listen, open_disk)
         })
     }

@@ -43,12 +43,7 @@ impl Node {
         // Each kind of caller lifts this once it knows the key.
         connection.reader.set_limit(STRANGER_FRAME_BYTES);
         match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
-            Hello::Replica => {
-                let (mut task, consensus) = (JoinSet::new(), self.threads.consensus.clone());
-                let serve = async move { members::server::serve(&self, connection).await };
-                task.spawn_on(serve, &consensus);
-                task.join_next().await.expect("the set has a task")?
-            }
+            Hello::Replica => members::server::serve(self, connection).await,
             Hello::Device { group, seen } => {
                 devices::serve(&self, connection, serial, group, seen).await
             }

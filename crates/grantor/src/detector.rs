@@ -22,8 +22,8 @@ const BEACONS_PER_SAMPLE: u64 = 32;
 /// As long as a call waits. A leader that commits nothing for longer is of use to nobody.
 const STALL: Duration = Duration::from_secs(5);
 
-/// Counts a leader's beacons while entries wait and none commits. So a pause of its own process
-/// counts for nothing.
+/// Counts a leader's beacons while entries wait and none commits, or Raft's thread does not answer.
+/// So a pause of its own process counts for nothing.
 #[derive(Default)]
 pub struct Progress {
     applied: Position,
@@ -39,6 +39,8 @@ pub struct Detector {
     gaps: RoundTrip,
     /// Whether the latest leader has hung up, or a later term has begun, since its last beacon.
     leader_is_gone: bool,
+    /// Whether the silence since that beacon has been logged.
+    is_reported: bool,
     /// The term of the latest campaign, and its back-off.
     campaign: (u64, Backoff),
     /// No campaign starts before this.
@@ -63,6 +65,7 @@ impl Detector {
             one_way: 0,
             gaps: RoundTrip::new(BEACON_EVERY, MIN_PATIENCE),
             leader_is_gone: false,
+            is_reported: false,
             campaign: (0, CAMPAIGN),
             hold_until: now,
             behind: BTreeSet::new(),
@@ -85,6 +88,7 @@ impl Detector {
         self.latest = Some(Beacon { from, term, at: now });
         (self.leader_is_gone, self.campaign, self.hold_until) = (false, (term, CAMPAIGN), now);
         self.behind.clear();
+        self.is_reported = false;
     }
 
     /// A member's last connection has ended, as when its process dies.
@@ -122,6 +126,18 @@ impl Detector {
         let Some(latest) = self.latest else { return self.hold_until };
         let patience = if self.leader_is_gone { Duration::ZERO } else { self.gaps.silent_after() };
         self.hold_until.max(latest.at + patience)
+    }
+
+    /// Says why this replica campaigns, once after each beacon.
+    pub fn take_silence(&mut self, now: Instant) -> Option<String> {
+        let latest = self.latest.filter(|_| !std::mem::replace(&mut self.is_reported, true))?;
+        let (silence, patience) = (now - latest.at, self.gaps.silent_after());
+        Some(match self.leader_is_gone {
+            true => "the leader has hung up, or its term has ended".into(),
+            false => format!(
+                "the leader's last beacon came {silence:.0?} ago, and {patience:.0?} is the limit"
+            ),
+        })
     }
 
     /// Whether to refuse another replica's pre-vote.
@@ -162,9 +178,9 @@ impl Detector {
 
 impl Progress {
     /// Call at each beacon, with the log's last entry. Returns whether the leader has stalled.
-    pub fn is_stalled(&mut self, applied: Position, last: Position) -> bool {
+    pub fn is_stalled(&mut self, raft_answers: bool, applied: Position, last: Position) -> bool {
         let waits = std::mem::replace(&mut self.applied, applied) == applied && last > applied;
-        self.beacons = if waits { self.beacons.saturating_add(1) } else { 0 };
+        self.beacons = if waits || !raft_answers { self.beacons.saturating_add(1) } else { 0 };
         BEACON_EVERY * self.beacons > STALL
     }
 }

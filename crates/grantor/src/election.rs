@@ -1,11 +1,12 @@
 //! Beacons and campaigns. Time decides only when to ask for votes; Raft decides who gets them.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use countdown_model::DeviceId;
-use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use futures::{FutureExt, poll};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -49,6 +50,10 @@ impl Replica {
                     () = sleep_until(due) => sleep(due.elapsed().min(BEACON_EVERY)).await,
                 }
                 continue;
+            }
+            if let Some(silence) = self.detector.lock().take_silence(now) {
+                let round_trip = self.members.round_trip();
+                tracing::info!(?round_trip, "this grantor asks for votes: {silence}");
             }
             self.allow_for_campaign(self.term() + 1);
             if self.lift_lease().await {
@@ -100,7 +105,7 @@ impl Replica {
     /// Answers a beacon. Returns whether this replica knows of no later term.
     pub fn hear_beacon(&self, from: DeviceId, term: u64, has_majority: bool) -> bool {
         let is_current = self.term() <= term;
-        let round_trip = || self.members.link(from, Channel::Control)?.round_trip();
+        let round_trip = || self.members.link(from, Channel::Beacons)?.round_trip();
         let is_reached = from == self.members.me() || round_trip().is_some();
         if has_majority && is_current && self.detector.lock().heeds(is_reached) {
             let mut detector = self.detector.lock();
@@ -117,7 +122,8 @@ impl Replica {
     /// campaigning, so a leader that cannot hear, or whose entries do not get through, is replaced.
     async fn send_beacons_in(&self, term: u64) {
         let (mut answers, mut declined) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut progress = Progress::default();
+        let (mut progress, ask_raft) = (Progress::default(), || self.raft.with_raft_state(|_| ()));
+        let mut question = pin!(ask_raft());
         loop {
             while let Some(Some((member, answer))) = answers.next().now_or_never() {
                 match answer {
@@ -126,13 +132,18 @@ impl Replica {
                 };
             }
             let mut answering = BTreeSet::from([self.members.me()]);
-            let link = |member| Some((member, self.members.link(member, Channel::Control)?));
+            let link = |member| Some((member, self.members.link(member, Channel::Beacons)?));
             let links: Vec<_> = self.members.others().into_iter().filter_map(link).collect();
             let heard = links.iter().filter(|(_, link)| link.round_trip().is_some());
             answering.extend(heard.map(|(member, _)| *member).filter(|it| !declined.contains(it)));
             let stays = *self.handing_over.lock() != Some(term);
             let (applied, last) = (*self.core.position.borrow(), self.log.last());
-            let is_stalled = progress.is_stalled(applied, last.map_or(0, |last| last.index));
+            let raft_answers = poll!(&mut question).is_ready();
+            if raft_answers {
+                question.set(ask_raft());
+            }
+            let is_stalled =
+                progress.is_stalled(raft_answers, applied, last.map_or(0, |last| last.index));
             let is_heard = self.is_majority(&answering);
             self.note_stall((is_stalled && is_heard).then_some(term));
             let has_majority = stays && is_heard && !is_stalled;

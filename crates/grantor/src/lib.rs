@@ -54,9 +54,11 @@ use std::io;
 use std::sync::Arc;
 
 use countdown_host::OwnThread;
+use countdown_host::stalls::watch_runtime;
 use countdown_ledger::Ledger;
 use countdown_model::Position;
 use countdown_model::group::{Endpoint, ReplicaStatus};
+use countdown_wire::Rank;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -76,24 +78,31 @@ pub struct Grantor {
     address: String,
     tasks: JoinSet<()>,
     failure: watch::Receiver<Option<Arc<io::Error>>>,
-    _threads: [Option<OwnThread>; 3],
+    _threads: [Option<OwnThread>; 4],
 }
 
 impl Grantor {
     /// Locks the data folder and listens. Reading the disk and recovering go on in the background.
     pub async fn start(config: GrantorConfig) -> io::Result<Self> {
         let disk = (config.open_disk)()?;
-        let listener = config.network.listen(&config.listen).await?;
-        let address = listener.address().to_owned();
         let thread = |name| config.own_thread.then(|| OwnThread::start(name)).transpose();
-        let threads = [thread("consensus")?, thread("queries")?, thread("batches")?];
-        let [consensus, queries, batches] = threads
+        let threads =
+            [thread("beacons")?, thread("consensus")?, thread("queries")?, thread("batches")?];
+        let [beacons, consensus, queries, batches] = threads
             .each_ref()
             .map(|own| own.as_ref().map_or_else(Handle::current, OwnThread::handle));
-        let node = Arc::new(Node::new(config, Threads { consensus, queries, batches }));
+        let listener =
+            config.network.listen_with(&config.listen, Rank::Grantor, beacons.clone()).await?;
+        let address = listener.address().to_owned();
+        let node = Arc::new(Node::new(config, Threads { beacons, consensus, queries, batches }));
         let (failed, failure) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().accept_connections(listener));
+        if node.config.own_thread {
+            tasks.spawn(watch_runtime("serving connections"));
+            tasks.spawn_on(watch_runtime("beacons"), &node.threads.beacons);
+            tasks.spawn_on(watch_runtime("consensus"), &node.threads.consensus);
+        }
         let living = node.clone();
         let life = async move {
             let error = living.run_until_fatal(disk).await;

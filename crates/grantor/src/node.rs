@@ -41,7 +41,10 @@ pub struct Node {
 
 /// Work that must not queue behind devices' connections, nor they behind it.
 pub struct Threads {
-    /// Raft, the ledger and the other grantors' connections.
+    /// Tells grantors that the others are alive, and watches their sockets. It never waits for the
+    /// ledger, so no amount of work looks like a failure.
+    pub beacons: Handle,
+    /// Raft, the ledger and the other grantors' calls.
     pub consensus: Handle,
     pub queries: Handle,
     /// Batches that had to wait for the allocator.
@@ -65,7 +68,7 @@ pub struct Phase {
 
 impl Node {
     pub fn new(config: GrantorConfig, threads: Threads) -> Self {
-        let members = |roster| Arc::new(Members::new(config.network.clone(), roster));
+        let members = |roster| Members::new(config.network.clone(), &threads.beacons, roster);
         let phase = Phase {
             members: config
                 .roster
@@ -161,6 +164,8 @@ impl Node {
             parked: replica.map_or(0, |replica| replica.core.office.parked() as u64),
             queries_total: counters.queries.get(),
             no_majority_total: counters.no_majority.get(),
+            overloaded_total: counters.overloaded.get(),
+            stalls_total: countdown_host::stalls::count(),
             snapshots_taken_total: counters.snapshots_taken.get(),
             snapshots_received_total: counters.snapshots_received.get(),
             recoveries_total: counters.recoveries.get(),
@@ -195,7 +200,8 @@ impl Node {
             None if self.was_removed() => Err(io::Error::other(REMOVED)),
             None => {
                 self.store_roster(roster)?;
-                let members = Arc::new(Members::new(self.config.network.clone(), roster));
+                let members =
+                    Members::new(self.config.network.clone(), &self.threads.beacons, roster);
                 self.phase.send_modify(|phase| phase.members = Some(members));
                 Ok(())
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::from_fn;
 use std::time::Duration;
 
+use countdown_host::stalls::Stopwatch;
 use countdown_ledger::RouteTable;
 use countdown_model::query::{Answer, Query};
 use countdown_model::{DeviceId, Refusal, SharePath};
@@ -24,6 +25,8 @@ const QUERIES_IN_A_VISIT: usize = 16;
 const LONG_VISIT: Duration = Duration::from_micros(100);
 /// Timers are no finer than this.
 const MIN_REST: Duration = Duration::from_millis(1);
+/// What the longest query earns. One that seems to have taken longer was paused or had no core.
+const MAX_REST: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
 type Asked = (Query, Replier);
@@ -68,7 +71,7 @@ impl Queries {
                 yield_now().await;
                 continue;
             }
-            sleep(std::mem::take(&mut rest)).await;
+            sleep(std::mem::take(&mut rest).min(MAX_REST)).await;
         }
     }
 
@@ -76,7 +79,8 @@ impl Queries {
     /// between entries, so one visit serves several queries.
     fn look_up(&self, state: &RwLock<State>) -> (Vec<(RouteTable, SharePath, Replier)>, Duration) {
         let ledger = &state.read().ledger;
-        let (started, mut searches) = (Instant::now(), Vec::new());
+        let (started, mut searches) =
+            (Stopwatch::start("queries, which hold the ledger"), Vec::new());
         for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
             match (judge(ledger, by, Required::Member), query) {
                 (Err(refusal), _) => drop(reply.send(Err(refusal))),

@@ -9,7 +9,7 @@ use countdown_model::{DeviceId, Position};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
@@ -28,6 +28,10 @@ use crate::subscribers::Subscribers;
 const STALLED: &str = "it cannot commit, so it gives way to any grantor that can be elected; check \
                        the grantors' disks and the network between them";
 
+/// A replica has the leader work on at most this many commands that end no access. The rest wait here,
+/// so that its link to the leader always has room for votes, queries and revocations.
+const OPEN_COMMANDS: usize = 512;
+
 pub struct Replica {
     pub raft: openraft::Raft<Types, Machine>,
     pub log: Log,
@@ -38,6 +42,8 @@ pub struct Replica {
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
+    /// See [`OPEN_COMMANDS`].
+    pub open_commands: Semaphore,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Arc<Mutex<Detector>>,
     /// The detector may now want a campaign sooner.
@@ -100,6 +106,7 @@ impl Replica {
             subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
+            open_commands: Semaphore::new(OPEN_COMMANDS),
             leader: watch::Sender::new(None),
             detector,
             handing_over: Mutex::default(),

@@ -40,6 +40,10 @@ pub struct GrantorStats {
     pub queries_total: u64,
     /// Calls that it answered with "no majority".
     pub no_majority_total: u64,
+    /// Calls that it gave up on although it had a majority.
+    pub overloaded_total: u64,
+    /// Times that a thread or a lock was held up. The log names each, with its cause.
+    pub stalls_total: u64,
     pub snapshots_taken_total: u64,
     pub snapshots_received_total: u64,
     /// Times that it had to copy from the others before it could vote.
@@ -58,6 +62,7 @@ pub struct Counters {
     pub leaders: Counter,
     pub queries: Counter,
     pub no_majority: Counter,
+    pub overloaded: Counter,
     pub snapshots_taken: Counter,
     pub snapshots_received: Counter,
     pub recoveries: Counter,

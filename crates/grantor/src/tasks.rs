@@ -31,7 +31,6 @@ impl Replica {
                 tasks.spawn(async move { $work.await });
             };
         }
-        spawn!(|this| this.send_beacons());
         spawn!(|this| this.campaign_when_leaderless());
         spawn!(|this| this.hold_office_while_leading());
         spawn!(|this| this.send_relayed());
@@ -40,6 +39,8 @@ impl Replica {
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &threads.queries);
         let this = self.clone();
         tasks.spawn_on(async move { this.tell_subscribers().await }, &threads.queries);
+        let this = self.clone();
+        tasks.spawn_on(async move { this.send_beacons().await }, &threads.beacons);
         let core = self.core.clone();
         tasks.spawn_on(async move { core.office.work_off_queue().await }, &threads.batches);
         tokio::select! {

@@ -4,6 +4,7 @@
 pub mod durable;
 pub mod files;
 pub mod machine;
+pub mod stalls;
 pub mod writers;
 
 mod runtime_file;

@@ -90,6 +90,20 @@ pub enum Command {
     PublishOn { share: Name, basis: Box<Basis>, version: Version, excludes: ShareExcludes },
 }
 
+impl Command {
+    /// Whether it takes access away. Such a command goes ahead of all others.
+    pub fn ends_access(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke { .. }
+                | Self::RevokeHolder { .. }
+                | Self::RemoveDevice { .. }
+                | Self::Dismiss { .. }
+                | Self::Unshare { .. }
+        )
+    }
+}
+
 /// One version of a share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {

@@ -81,7 +81,7 @@ pub enum FromGrantor {
     Welcome { roster: Roster, position: Position, leader: Option<Leader> },
     /// The grantor is about to close this connection. In place of a welcome, or later.
     Closing(Refusal),
-    /// [`Refusal::NoMajority`] means that the call may or may not have taken effect.
+    /// A refusal that [is undecided](Refusal::is_undecided) means that the call may or may not have taken effect.
     Reply { id: u64, position: Position, result: Result<Reply, Refusal> },
     /// From the entry committed at `position`.
     Notice { position: Position, notice: Notice },

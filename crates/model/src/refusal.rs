@@ -42,7 +42,7 @@ pub enum Refusal {
         listed(.0)
     )]
     WindowHeld(Vec<Name>),
-    /// Any other passing condition: overload, a grantor's full disk, a group that is behind.
+    /// Any other passing condition: a busy peer, a grantor's full disk, a group that is behind.
     #[error("{0}")]
     Unavailable(String),
     /// This peer has no copy, or is not appointed. The client asks another.
@@ -86,6 +86,9 @@ pub enum Refusal {
     /// What was read, or is asked for, may belong to two versions of a share.
     #[error("{0}")]
     Mixed(String),
+    /// The grantors have a majority, but did not get to the request in time.
+    #[error("the grantors are overloaded; try later")]
+    Overloaded,
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -136,6 +139,7 @@ impl Refusal {
             | Self::Denied(_) => Outcome::Denied,
             Self::Exhausted | Self::TooFewLeft { .. } => Outcome::Exhausted,
             Self::NoMajority
+            | Self::Overloaded
             | Self::NoPeer
             | Self::WindowHeld(_)
             | Self::Unavailable(_)
@@ -147,6 +151,11 @@ impl Refusal {
             Self::Corrupt(_) => Outcome::Corrupt,
             Self::Replaced(_) | Self::Mixed(_) => Outcome::Replaced,
         }
+    }
+
+    /// Whether the grantors gave up on a call, which may yet take effect and is worth repeating.
+    pub fn is_undecided(&self) -> bool {
+        matches!(self, Self::NoMajority | Self::Overloaded)
     }
 
     /// Whether it concerns the copies of one file, so that other files may still be read.

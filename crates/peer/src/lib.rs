@@ -21,7 +21,7 @@ use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
 use countdown_model::ways::Ways;
 use countdown_model::{Outcome, Refusal, RunId, escape, limits};
-use countdown_wire::{Connection, Group, Listener};
+use countdown_wire::{Connection, Group, Listener, Rank};
 use followers::Followers;
 pub use lock::MachineLock;
 use removals::Removals;
@@ -104,9 +104,9 @@ impl Peer {
     pub async fn start_on(config: PeerConfig, refills: Handle) -> Result<Self, Refusal> {
         let PeerConfig { group, source, listen, advertise, location } = config;
         let listener =
-            group.network().listen_with(&listen, refills.clone()).await.map_err(|error| {
-                Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
-            })?;
+            group.network().listen_with(&listen, Rank::Peer, refills.clone()).await.map_err(
+                |error| Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen))),
+            )?;
         let address = listener.address().to_owned();
         let advertised = Ways::of(&advertise.unwrap_or_default()).or_at(&address)?.to_string();
         let link = {
@@ -186,7 +186,7 @@ impl Peer {
         // The ledger stops a run in the same words for both causes.
         loop {
             match self.group.query(Query::Myself).await {
-                Err(Refusal::NoMajority | Refusal::Unavailable(_)) => {}
+                Err(refusal) if refusal.outcome() == Outcome::Unavailable => {}
                 Err(Refusal::Removed) => return Refusal::Removed,
                 _ => return refusal,
             }

@@ -37,7 +37,7 @@ impl Removals {
                     page.next.into_iter().for_each(|_| self.refresh());
                 }
                 // The link has already waited for seconds before it says so.
-                Err(Refusal::NoMajority) => self.refresh(),
+                Err(Refusal::NoMajority | Refusal::Overloaded) => self.refresh(),
                 _ => {}
             }
         }

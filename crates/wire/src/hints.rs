@@ -75,8 +75,13 @@ impl Network for Hinted {
         self.network.listen(address).await
     }
 
-    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
-        self.network.listen_with(address, refills).await
+    async fn listen_with(
+        &self,
+        address: &str,
+        rank: Rank,
+        watcher: Handle,
+    ) -> io::Result<Listener> {
+        self.network.listen_with(address, rank, watcher).await
     }
 
     fn random(&self) -> u64 {

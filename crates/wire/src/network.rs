@@ -40,9 +40,14 @@ pub trait Network: Send + Sync + 'static {
     /// Listens on `address`, where port 0 picks a free one.
     async fn listen(&self, address: &str) -> io::Result<Listener>;
 
-    /// The same, but the runtime `refills` watches the sockets of callers of [`Rank::Peer`], so that
-    /// a merger hears its members at once however busy this runtime is.
-    async fn listen_with(&self, address: &str, _refills: Handle) -> io::Result<Listener> {
+    /// The same, but the runtime `watcher` watches the sockets of callers of one rank. So a merger
+    /// hears its members at once however busy this runtime is, and a grantor its fellows.
+    async fn listen_with(
+        &self,
+        address: &str,
+        _rank: Rank,
+        _watcher: Handle,
+    ) -> io::Result<Listener> {
         self.listen(address).await
     }
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 use countdown_model::group::Endpoint;
 use countdown_model::{DeviceId, Refusal, escape};
 use openraft::{ChangeMembers, Precondition, RaftMetrics};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::protocol::{Change, Request, Response};
+use super::protocol::{Change, Opening, Request, Response};
 use super::{Channel, Link};
 use crate::entry::Proposal;
 use crate::raft::log::end_of;
@@ -147,7 +148,13 @@ impl Replica {
 
     /// Keeps a mistyped address, or a grantor that would not listen, out of the log.
     async fn probe(&self, newcomer: &Endpoint) -> Result<(), Refusal> {
-        let link = Link::open(self.members.network.clone(), self.members.group, newcomer.clone());
+        let link = Link::open(
+            self.members.network.clone(),
+            Opening::Calls(self.members.group),
+            newcomer.clone(),
+            &Handle::current(),
+            None,
+        );
         match timeout(PROBE_LIMIT, link.call(Request::Ping)).await {
             Ok(Some(_)) => Ok(()),
             _ => Err(Refusal::Unavailable(format!(

@@ -10,17 +10,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::group::Endpoint;
-use countdown_model::{Backoff, GroupId, RoundTrip};
+use countdown_model::{Backoff, RoundTrip};
 use countdown_wire::{Connection, GIVE_UP, Liveness, Network, Step};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::protocol::{self, Opening, Request, Response};
 use crate::detector::MIN_PATIENCE;
 
-const QUEUED_REQUESTS: usize = 256;
+const QUEUED_REQUESTS: usize = 1_024;
+/// A request that may be dropped is, with this many ahead of it.
+const FEW_REQUESTS: usize = 128;
 const UNSENT_BYTES: usize = 1 << 20;
 /// Keeps the round trip known on a link that has no work.
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -50,20 +53,28 @@ struct Driver {
     queue: mpsc::Receiver<Queued>,
     shared: Arc<Shared>,
     route: Route,
+    /// The link that carries beacons to the same grantor, unless this is that link.
+    beacons: Option<Link>,
 }
 
 #[derive(Clone)]
 struct Route {
     network: Arc<dyn Network>,
-    group: GroupId,
+    opening: Opening,
     to: Endpoint,
 }
 
 impl Link {
-    pub fn open(network: Arc<dyn Network>, group: GroupId, to: Endpoint) -> Self {
+    pub fn open(
+        network: Arc<dyn Network>,
+        opening: Opening,
+        to: Endpoint,
+        thread: &Handle,
+        beacons: Option<Link>,
+    ) -> Self {
         let (queue, queued) = mpsc::channel(QUEUED_REQUESTS);
-        let (shared, route) = (Arc::<Shared>::default(), Route { network, group, to });
-        tokio::spawn(Driver { queue: queued, shared: shared.clone(), route }.run());
+        let (shared, route) = (Arc::<Shared>::default(), Route { network, opening, to });
+        thread.spawn(Driver { queue: queued, shared: shared.clone(), route, beacons }.run());
         Self { queue, shared }
     }
 
@@ -83,7 +94,7 @@ impl Link {
 
     /// Whether few requests are waiting to leave.
     pub fn has_room(&self) -> bool {
-        self.queue.capacity() > QUEUED_REQUESTS / 2
+        self.queue.capacity() > QUEUED_REQUESTS - FEW_REQUESTS
     }
 
     /// Returns when the connection next fails, or cannot be made. One that is replaced by a working
@@ -174,6 +185,10 @@ impl Driver {
                 match liveness.poll(now, owed_since) {
                     Step::WaitUntil(due) => break due,
                     Step::Ping => writer.push(&(PING_ID, Request::Ping))?,
+                    // Behind a long queue, a new connection would only have to ask everything again.
+                    Step::Close if self.beacons.as_ref().and_then(Link::round_trip).is_some() => {
+                        liveness.end_ping(now);
+                    }
                     Step::Close => return Err(io::ErrorKind::TimedOut.into()),
                 }
             };
@@ -193,7 +208,7 @@ impl Driver {
 
 impl Route {
     async fn dial(&self) -> io::Result<Connection> {
-        protocol::open(&*self.network, &self.to, Opening::Calls(self.group)).await
+        protocol::open(&*self.network, &self.to, self.opening.clone()).await
     }
 
     async fn dial_until_connected(self) -> Connection {

@@ -15,6 +15,7 @@ use countdown_model::{DeviceId, GroupId};
 use countdown_wire::Network;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -35,22 +36,27 @@ pub struct Members {
     changing: tokio::sync::Mutex<()>,
     addresses: Mutex<BTreeMap<DeviceId, String>>,
     links: Mutex<BTreeMap<(Endpoint, Channel), Link>>,
+    /// Where the links of [`Channel::Beacons`] run.
+    beacons: Handle,
 }
 
 /// Each has a connection of its own, so that a vote or a revocation never waits behind bulk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
+    /// Carries nothing else, and both its ends answer at once. So its round trip is the network's.
+    Beacons,
     Control,
     Log,
     Refills,
 }
 
 impl Members {
-    pub fn new(network: Arc<dyn Network>, roster: &Roster) -> Self {
+    pub fn new(network: Arc<dyn Network>, beacons: &Handle, roster: &Roster) -> Arc<Self> {
         let (removed, changing, addresses, links) = Default::default();
-        let members = Self { network, group: roster.group, removed, changing, addresses, links };
+        let (group, beacons) = (roster.group, beacons.clone());
+        let members = Self { network, group, removed, changing, addresses, links, beacons };
         members.learn(roster.members.clone());
-        members
+        Arc::new(members)
     }
 
     pub fn me(&self) -> DeviceId {
@@ -69,7 +75,7 @@ impl Members {
     pub fn set(&self, members: Vec<Endpoint>) {
         self.links.lock().retain(|(endpoint, _), _| members.contains(endpoint));
         for member in members.iter().filter(|member| member.device != self.me()) {
-            for channel in [Channel::Control, Channel::Log, Channel::Refills] {
+            for channel in [Channel::Beacons, Channel::Control, Channel::Log, Channel::Refills] {
                 self.link_to(member, channel);
             }
         }
@@ -82,7 +88,13 @@ impl Members {
     }
 
     pub fn link_to(&self, endpoint: &Endpoint, channel: Channel) -> Link {
-        let open = || Link::open(self.network.clone(), self.group, endpoint.clone());
+        let beacons =
+            (channel != Channel::Beacons).then(|| self.link_to(endpoint, Channel::Beacons));
+        let (opening, thread) = match channel {
+            Channel::Beacons => (Opening::Beacons(self.group), self.beacons.clone()),
+            _ => (Opening::Calls(self.group), Handle::current()),
+        };
+        let open = || Link::open(self.network.clone(), opening, endpoint.clone(), &thread, beacons);
         self.links.lock().entry((endpoint.clone(), channel)).or_insert_with(open).clone()
     }
 
@@ -94,8 +106,8 @@ impl Members {
     /// The round trip to the farthest member that answers.
     pub fn round_trip(&self) -> Duration {
         let links = self.links.lock();
-        let control = links.iter().filter(|((_, channel), _)| *channel == Channel::Control);
-        control.filter_map(|(_, link)| link.round_trip()).max().unwrap_or_default()
+        let beacons = links.iter().filter(|((_, channel), _)| *channel == Channel::Beacons);
+        beacons.filter_map(|(_, link)| link.round_trip()).max().unwrap_or_default()
     }
 
     /// Asks every other member about its disk, and learns of the members that a log newer than

@@ -52,6 +52,8 @@ pub enum Opening {
     Report(GroupId),
     /// From an administrator: a `Result<(), Refusal>` comes back, and then a backup in chunks.
     Backup(GroupId),
+    /// From a member: like `Calls`, for pings and beacons alone.
+    Beacons(GroupId),
 }
 
 /// The group that a grantor belongs to.

@@ -1,13 +1,14 @@
 //! Answers other grantors, and the founder.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::{DeviceId, GroupId, Refusal, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::task::unconstrained;
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, timeout};
 
 use super::protocol::{self, Opening, Request, Response, VERSION};
@@ -25,7 +26,7 @@ const OPENING_LIMIT: Duration = Duration::from_secs(5);
 const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 
 /// Serves a connection that began with `Hello::Replica`.
-pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
+pub async fn serve(node: Arc<Node>, mut connection: Connection) -> io::Result<()> {
     let frame = timeout(OPENING_LIMIT, connection.reader.frame()).await??;
     let opening = match decode(&frame)? {
         (VERSION, opening) => decode(opening)?.0,
@@ -34,13 +35,23 @@ pub async fn serve(node: &Node, mut connection: Connection) -> io::Result<()> {
             return connection.writer.send(&Err::<(), _>(Refusal::BadInput(why))).await;
         }
     };
+    let thread = match opening {
+        Opening::Beacons(_) => node.threads.beacons.clone(),
+        _ => node.threads.consensus.clone(),
+    };
+    let mut task = JoinSet::new();
+    task.spawn_on(async move { serve_opened(&node, connection, opening).await }, &thread);
+    task.join_next().await.expect("the set has a task")?
+}
+
+async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening) -> io::Result<()> {
     let from = connection.remote;
     let admitted = admit(node, from, &opening);
     connection.writer.send(&admitted).await?;
     admitted.map_err(io::Error::other)?;
     connection.reader.set_limit(limits::FRAME_BYTES);
     match opening {
-        Opening::Calls(group) => {
+        Opening::Calls(group) | Opening::Beacons(group) => {
             let Connection { reader, writer, .. } = connection;
             *node.callers.lock().entry(from).or_default() += 1;
             let ended = serve_calls(node, group, from, reader, writer).await;
@@ -89,6 +100,7 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         // The ledger decides, once this replica has caught up.
         Opening::Backup(group) if is_of(node, *group) => Ok(()),
         Opening::Calls(group)
+        | Opening::Beacons(group)
         | Opening::Backup(group)
         | Opening::InstallSnapshot(group, _)
         | Opening::Removed(group)

@@ -11,12 +11,14 @@ mod pace;
 mod relay;
 mod seating;
 mod traffic;
+mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use countdown_host::stalls::Stopwatch;
 use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
@@ -40,10 +42,7 @@ use relay::{Early, Relay};
 pub use seating::{Merging, Peer};
 use traffic::Traffic;
 pub use traffic::{ForMerger, Via};
-
-/// Commands may have this much uncommitted, and so may batches. Neither can keep the other out, and
-/// a revocation never has more than both to wait for.
-const UNCOMMITTED_BYTES: usize = 2 << 20;
+use turns::{Burden, UNCOMMITTED_BYTES};
 
 /// A command's result, and the position of its entry.
 pub type Executed = (Position, Result<Done, Refusal>);
@@ -65,6 +64,8 @@ pub struct Office {
     /// See [`Self::hold`]. Written and read in the same way.
     hold_us: AtomicUsize,
     intake: Intake,
+    /// Where commands line up for room: the ordinary ones, and those that end access.
+    turns: [tokio::sync::Mutex<()>; 2],
     clock: fn() -> u64,
     network: Arc<dyn Network>,
     merging: Merging,
@@ -88,9 +89,9 @@ struct Tenure {
     pace: EntryPacer,
     /// The serial of the last entry that has gone to the log.
     sent: u64,
-    /// Uncommitted commands, oldest first, and the sum of their bytes.
+    /// Uncommitted commands, oldest first, and what they cost together.
     commands: VecDeque<Uncommitted>,
-    command_bytes: usize,
+    burden: Burden,
     traffic: Traffic,
     out: Vec<(DeviceId, Notice)>,
 }
@@ -98,7 +99,7 @@ struct Tenure {
 /// A command that has been applied, and waits for the entry `serial` to commit.
 struct Uncommitted {
     serial: u64,
-    bytes: usize,
+    burden: Burden,
     result: Result<Done, Refusal>,
     reply: oneshot::Sender<Executed>,
 }
@@ -130,6 +131,7 @@ impl Office {
             batch_bytes,
             hold_us: AtomicUsize::new(0),
             intake: Intake::default(),
+            turns: Default::default(),
             clock,
             network,
             merging,
@@ -156,10 +158,9 @@ impl Office {
         };
         if let Some(secret) = secret {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
-            let (pace, sent, commands, command_bytes, out) = Default::default();
+            let (pace, sent, commands, burden, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
-            let tenure =
-                Tenure { allocator, position, pace, sent, commands, command_bytes, traffic, out };
+            let tenure = Tenure { allocator, position, pace, sent, commands, burden, traffic, out };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -171,7 +172,7 @@ impl Office {
     /// `steps` have committed at `position`, and are the ledger's next. Returns what
     /// [`Allocator::take_copy`] does.
     pub fn on_commit(&self, position: Position, steps: &Steps) -> Option<Ledger> {
-        let copy = self.with_tenure(|tenure| {
+        let copy = self.with_tenure("answering a commit", |tenure| {
             assert_eq!(steps.epoch, tenure.allocator.epoch(), "a later epoch ends a tenure");
             tenure.position = position;
             tenure.pace.on_commit(Instant::now());
@@ -179,7 +180,7 @@ impl Office {
             tenure.allocator.set_sync_time(tenure.pace.sync_time());
             tenure.allocator.on_commit(&mut tenure.out);
             while let Some(command) = tenure.commands.pop_front_if(|it| it.serial <= steps.serial) {
-                tenure.command_bytes -= command.bytes;
+                tenure.burden -= command.burden;
                 let _ = command.reply.send((position, command.result));
             }
             tenure.allocator.take_copy(steps)
@@ -195,23 +196,26 @@ impl Office {
         (by, id, command): (DeviceId, RequestId, Command),
         position: impl Fn() -> Position,
     ) -> Option<Executed> {
+        let turn = self.turns[usize::from(command.ends_access())].lock().await;
         self.until(|| match &*self.leadership.lock() {
             Leadership::Other => true,
             Leadership::Candidate(..) => false,
-            Leadership::Own(tenure) => tenure.command_bytes < UNCOMMITTED_BYTES,
+            Leadership::Own(tenure) => tenure.burden.has_room_for(&command, tenure.pace.costs),
         })
         .await;
         let (reply, replied) = oneshot::channel();
-        self.with_tenure(|tenure| {
+        self.with_tenure("a command", |tenure| {
             let request =
                 Request { position: position(), at_unix_ms: (self.clock)(), by, id, command };
-            let before = tenure.allocator.uncommitted_bytes();
+            let (started, before) = (Instant::now(), tenure.allocator.uncommitted_bytes());
             let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
             let bytes = tenure.allocator.uncommitted_bytes() - before;
-            tenure.command_bytes += bytes;
-            tenure.commands.push_back(Uncommitted { serial, bytes, result, reply });
+            let burden = Burden { bytes, work: started.elapsed() };
+            tenure.burden += burden;
+            tenure.commands.push_back(Uncommitted { serial, burden, result, reply });
             self.counters.commands.add(1);
         })?;
+        drop(turn);
         replied.await.ok()
     }
 
@@ -250,13 +254,14 @@ impl Office {
         merger: Peer,
         outbox: &'a Arc<Outbox<ForMerger>>,
     ) -> Option<MergerLink<'a>> {
-        let is_awaited = self.with_tenure(|tenure| tenure.traffic.link(merger, outbox))?;
+        let is_awaited =
+            self.with_tenure("linking a merger", |tenure| tenure.traffic.link(merger, outbox))?;
         is_awaited.then(|| MergerLink { office: self, run: merger.run, outbox })
     }
 
     /// See [`Allocator::release_idle`].
     pub fn release_idle(&self) {
-        self.with_tenure(|Tenure { allocator, traffic, out, .. }| {
+        self.with_tenure("ending idle credit", |Tenure { allocator, traffic, out, .. }| {
             allocator.release_idle(out);
             traffic.forget_unless(|device, run| allocator.may_notify(device, run));
         });
@@ -288,7 +293,7 @@ impl Office {
     }
 
     pub fn parked(&self) -> usize {
-        self.with_tenure(|tenure| tenure.allocator.parked()).unwrap_or(0)
+        self.with_tenure("counting parked lines", |tenure| tenure.allocator.parked()).unwrap_or(0)
     }
 
     /// The mergers that are connected, and the gap that other runs must keep.
@@ -308,7 +313,7 @@ impl Office {
 
     /// Answers batches, if this replica holds office.
     fn decide(&self, &Delivery { via, ref batches }: &Delivery, queued: Option<Instant>) {
-        self.with_tenure(|tenure| {
+        self.with_tenure("batches", |tenure| {
             let now = Instant::now();
             tenure.traffic.on_wait(now, now - queued.unwrap_or(now));
             tenure.allocator.expect(batches.iter().map(|(_, batch)| batch));
@@ -339,11 +344,15 @@ impl Office {
     }
 
     /// Runs `action`, and then sends what it has caused. The lock keeps each run's notices in order.
-    fn with_tenure<T>(&self, action: impl FnOnce(&mut Tenure) -> T) -> Option<T> {
+    fn with_tenure<T>(
+        &self,
+        work: &'static str,
+        action: impl FnOnce(&mut Tenure) -> T,
+    ) -> Option<T> {
         let mut wakeups = Wakeups::default();
         let mut leadership = self.leadership.lock();
         let Leadership::Own(tenure) = &mut *leadership else { return None };
-        let now = Instant::now();
+        let (_stopwatch, now) = (Stopwatch::start(work), Instant::now());
         let was_due_at = tenure.due_at(now);
         let result = action(tenure);
         let mut out = std::mem::take(&mut tenure.out);
@@ -407,7 +416,7 @@ impl Tenure {
 
     fn batch_bytes(&self) -> usize {
         // A command counts until its last entry commits, and its first may have committed already.
-        self.allocator.uncommitted_bytes().saturating_sub(self.command_bytes)
+        self.allocator.uncommitted_bytes().saturating_sub(self.burden.bytes)
     }
 }
 

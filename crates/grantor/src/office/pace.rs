@@ -53,7 +53,7 @@ pub struct EntryPacer {
     last_sent: Option<Instant>,
     commit: RoundTrip,
     committed_at: Option<Instant>,
-    costs: Costs,
+    pub costs: Costs,
     /// Some line waits for units to come back.
     pub lines_wait: bool,
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use countdown_host::stalls::Stopwatch;
 use countdown_model::Position;
 use countdown_model::group::Roster;
 use futures::{Stream, TryStreamExt};
@@ -59,6 +60,7 @@ impl Core {
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let position = entry.log_id.index;
         let proposal = if let EntryPayload::Normal(it) = &entry.payload { Some(it) } else { None };
+        let _stopwatch = Stopwatch::start("applying an entry");
         let mut state = self.state.write();
         // The leader's answers need only the commit, so they do not wait for the work below.
         let copy = match proposal {
@@ -122,7 +124,7 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            // A long run of entries must not keep beacons and pings from this thread.
+            // A long run of entries must not keep votes and appends from this thread.
             tokio::task::yield_now().await;
             self.core.apply(&entry)?;
             if let Some(responder) = responder {

@@ -26,6 +26,8 @@ pub struct Cluster {
     pub members: Vec<Member>,
     pub conditions: watch::Sender<Conditions>,
     pub snapshot_bytes: u64,
+    /// Changes the settings of each grantor that starts from now on.
+    pub configure: fn(GrantorConfig) -> GrantorConfig,
 }
 
 pub struct Member {
@@ -42,7 +44,13 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (admin, conditions) = (switch::plain(&Identity::generate()), Default::default());
-        let mut cluster = Self { admin, members: Vec::new(), conditions, snapshot_bytes };
+        let mut cluster = Self {
+            admin,
+            members: Vec::new(),
+            conditions,
+            snapshot_bytes,
+            configure: |config| config,
+        };
         for _ in 0..size {
             cluster.another().await;
         }
@@ -98,7 +106,7 @@ impl Cluster {
             digest_every: Duration::from_secs(1),
             ..GrantorConfig::new(network, &member.endpoint.address, open_disk)
         };
-        let grantor = Grantor::start(config).await.unwrap();
+        let grantor = Grantor::start((self.configure)(config)).await.unwrap();
         member.endpoint = grantor.endpoint();
         member.running = Some(grantor);
     }

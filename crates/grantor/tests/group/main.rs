@@ -1,5 +1,6 @@
 //! Whole groups in one process, over TLS on loopback.
 
+mod busy;
 mod card;
 mod cluster;
 mod crowd;

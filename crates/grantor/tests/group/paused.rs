@@ -149,7 +149,7 @@ impl Bed {
         self.connect_from(&self.admin, index).await
     }
 
-    async fn connect_from(&self, port: &Port, index: usize) -> Connection {
+    pub async fn connect_from(&self, port: &Port, index: usize) -> Connection {
         let mut peer = port.dial(&self.grantors[index].0.endpoint()).await.unwrap();
         let hello = Hello::Device { group: self.group.roster().group, seen: 0 };
         peer.writer.send(&hello).await.unwrap();

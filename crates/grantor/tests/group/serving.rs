@@ -1,14 +1,19 @@
 //! Commands, queries and refills, with and without a majority.
 
+use std::time::Duration;
+
 use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::Query;
 use countdown_model::refill::Verdict;
-use countdown_model::{Hash, Outcome, Refusal};
+use countdown_model::{DeviceId, Hash, Outcome, Refusal};
 use countdown_wire::{Connection, Group, Identity};
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::cluster::*;
+use crate::link::key;
+use crate::paused::Bed;
 use crate::switch::plain;
 
 async fn call(connection: &mut Connection, call: Call) -> Result<Reply, Refusal> {
@@ -76,24 +81,42 @@ async fn a_stream_of_refills_is_charged_exactly_across_a_change_of_leader() {
     assert!(stats.entries_total < UNITS, "batches share entries");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn strangers_can_join_in_a_crowd_and_do_nothing_else() {
-    let (cluster, group) = Cluster::founded(3).await;
-    let (cap, run) = (grant(&group).await, start_run(&group).await);
-    cluster.agree().await;
-    let stranger = plain(&Identity::generate());
-    let mut connection = cluster.connect(&*stranger, 0).await;
-    let revoke = Call::Command(RequestId { floor: 0, nonce: 0 }, Command::Revoke { cap });
-    let remove = Call::RemoveGrantor(cluster.members[0].endpoint.device);
-    for request in [revoke, remove, Call::Query(Query::Myself)] {
-        assert_eq!(call(&mut connection, request).await.unwrap_err().outcome(), Outcome::Denied);
+/// On a paused clock, where no election or repeat moves the log or the counters.
+#[tokio::test(start_paused = true)]
+async fn nothing_that_a_stranger_asks_for_reaches_the_leader_or_the_log() {
+    let bed = Bed::new().await;
+    let figures = || {
+        let stats = bed.grantors.iter().map(|(grantor, _)| grantor.stats());
+        Vec::from_iter(
+            stats.map(|it| (it.status.applied, it.commands_total, it.refill_batches_total)),
+        )
+    };
+    // Each replica logs one entry of its own soon after its start.
+    sleep(Duration::from_secs(3)).await;
+    let (before, stranger) = (figures(), bed.admin.of(DeviceId([77; 32])));
+    for index in 0..3 {
+        let mut connection = bed.connect_from(&stranger, index).await;
+        let revoke =
+            Call::Command(RequestId { floor: 0, nonce: 0 }, Command::Revoke { cap: bed.cap });
+        let join =
+            Call::Command(RequestId { floor: 0, nonce: 1 }, Command::Join { secret: [7; 32] });
+        let remove = Call::RemoveGrantor(key(&bed, 1));
+        for request in [revoke, join, remove, Call::Query(Query::Myself)] {
+            let refusal = call(&mut connection, request).await.unwrap_err();
+            assert_eq!(refusal.outcome(), Outcome::Denied);
+        }
+        let batch = Asker::new(bed.run, bed.cap).batch(1);
+        connection.writer.send(&ToGrantor::Refill(batch)).await.unwrap();
+        assert!(matches!(next(&mut connection).await, FromGrantor::Closing(Refusal::Denied(_))));
     }
-    connection.writer.send(&ToGrantor::Refill(Asker::new(run, cap).batch(1))).await.unwrap();
-    assert!(matches!(next(&mut connection).await, FromGrantor::Closing(Refusal::Denied(_))));
-    let [leader] = cluster.by_role().await;
-    let stats = cluster.grantor(leader).stats();
-    assert_eq!((stats.commands_total, stats.refill_batches_total), (3, 0));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(figures(), before);
+    assert!(is_live(&bed.group, bed.cap).await);
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_can_join_in_a_crowd() {
+    let (_cluster, group) = Cluster::founded(3).await;
     let join = async |number: u8| {
         let (name, secret) = (name(&format!("agent-{number}")), [number; 32]);
         let secret_hash = Hash(blake3::hash(&secret).into());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use countdown_model::group::{Call, FromGrantor, Leader, ToGrantor};
+use countdown_model::group::{Call, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{DeviceId, Outcome, Refusal};
 use futures::FutureExt;
@@ -256,14 +256,14 @@ impl Driver {
                 self.on_leader(at, leader);
             }
             FromGrantor::Welcome { roster, position, .. } => self.memory.learn(roster, position),
-            FromGrantor::Reply { id: PROBE, result, .. } if result != Err(Refusal::NoMajority) => {
+            FromGrantor::Reply { id: PROBE, result, .. } if is_decided(&result) => {
                 self.grantors.on_probed(now);
             }
-            FromGrantor::Reply { id, result: Err(Refusal::NoMajority), .. } if is_current => {
+            FromGrantor::Reply { id, result, .. } if is_current && !is_decided(&result) => {
                 self.calls.retry(id, now + health.liveness.round_trip.silent_after());
             }
             // A grantor that was left may still be the first to answer.
-            FromGrantor::Reply { id, position, result } if result != Err(Refusal::NoMajority) => {
+            FromGrantor::Reply { id, position, result } if is_decided(&result) => {
                 if is_current {
                     self.progress.on_answer(now, health);
                 }
@@ -296,7 +296,11 @@ impl Driver {
         if std::mem::take(&mut self.memory.roster_is_new) {
             self.grantors.set(&roster.lock().members, network.random());
         }
-        self.calls.expire(now, || self.turned_away.clone().unwrap_or(Refusal::NoMajority));
+        self.calls.expire(now, || {
+            let cause =
+                if self.grantors.any_works() { Refusal::Overloaded } else { Refusal::NoMajority };
+            self.turned_away.clone().unwrap_or(cause)
+        });
         if self.calls.is_empty() && self.unanswered.is_none() {
             self.progress.on_idle();
         }
@@ -405,4 +409,8 @@ impl Driver {
             let _ = subscriber.send(event);
         }
     }
+}
+
+fn is_decided(result: &Result<Reply, Refusal>) -> bool {
+    !result.as_ref().is_err_and(Refusal::is_undecided)
 }

@@ -138,7 +138,8 @@ impl Group {
         self.0.shared.cut_off.lock().is_some_and(|since| since.elapsed() >= STATUS_LIMIT)
     }
 
-    /// Applies `command` at most once. After [`Refusal::NoMajority`] it may yet take effect.
+    /// Applies `command` at most once. After a refusal that [is undecided](Refusal::is_undecided) it
+    /// may yet take effect.
     pub async fn command(&self, command: Command) -> Result<Done, Refusal> {
         // The driver fills the id in when it first sends the call.
         match self.call(Call::Command(RequestId { floor: 0, nonce: 0 }, command)).await? {

@@ -187,14 +187,19 @@ impl Network for Tls {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
-        self.listen_with(address, Handle::current()).await
+        self.listen_with(address, Rank::Peer, Handle::current()).await
     }
 
-    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
+    async fn listen_with(
+        &self,
+        address: &str,
+        watched: Rank,
+        watcher: Handle,
+    ) -> io::Result<Listener> {
         let listener = Self::bind(address).await?;
         let (bound, tls) = (listener.local_addr()?.to_string(), self.clone());
         let connections = HandshakeLimiter::connections(listener, move |tcp, rank| {
-            tls.clone().greet(tcp, (rank == Rank::Peer).then(|| refills.clone()))
+            tls.clone().greet(tcp, (rank == watched).then(|| watcher.clone()))
         });
         Ok(Listener::new(bound, connections))
     }

@@ -98,8 +98,13 @@ impl Network for Shaped {
         self.tls.listen(address).await
     }
 
-    async fn listen_with(&self, address: &str, refills: Handle) -> io::Result<Listener> {
-        self.tls.listen_with(address, refills).await
+    async fn listen_with(
+        &self,
+        address: &str,
+        rank: Rank,
+        watcher: Handle,
+    ) -> io::Result<Listener> {
+        self.tls.listen_with(address, rank, watcher).await
     }
 }
 

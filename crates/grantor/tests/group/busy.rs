@@ -1,0 +1,119 @@
+//! A group that has too much to do stays together, and says what the trouble is.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use countdown_grantor::GrantorConfig;
+use countdown_model::command::{Command, RequestId};
+use countdown_model::group::{Call, FromGrantor, ToGrantor};
+use countdown_model::{DeviceId, Hash, Refusal};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::cluster::*;
+use crate::link::key;
+use crate::paused::Bed;
+
+const ID: RequestId = RequestId { floor: 0, nonce: 0 };
+
+fn invite(number: usize) -> Command {
+    let secret_hash = Hash(blake3::hash(&number.to_le_bytes()).into());
+    Command::Invite { name: name(&format!("guest-{number}")), secret_hash, admin: false }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_is_heard_while_a_command_holds_its_ledger() {
+    static HOLDS_NEXT: AtomicBool = AtomicBool::new(false);
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    // The leader dates a command under the allocator's lock.
+    fn clock() -> u64 {
+        if HOLDS_NEXT.swap(false, SeqCst) {
+            IS_HELD.store(true, SeqCst);
+            while IS_HELD.load(SeqCst) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        0
+    }
+    let mut cluster = Cluster::waiting(0, 32 << 20).await;
+    cluster.configure = |config| GrantorConfig { own_thread: true, clock, ..config };
+    for _ in 0..3 {
+        cluster.another().await;
+    }
+    let (cluster, _group) = cluster.found().await;
+    let [leader, follower] = cluster.by_role().await;
+    let (leader, frames) = (cluster.members[leader].endpoint.device, Arc::new(AtomicU64::new(0)));
+    let mut device = cluster.connect(&*cluster.admin, follower).await;
+
+    HOLDS_NEXT.store(true, SeqCst);
+    device
+        .writer
+        .send(&ToGrantor::Call { id: 1, call: Call::Command(ID, invite(0)) })
+        .await
+        .unwrap();
+    eventually("a held ledger", || IS_HELD.load(SeqCst).then_some(())).await;
+    let counted = frames.clone();
+    let count = move |[from, _]: [DeviceId; 2], _: &[u8]| {
+        counted.fetch_add(u64::from(from == leader), SeqCst);
+        false
+    };
+    cluster.conditions.send_modify(|now| now.lost = Some(Arc::new(count)));
+    eventually("a run of beacons", || (frames.load(SeqCst) >= 60).then_some(())).await;
+    IS_HELD.store(false, SeqCst);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_runs_out_of_time_beside_a_majority_is_not_refused_as_no_majority() {
+    let bed = Bed::new().await;
+    let Command::Invite { secret_hash, .. } = invite(0) else { unreachable!() };
+    // The entry commits, but never reaches the follower that has to answer.
+    let follower = key(&bed, 1);
+    let is_lost = move |[_, to]: [DeviceId; 2], frame: &[u8]| {
+        to == follower && frame.windows(32).any(|bytes| bytes == secret_hash.0)
+    };
+    let mut device = bed.connect_from(&bed.own_port(), 1).await;
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_lost)));
+    device
+        .writer
+        .send(&ToGrantor::Call { id: 1, call: Call::Command(ID, invite(0)) })
+        .await
+        .unwrap();
+    let reply = next(&mut device).await;
+    assert!(
+        matches!(reply, FromGrantor::Reply { result: Err(Refusal::Overloaded), .. }),
+        "{reply:?}"
+    );
+    let stats = bed.grantors[1].0.stats();
+    assert_eq!((stats.overloaded_total, stats.no_majority_total), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_passes_the_commands_that_wait_at_a_follower() {
+    const CONNECTIONS: usize = 8;
+    const EACH: usize = 500;
+    let bed = Bed::new().await;
+    let port = bed.own_port();
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+    let mut crowd = join_all((0..CONNECTIONS).map(|_| bed.connect_from(&port, 1))).await;
+    let mut revoker = bed.connect_from(&port, 1).await;
+    let before = bed.grantors[0].0.stats().commands_total;
+    for number in 0..CONNECTIONS * EACH {
+        let call = Call::Command(RequestId { nonce: 1 + number as u64, ..ID }, invite(number));
+        let call = ToGrantor::Call { id: number as u64, call };
+        crowd[number / EACH].writer.send(&call).await.unwrap();
+    }
+    sleep(Duration::from_millis(1)).await;
+    let call = Call::Command(ID, Command::Revoke { cap: bed.cap });
+    revoker.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+    assert!(matches!(next(&mut revoker).await, FromGrantor::Reply { result: Ok(_), .. }));
+    let taken = || (bed.grantors[0].0.stats().commands_total - before) as usize;
+    assert!(taken() < CONNECTIONS * EACH / 2, "{} commands went first", taken());
+
+    for connection in &mut crowd {
+        for _ in 0..EACH {
+            assert!(matches!(next(connection).await, FromGrantor::Reply { result: Ok(_), .. }));
+        }
+    }
+    assert_eq!(taken(), CONNECTIONS * EACH + 1, "none was sent twice");
+}
