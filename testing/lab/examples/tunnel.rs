@@ -17,7 +17,7 @@ use anyhow::Result;
 use clap::Parser;
 use parking_lot::Mutex;
 
-/// Further packets are dropped.
+/// Further packets are dropped. Each counts by its weight.
 const QUEUE: usize = 16_384;
 
 /// A packet, and when it leaves.
@@ -85,7 +85,10 @@ impl Tunnel {
         let mut busy_until = card.lock();
         let cost = Duration::from_secs(weight.into()) / self.rate.get();
         let done = Instant::now().max(*busy_until) + cost;
-        if queue.try_send((done + Duration::from_micros(delay_us), packet.to_vec())).is_ok() {
+        let has_room = done < Instant::now() + Duration::from_secs(QUEUE as u64) / self.rate.get();
+        if has_room
+            && queue.try_send((done + Duration::from_micros(delay_us), packet.to_vec())).is_ok()
+        {
             *busy_until = done;
         }
     }
