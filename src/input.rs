@@ -175,6 +175,12 @@ pub fn count(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Reads a number of bytes, typed as `500M`, `6GiB` or `1.5 TB`.
+pub fn size(text: &str) -> Result<u64, String> {
+    let size = text.trim().parse::<bytesize::ByteSize>();
+    size.map(|size| size.0).map_err(|_| "type a size such as 500M, 6GiB or 1.5TB".into())
+}
+
 /// Reads a text file, or stdin for `-`.
 pub fn read_text(file: &Path) -> Result<String, Refusal> {
     let unreadable = |error| bad_file(file, format_args!("cannot be read: {error}"));

@@ -64,7 +64,7 @@ pub async fn ping(group: &Group, device: DeviceId, ways: &Ways) -> Option<Pong> 
         let mut connection = group.network().dial(&endpoint).await.ok()?;
         connection.writer.send(&ToPeer::Ping).await.ok()?;
         match connection.reader.message().await.ok()? {
-            FromPeer::Pong { cut_off } => Some(Pong { cut_off, connection }),
+            FromPeer::Pong { cut_off, .. } => Some(Pong { cut_off, connection }),
             _ => None,
         }
     };

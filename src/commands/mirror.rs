@@ -33,6 +33,9 @@ pub enum MirrorCommand {
         /// Return at once. A peer that is not serving copies when it starts
         #[arg(long)]
         no_wait: bool,
+        /// Copy nothing. The peers fetch, keep and serve only what is read through them
+        #[arg(long)]
+        on_demand: bool,
     },
     /// End appointments. The peers keep their copies, but can serve them no more
     Remove {
@@ -57,7 +60,10 @@ pub enum MirrorCommand {
 impl MirrorCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Add { share, to, paths, no_wait } => {
+            Self::Add { share, to, paths, on_demand: true, .. } => {
+                super::on_demand::add(context, share, to.names()?, paths.read()?).await
+            }
+            Self::Add { share, to, paths, no_wait, .. } => {
                 add(context, share, to.names()?, paths.read()?, !no_wait).await
             }
             Self::Remove { share, to } => {

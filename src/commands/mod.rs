@@ -12,6 +12,7 @@ mod issue;
 mod locate;
 mod mirror;
 mod mount;
+mod on_demand;
 mod owners;
 mod prune;
 mod read;

@@ -8,10 +8,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
+use countdown_content::PieceCache;
 use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
 use countdown_model::Refusal;
 use countdown_model::ways::{MAX_ADDRESSES, Ways};
+use countdown_on_demand::OnDemand;
 use countdown_peer::{MachineLock, Peer, PeerConfig};
 use countdown_wire::Standby;
 use serde_json::json;
@@ -20,7 +22,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::context::Context;
 use crate::daemon::{self, Listening};
-use crate::input::shown;
+use crate::input::{self, shown};
 use crate::metrics;
 
 const STATS_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +35,9 @@ pub struct Serve {
     /// Where holders reach this peer, if that differs. Repeat it for several. Remembered
     #[arg(long, value_name = "ADDR", value_parser = daemon::address, requires = "listen")]
     advertise: Vec<String>,
+    /// The most disk for what this peer fetches on demand [default: a quarter of what is free]
+    #[arg(long, value_name = "SIZE", value_parser = input::size)]
+    cache_size: Option<u64>,
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
@@ -63,9 +68,12 @@ impl Serve {
             given => given,
         };
         let ways = ways(listening.as_ref());
+        let client = Client::new(group.clone());
+        let cache = PieceCache::open(context.home.path().join("fetched"), self.cache_size)?;
+        let on_demand = OnDemand::new(library.clone(), cache, client.clone());
         let config = PeerConfig {
             group: group.clone(),
-            source: library.clone(),
+            source: Arc::new(on_demand.clone()),
             listen: listening.as_ref().map_or(daemon::LOOPBACK, |at| &at.listen).into(),
             advertise: Some(ways.to_string()),
             location: lock.location(),
@@ -83,7 +91,6 @@ impl Serve {
             }
             let address = peer.address();
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
-            let client = Client::new(group.clone());
             let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
             let standby = Standby::new(context.tls()?, peer.entrance());
             let page = async || {
@@ -93,18 +100,23 @@ impl Serve {
                 metrics::of_peer(&peer.stats(), withdrawn.ok().flatten(), standby.relays())
             };
             let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
+            let nudged = async || {
+                peer.nudged().await;
+                on_demand.nudge();
+            };
             tokio::select! {
                 biased;
                 () = &mut stopped => Ok(()),
                 refusal = peer.ended() => bail!(refusal),
-                failed = record_stats(&peer, stats_file.as_mut()) => failed,
-                () = replicator.run(async || peer.nudged().await) => Ok(()),
+                failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
+                () = replicator.run(nudged) => Ok(()),
+                () = on_demand.run() => Ok(()),
                 () = standby.run(&group), if ways.relayed => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
         };
         let result = serving.await;
-        let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &mut file));
+        let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &on_demand, &mut file));
         peer.stop().await;
         result.and(last)
     }
@@ -118,18 +130,21 @@ fn ways(listening: Option<&Listening>) -> Ways {
     Ways { relayed: !is_local, ..Ways::of(advertised) }
 }
 
-async fn record_stats(peer: &Peer, file: Option<&mut File>) -> Result<()> {
+async fn record_stats(peer: &Peer, on_demand: &OnDemand, file: Option<&mut File>) -> Result<()> {
     let Some(file) = file else { return std::future::pending().await };
     let mut ticks = interval(STATS_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         ticks.tick().await;
-        write_stats(peer, file)?;
+        write_stats(peer, on_demand, file)?;
     }
 }
 
-fn write_stats(peer: &Peer, file: &mut File) -> Result<()> {
+fn write_stats(peer: &Peer, on_demand: &OnDemand, file: &mut File) -> Result<()> {
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let line = format!("{}\n", json!({"unix_ms": unix_ms, "stats": peer.stats()}));
+    let line = format!(
+        "{}\n",
+        json!({"unix_ms": unix_ms, "stats": peer.stats(), "cache": on_demand.stats()})
+    );
     file.write_all(line.as_bytes()).context("cannot write the stats file")
 }

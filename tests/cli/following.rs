@@ -174,12 +174,12 @@ async fn a_mirror_that_lags_never_gives_an_older_version() {
     lock.lock().unwrap();
     publish(&cluster, 2, "");
     first.newer().await.unwrap();
-    assert_eq!(read(&capability, "shot").await.unwrap(), shot(2));
-
     cluster.stop("admin");
     cluster.agent(1).refused(6, &format!("cat {cap} shot"));
     assert_eq!(read(&first, "shot").await.unwrap(), shot(1));
+
     cluster.restart("admin");
+    assert_eq!(read(&capability, "shot").await.unwrap(), shot(2));
     drop(lock);
     cluster.admin().once_available("share reel --name reel --wait");
     cluster.stop("admin");

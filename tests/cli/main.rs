@@ -20,6 +20,7 @@ mod living;
 mod mirror_upkeep;
 mod mirrors;
 mod mount;
+mod on_demand;
 mod one_version;
 mod operating;
 mod own_work;

@@ -17,12 +17,13 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
 use crate::failover::{Failover, Preference};
+use crate::fetcher::Leaves;
 use crate::following::Follower;
 use crate::listing::Listings;
 use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
 use crate::release::{Trail, Visits};
-use crate::routes::{Route, RouteCache};
+use crate::routes::{Reader, Route, RouteCache};
 use crate::status::{StatusCache, says_revoked};
 use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
 
@@ -53,6 +54,8 @@ struct Shared {
     cache_dir: Option<PathBuf>,
     status_cache: StatusCache,
     visits: Visits,
+    /// Set if this device is a mirror that fetches for the holder.
+    leaves: Option<Arc<Leaves>>,
     /// Set by the first routes. `None` if the capability is pinned.
     follower: OnceLock<Option<Follower>>,
 }
@@ -85,9 +88,34 @@ impl View {
 
 impl Capability {
     pub(crate) fn new(id: CapId, group: Group, pool: Arc<Pool>, cache_dir: Option<&Path>) -> Self {
+        Self::paid_by(None, id, group, pool, cache_dir)
+    }
+
+    pub(crate) fn for_fetching(
+        id: CapId,
+        group: Group,
+        pool: Arc<Pool>,
+        leaves: Arc<Leaves>,
+    ) -> Self {
+        Self::paid_by(Some(leaves), id, group, pool, None)
+    }
+
+    fn paid_by(
+        leaves: Option<Arc<Leaves>>,
+        id: CapId,
+        group: Group,
+        pool: Arc<Pool>,
+        cache_dir: Option<&Path>,
+    ) -> Self {
+        let reader = if leaves.is_some() {
+            Reader::Mirror(group.network().device())
+        } else {
+            Reader::Holder(id)
+        };
         let shared = Arc::new(Shared {
             id,
-            route_cache: RouteCache::new(id, group.clone(), pool.clone()),
+            leaves,
+            route_cache: RouteCache::new(id, reader, group.clone(), pool.clone()),
             status_cache: StatusCache::new(id, group.clone()),
             group,
             pool,
@@ -99,7 +127,7 @@ impl Capability {
         Self {
             shared,
             view,
-            preference: Preference::Rank(0),
+            preference: Preference::Best,
             trail: Arc::default(),
             tag: 0,
             began: None,
@@ -144,7 +172,8 @@ impl Capability {
     /// and fetches units before the first. Free, and only a hint.
     pub async fn announce(&self, path: &SharePath, reads: u8) -> Result<(), Refusal> {
         let (route, now) = (self.route(path).await?, Instant::now());
-        let mut peers = route.peers.iter().map(|peer| (self.pool().standing(peer, now), peer));
+        let peers = route.ranked().map(|index| &route.peers[index]);
+        let mut peers = peers.map(|peer| (self.pool().standing(peer, now), peer));
         let (_, peer) = peers.find(|(it, _)| *it == Standing::Ready).ok_or(Refusal::NoPeer)?;
         self.pool().link(peer, now)?.hint(ToPeer::Announce { cap: self.id(), reads });
         Ok(())
@@ -173,7 +202,9 @@ impl Capability {
                 None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
             };
             self.require_fixed()?;
-            let refusal = match Failover::new(self, path, request, route, started).run(verify).await
+            let refusal = match Failover::new(self, path, request, route, started + PROGRESS_LIMIT)
+                .run(verify)
+                .await
             {
                 Ok(verified) => return Ok(verified),
                 Err(refusal) => refusal,
@@ -204,9 +235,18 @@ impl Capability {
         Self { preference, trail: Arc::default(), ..self.clone() }
     }
 
-    /// Records that a read goes to `peer`, and releases the peers that this handle has left.
+    /// Records that a read goes to `peer`, and releases the peers that this handle has left. A
+    /// mirror has a leaf for each peer, and so leaves none.
     pub(crate) fn on_read(&self, peer: &Arc<Peer>) {
-        self.trail.lock().on_read(peer, &self.shared.visits);
+        if self.shared.leaves.is_none() {
+            self.trail.lock().on_read(peer, &self.shared.visits);
+        }
+    }
+
+    /// `request` as it is sent to `peer`.
+    pub(crate) fn addressed(&self, request: &Request, peer: &Peer) -> Request {
+        let own = self.shared.leaves.as_ref().and_then(|it| it.for_source(peer.endpoint.device));
+        Request { cap: own.unwrap_or(request.cap), ..request.clone() }
     }
 
     pub(crate) fn status_cache(&self) -> &StatusCache {
@@ -287,7 +327,7 @@ impl Capability {
     ) -> Result<Arc<Route>, Refusal> {
         let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
         let table = table.map_err(|_| Refusal::NoMajority)??;
-        match (table.named(), self.follower()) {
+        match (table.named().filter(|_| self.shared.leaves.is_none()), self.follower()) {
             (Some(named), Some(follower)) => follower.versions.learn(named),
             (Some(named), None) => {
                 let versions = self.shared.group.follow(self.id(), named)?;

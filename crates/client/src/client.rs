@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::cache::{Lru, lru, trim};
+use crate::fetcher::Leaves;
 use crate::peers::Pool;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
@@ -106,6 +107,11 @@ impl Client {
         trim(&mut capabilities, MAX_CAPABILITIES);
         let new = || Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref());
         capabilities.get_or_insert(id, new).clone()
+    }
+
+    /// A handle with the routes of another device's capability, whose requests `leaves` pay for.
+    pub(crate) fn capability_for_fetching(&self, id: CapId, leaves: Arc<Leaves>) -> Capability {
+        Capability::for_fetching(id, self.group().clone(), self.0.pool.clone(), leaves)
     }
 
     /// Tells a serving peer that its appointments may have changed, and waits until it has heard.

@@ -106,9 +106,19 @@ impl Client {
         self.plain(Command::Appoint { share, peer, scope }).await
     }
 
-    /// Ends an appointment.
-    pub async fn dismiss(&self, share: Name, peer: Name) -> Result<(), Refusal> {
-        self.plain(Command::Dismiss { share, peer }).await
+    /// Lets `peer` serve `scope` of the share by fetching what is read through it.
+    pub async fn appoint_on_demand(
+        &self,
+        share: Name,
+        peer: Name,
+        scope: Scope,
+    ) -> Result<(), Refusal> {
+        self.plain(Command::AppointOnDemand { share, peer, scope }).await
+    }
+
+    /// Ends a peer's appointments to the share. The receipt says how many more reads it can make.
+    pub async fn dismiss(&self, share: Name, peer: Name) -> Result<Receipt, Refusal> {
+        self.revoking(Command::Dismiss { share, peer }).await
     }
 
     /// Issues a capability for the share's newest version to each holder, in their order.

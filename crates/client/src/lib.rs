@@ -30,12 +30,12 @@ mod described;
 mod disk_cache;
 mod download;
 mod failover;
+mod fetcher;
 mod following;
 mod invitation;
 mod links;
 mod listing;
 mod manifest;
-mod mirror_index;
 mod newest;
 mod options;
 mod peers;
@@ -60,6 +60,7 @@ pub use download::{
     Existing, Extras, KeptCopy, Progress, Shortfall, Updated, has_attributes, set_attributes,
     timestamps, write_sparsely,
 };
+pub use fetcher::Fetcher;
 pub use invitation::Invitation;
 pub use listing::Listed;
 pub use options::{Exchange, Observer, Options};

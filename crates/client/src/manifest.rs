@@ -21,7 +21,8 @@ impl Capability {
         for rank in 0..route.peers.len().max(1) {
             let served = || route.peers.get(rank).map(|peer| peer.served());
             let (before, copy) = (served(), ManifestCopy::new(root, earlier.clone()));
-            if let Some(manifest) = self.preferring(Preference::Rank(rank)).copy(&top, copy).await?
+            if let Some(manifest) =
+                self.preferring(Preference::Place(rank)).copy(&top, copy).await?
             {
                 return Ok(manifest);
             }

@@ -34,6 +34,8 @@ pub struct Exchange<'a> {
     pub answered_at: Instant,
     /// The length of the served body with its proof, or why none came.
     pub result: Result<usize, &'a Refusal>,
+    /// The peer is a mirror that first had to fetch some of it.
+    pub fetched: bool,
     /// The reader had moved to another peer or given up.
     pub abandoned: bool,
 }

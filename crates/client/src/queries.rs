@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_model::command::Receipt;
 use countdown_model::excludes::Basis;
+use countdown_model::fetching::Fetchable;
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
@@ -46,6 +47,11 @@ impl Client {
             Ok(id) => Ok(id),
             Err(_) => ask!(self.group(), Query::Resolve(text.to_ascii_lowercase()), Resolved),
         }
+    }
+
+    /// What this device may fetch as a mirror.
+    pub async fn fetchable(&self) -> Result<Vec<Fetchable>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::Fetchable { cursor }, Fetchable)
     }
 
     /// A capability as it stands.

@@ -7,6 +7,8 @@ pub use countdown_model::MIN_SILENCE;
 
 /// A call that makes no progress for this long ends, which leaves a margin to the promised 10 s.
 pub const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
+/// A mirror's fetch ends after this long without progress, since its reader can turn to a full copy.
+pub const FETCH_LIMIT: Duration = Duration::from_secs(1);
 /// A peer has this long to finish a handshake, or to make progress toward a read.
 pub const OVERDUE: Duration = Duration::from_secs(5);
 /// How long a read that no peer can serve waits for one to restart, or to rejoin the grantors.
@@ -25,10 +27,8 @@ pub const PING_AFTER: Duration = Duration::from_millis(20);
 /// The longest stall that a slow link is allowed beyond its round trip, and how long a connection
 /// may be silent before a new one is tried. TCP itself backs off far longer after a cut.
 pub const MAX_STALL: Duration = Duration::from_secs(1);
-/// How often a busy connection's round trip is measured.
+/// How often a busy connection's round trip is measured, and a reader's peers are scored.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// Queueing at a peer below this is not worth a new connection and a refill at a mirror.
-pub const TOLERATED_QUEUEING: Duration = Duration::from_millis(4);
 /// A peer whose round trip is longer than a mirror's by more than this comes after that mirror.
 pub const TOLERATED_DISTANCE: Duration = Duration::from_millis(50);
 /// A relay counts as this much further, so that any direct copy spares it the bytes.

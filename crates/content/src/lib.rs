@@ -23,6 +23,7 @@
 //! ```
 
 mod block_mac;
+mod cache;
 mod codec;
 mod entry;
 mod file_tree;
@@ -44,6 +45,7 @@ mod tree;
 mod verified_tree;
 mod verify;
 
+pub use cache::{Arrived, PIECE_BYTES, PieceCache};
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use library::{
     Adopted, Adoption, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem,
@@ -55,6 +57,6 @@ pub use manifest_copy::{Earlier, ManifestCopy};
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;
 pub use range::BLOCK_BYTES;
-pub use source::{Partial, Source, Unserved, Wait};
+pub use source::{Fetching, Partial, Source, Unserved, Wait};
 pub use survey::Measure;
 pub use verify::{BadProof, Listing, Proven, Verified, read_own_page, verify_page, verify_read};

@@ -45,6 +45,19 @@ impl Blocks {
         (self.span.start * BLOCK_BYTES + self.wanted.start as u64, self.wanted.len() as u32)
     }
 
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    /// Visits the subtrees whose values follow the blocks in a reply.
+    pub fn for_each_sibling(&self, mut visit: impl FnMut(Span)) {
+        let visited = self.each_sibling(self.top(), &mut |node| {
+            visit(node);
+            Ok(())
+        });
+        visited.expect("no visit fails");
+    }
+
     /// Appends the blocks and their proof, having checked both against the file's hash.
     ///
     /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the

@@ -1,12 +1,13 @@
 //! What a serving peer answers from, and the rules that every source applies.
 
 use std::fmt::Display;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{CapId, Refusal, Scope, SharePath};
 
 use crate::codec::Truncated;
 use crate::range::Blocks;
@@ -27,7 +28,19 @@ pub trait Source: Send + Sync {
         wait: Wait,
         out: &mut Vec<u8>,
     ) -> Result<(), Unserved>;
+
+    /// Gets what was [missing](Unserved::Missing) from other peers, for a read under `cap`. The read
+    /// should then be answered again.
+    fn fetch(&self, _cap: CapId, _terms: Terms, _operation: Operation) -> Fetching {
+        Box::pin(std::future::ready(Err(Refusal::NotHere)))
+    }
+
+    /// A unit of `cap` has been spent on `operation`.
+    fn on_served(&self, _cap: CapId, _terms: &Terms, _operation: &Operation) {}
 }
+
+/// Ends once what a read lacks has come from other peers, or will not.
+pub type Fetching = Pin<Box<dyn Future<Output = Result<(), Refusal>> + Send>>;
 
 /// Whether an answer may wait for a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +59,9 @@ pub enum Unserved {
     /// again soon, or as after [`Self::WouldBlock`].
     #[error("the answer is being read from a disk")]
     Loading,
+    /// The source lacks it, and can [fetch](Source::fetch) it.
+    #[error("the answer must be fetched from another peer")]
+    Missing,
     #[error(transparent)]
     Refused(#[from] Refusal),
 }
@@ -100,10 +116,7 @@ impl Fault {
 
     /// What the holder who asked for `operation` is told.
     pub fn told(self, operation: &Operation) -> Unserved {
-        match operation {
-            Operation::Read { path, .. } | Operation::List { path, .. } => self.refusal(path),
-            Operation::Manifest { .. } => self.refusal(&SharePath::root()),
-        }
+        self.refusal(operation.path().unwrap_or(&SharePath::root()))
     }
 
     /// What the holder who asked for `path` is told.

@@ -58,11 +58,7 @@ pub fn verify_read(
     let mut reader = Reader(&body);
     let entry = match known {
         Some(entry) => *entry,
-        None => {
-            let entry = FileEntry::read(&mut reader)?;
-            path_proof::check(root, path, &Target::File(entry), &mut reader, |_| {})?;
-            entry
-        }
+        None => check_entry(root, path, &mut reader)?,
     };
     if offset > entry.size {
         return Err(BadProof("it serves a read past the end of the file"));
@@ -75,6 +71,17 @@ pub fn verify_read(
     }
     reader.finish()?;
     Ok(Verified { entry, bytes })
+}
+
+/// Takes a file's entry and its proof off the front of a reply.
+pub(crate) fn check_entry(
+    root: Hash,
+    path: &SharePath,
+    reader: &mut Reader,
+) -> Result<FileEntry, BadProof> {
+    let entry = FileEntry::read(reader)?;
+    path_proof::check(root, path, &Target::File(entry), reader, |_| {})?;
+    Ok(entry)
 }
 
 /// Checks the reply to a `List` under a capability whose whole scope is `scope`.

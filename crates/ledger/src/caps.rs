@@ -3,6 +3,7 @@
 use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,11 @@ pub struct Derived {
 impl Cap {
     pub fn follows(&self) -> bool {
         self.root == NEWEST
+    }
+
+    /// Whether it is a mirror's leaf for fetching.
+    pub fn fetches(&self) -> bool {
+        self.root == ANY_LIVE
     }
 
     /// False for a grant, and for a child that was pinned under a follower.
@@ -136,7 +142,7 @@ impl Caps {
         let first = (share, after.unwrap_or(Hash([0; 32])), false);
         let grants = self.derived.live_grants.range(first..=(share, Hash([0xff; 32]), true));
         let roots = grants.map(|((_, root, for_mirror), _)| (*root, *for_mirror));
-        roots.filter(move |(root, _)| Some(*root) != after)
+        roots.filter(move |(root, _)| Some(*root) != after && *root != ANY_LIVE)
     }
 
     /// The record in `slot` has just been marked revoked.

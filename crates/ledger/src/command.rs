@@ -113,6 +113,10 @@ impl Ledger {
                 self.change_owners(call, share, add, remove)
             }
             Command::Appoint { share, peer, scope } => self.appoint(call, share, peer, scope),
+            Command::AppointOnDemand { share, peer, scope } => {
+                self.appoint_on_demand(call, share, peer, scope)
+            }
+            Command::GrantFetches { share, leaves } => self.grant_fetches(call, share, *leaves),
             Command::Dismiss { share, peer } => self.dismiss(call, share, peer),
             Command::Grant { share, issue, for_mirror } => {
                 self.grant(call, share, issue, *for_mirror)

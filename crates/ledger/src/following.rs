@@ -116,10 +116,20 @@ impl Ledger {
         }
         let root = |&(cap, number)| {
             let slot = self.caps.slot(cap).ok()?;
-            self.shares.appointment(self.caps[slot].share, peer)?;
-            self.named_root(slot, number)
+            let share = Some(self.caps[slot].share).filter(|it| self.answers_for(*it, peer))?;
+            match self.caps[slot].fetches() {
+                true => self.live_root(share, number),
+                false => self.named_root(slot, number),
+            }
         };
         Ok(asked.iter().map(root).collect())
+    }
+
+    /// The versions that the share's followers may still read in, newest first.
+    pub(crate) fn followed_roots(&self, share: ShareId) -> impl Iterator<Item = Hash> {
+        let history = self.added.following.histories.get(&share);
+        let history = history.filter(|_| self.caps.live_grants(share, NEWEST) > 0);
+        history.into_iter().flat_map(|all| all.iter().rev()).map(|it| it.version.root)
     }
 
     fn named_root(&self, slot: Slot, number: u64) -> Option<Hash> {

@@ -9,6 +9,7 @@ use crate::Ledger;
 pub struct Added {
     /// Whether the rules of format 5 are in force.
     in_force: bool,
+    pub on_demand: crate::on_demand::OnDemand,
     pub excludes: crate::excludes::Excludes,
     /// The place in the list of sweeps of the one whose turn it last was.
     pub last_sweep_turn: usize,
@@ -17,7 +18,12 @@ pub struct Added {
 impl Added {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
-        Self { in_force: true, excludes: self.excludes.clone(), ..Self::default() }
+        Self {
+            in_force: true,
+            on_demand: self.on_demand.restored(),
+            excludes: self.excludes.clone(),
+            ..Self::default()
+        }
     }
 }
 

@@ -30,6 +30,7 @@ mod issue;
 mod issuers;
 mod lines;
 mod lookalikes;
+mod on_demand;
 mod owners;
 mod pruning;
 mod query;
@@ -171,6 +172,7 @@ impl Ledger {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;
                 ledger.drop_appointments(device);
+                ledger.format5.on_demand.drop_peer(device);
                 ledger.drop_ownerships(device);
             }
         }

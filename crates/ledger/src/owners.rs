@@ -101,6 +101,7 @@ impl Ledger {
 
     /// Ends every appointment to `share`. The caller must revoke its grants.
     pub(crate) fn close_share(&mut self, call: &mut Call, share: ShareId) {
+        self.end_all_on_demand(call, share);
         for peer in self.shares[share].appointments.keys().copied().collect::<Vec<_>>() {
             self.end_appointment(call, share, peer);
         }

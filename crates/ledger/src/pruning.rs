@@ -66,6 +66,7 @@ impl Ledger {
             )));
         }
         self.added.pruning.ended.insert(share);
+        self.end_all_on_demand(call, share);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Unshared) });
         let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
@@ -102,7 +103,7 @@ impl Ledger {
         after: Option<Hash>,
     ) -> Result<Vec<KeptVersion>, Refusal> {
         let share = self.shares.named(name)?;
-        if !self.devices[by].admin && self.shares.appointment(share, by).is_none() {
+        if !self.devices[by].admin && !self.answers_for(share, by) {
             self.owned_share(by, name, "list its versions")?;
         }
         if self.is_ended(share) {
@@ -143,6 +144,7 @@ impl Ledger {
 
     /// Each gets a new target, so that no earlier report ends the request.
     fn ask_mirrors_to_prune(&mut self, share: ShareId) {
+        self.format5.on_demand.on_pruned(share);
         for peer in self.mirrors_of(share) {
             let scope = self.shares.appointment(share, peer);
             self.copies.appointed(share, peer, scope, scope);

@@ -87,6 +87,7 @@ impl Ledger {
             Query::Appointments { cursor } => {
                 Answer::Appointments(self.appointments_page(by, from(cursor)))
             }
+            Query::Fetchable { cursor } => Answer::Fetchable(self.fetchable_page(by, from(cursor))),
             Query::Members(keys) => {
                 let members = keys.iter().take(PAGE_ROWS).filter(|key| self.member(**key).is_ok());
                 Answer::Keys(page(members.map(|key| (0, *key))))

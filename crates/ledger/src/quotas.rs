@@ -133,7 +133,8 @@ impl Ledger {
         if self.shares[share].is_owner(peer) {
             return Ok(());
         }
-        let open = self.held_for_mirroring(share, peer).filter(|cap| self.caps[*cap].in_force());
+        let open = self.held_for_mirroring(share, peer).map(|cap| &self.caps[cap]);
+        let open = open.filter(|cap| cap.in_force() && !cap.fetches());
         within(open.count() as u64 + 1, OPEN_COPIES, || {
             format!("this mirror has {OPEN_COPIES} copies under way, the limit; let them finish")
         })

@@ -37,6 +37,11 @@ impl Ledger {
                 self.end_appointment(call, share, holder);
             }
         }
+        for share in Vec::from_iter(self.format5.on_demand.served_by(holder, 0)) {
+            if self.shares[share].is_owner(call.by) || self.devices[call.by].admin {
+                self.end_on_demand(call, share, holder);
+            }
+        }
         let owned = self.shares.owned_by(call.by, 0).collect();
         let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
         let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };

@@ -2,23 +2,30 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::Named;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
-use countdown_model::query::{Mirror, Routes};
+use countdown_model::query::{Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Frames, Name, Refusal, Scope, SharePath};
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::caps::Cap;
 use crate::devices::{Device, DeviceRef};
+use crate::on_demand::Appointed;
 use crate::query::{ANSWER_BYTES, encoded_size};
 use crate::shares::Share;
 use crate::table::Paged;
 
 /// Most peers named for one folder, file or frame range.
 const PEERS_PER_ITEM: usize = 32;
+/// Most on-demand mirrors named for one of those. A reader needs one, a second, and some choice.
+const ON_DEMAND_PER_ITEM: usize = 6;
 /// No more peers are named for what lies below the path once an answer has this many.
 const PEERS_PER_ANSWER: usize = 512;
 /// Most items below the path that one answer looks at.
@@ -31,6 +38,9 @@ const COMPARISONS_PER_ANSWER: usize = 1 << 22;
 /// refills change, so the ledger can move on while the routes are worked out.
 pub struct RouteTable {
     cap: CapId,
+    /// Picks the on-demand mirrors that are named.
+    on_demand_spread: u64,
+    on_demand: Appointed,
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
@@ -142,12 +152,18 @@ impl Mirrors {
 }
 
 impl Ledger {
-    /// The table of a capability that `by` holds.
+    /// The table of a capability that `by` holds, or that it may fetch for.
     pub fn route_table(&self, by: DeviceId, cap: CapId) -> Result<RouteTable, Refusal> {
         let (by, slot) = (self.member(by)?, self.caps.slot(cap)?);
-        if self.caps[slot].holder != by {
+        let Cap { holder, share, for_mirror, .. } = self.caps[slot];
+        if holder != by && self.fetch_scope(share, by).is_none() {
             return Err(Refusal::NotYours);
         }
+        // All mirrors are told of the same few, through which the publisher's files then pass.
+        let on_demand_spread = if holder == by { u64::from_be_bytes(cap.0) } else { share.into() };
+        // A full copy is made from full copies.
+        let on_demand =
+            if for_mirror { Appointed::default() } else { self.format5.on_demand.of(share) };
         let terms = self.terms(slot);
         let share = self.shares[terms.share].clone();
         let dated = self.caps.lineage(slot).find(|it| !self.caps[*it].inherits_version());
@@ -155,6 +171,8 @@ impl Ledger {
         let named = self.named(slot);
         Ok(RouteTable {
             cap,
+            on_demand_spread,
+            on_demand,
             terms,
             published_unix_ms,
             named,
@@ -179,51 +197,101 @@ impl RouteTable {
 
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath) -> Routes {
-        let Self { cap, terms, published_unix_ms, named, share, devices, relays } = self;
-        let spread = u64::from_be_bytes(cap.0);
+        let Appointed { appointments, running } = &self.on_demand;
+        let on_demand =
+            Pool { appointments, running, spread: self.on_demand_spread, is_on_demand: true };
+        let Share { appointments, mirrors: running, .. } = &self.share;
+        let copies = Pool {
+            appointments,
+            running,
+            spread: u64::from_be_bytes(self.cap.0),
+            is_on_demand: false,
+        };
+        let mut mirrors = Vec::new();
+        let complete = if self.terms.root == ANY_LIVE {
+            mirrors.extend(self.publisher());
+            true
+        } else {
+            [on_demand, copies].map(|pool| self.name(&pool, path, &mut mirrors)) == [true; 2]
+        };
+        let Self { terms, published_unix_ms, named, .. } = self;
+        Routes { terms, published_unix_ms, named, mirrors, complete }
+    }
+
+    /// What one mirror fetches for another comes only from here. The publisher never fetches, so no
+    /// two mirrors can wait for each other.
+    fn publisher(&self) -> Option<Mirror> {
+        self.share.appointments.get(&self.share.publisher)?;
+        let (device, scope) = (&self.devices[self.share.publisher], self.terms.scope.clone());
+        let endpoint = device.endpoint(&self.relays)?;
+        Some(Mirror { name: device.name.clone(), endpoint, scope, role: Role::Publisher })
+    }
+
+    /// Adds some of `pool` for each item at, above and below `path`. Says whether no item was left out.
+    fn name(&self, pool: &Pool, path: &SharePath, mirrors: &mut Vec<Mirror>) -> bool {
+        let scope = &self.terms.scope;
         let (top, searching, narrowing) =
             (SharePath::root(), Comparisons::default(), Comparisons::default());
-        let near = share.mirrors.visible(&top, &terms.scope, &narrowing);
+        let near = pool.running.visible(&top, scope, &narrowing);
         let near: Vec<_> = near.take(u128::BITS as usize + 1).collect();
         let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
-        let mut clipper = ScopeClipper::new(&terms.scope, all_near.then_some(near));
-        let covering = share.mirrors.covering(path, &searching);
-        let must_name = covering.len();
-        let (mut mirrors, mut seen, mut bytes) = (Vec::new(), BTreeSet::new(), 0);
-        let mut complete = true;
-        let items =
-            covering.into_iter().chain(share.mirrors.visible(path, &terms.scope, &searching));
-        'items: for (index, ((at, _), peers)) in items.enumerate() {
-            let enough = mirrors.len() >= PEERS_PER_ANSWER || index >= must_name + ITEMS_PER_ANSWER;
-            if index >= must_name && enough {
-                complete = false;
-                break;
+        let mut clipper = ScopeClipper::new(scope, all_near.then_some(near));
+        let covering = pool.running.covering(path, &searching);
+        let (must_name, mut seen) = (covering.len(), BTreeSet::new());
+        let mut bytes: usize = mirrors.iter().map(encoded_size).sum();
+        let items = covering.into_iter().chain(pool.running.visible(path, scope, &searching));
+        for (index, ((at, _), peers)) in items.enumerate() {
+            let enough = seen.len() >= PEERS_PER_ANSWER || index >= must_name + ITEMS_PER_ANSWER;
+            if index >= must_name && (enough || searching.is_spent()) {
+                return false;
             }
-            if !SharePath::canonical(at).is_ok_and(|at| terms.scope.reveals(&at)) {
+            if !SharePath::canonical(at).is_ok_and(|at| scope.reveals(&at)) {
                 continue;
             }
-            for peer in some_of(peers, spread).filter(|peer| seen.insert(*peer)) {
-                let device = &devices[peer];
-                let scope = clipper.clip(peer, || &share.appointments[&peer]);
-                let (Some(scope), Some(endpoint)) = (scope, device.endpoint(&relays)) else {
+            searching.add(peers.len());
+            for peer in pool.some_of(peers).filter(|peer| seen.insert(*peer)) {
+                let device = &self.devices[peer];
+                let scope = clipper.clip(peer, || &pool.appointments[&peer]);
+                let (Some(scope), Some(endpoint)) = (scope, device.endpoint(&self.relays)) else {
                     continue;
                 };
-                let mirror = Mirror { name: device.name.clone(), endpoint, scope };
+                let role = match peer == self.share.publisher {
+                    true => Role::Publisher,
+                    false if pool.is_on_demand => Role::OnDemand,
+                    false => Role::Copy,
+                };
+                let mirror = Mirror { name: device.name.clone(), endpoint, scope, role };
                 bytes += encoded_size(&mirror);
                 if bytes > ANSWER_BYTES {
-                    complete = false;
-                    break 'items;
+                    return false;
                 }
                 mirrors.push(mirror);
             }
         }
-        Routes {
-            terms,
-            published_unix_ms,
-            named,
-            mirrors,
-            complete: complete && !searching.is_spent(),
+        !searching.is_spent()
+    }
+}
+
+/// A share's peers of one kind.
+struct Pool<'a> {
+    appointments: &'a imbl::OrdMap<DeviceRef, Scope>,
+    running: &'a Mirrors,
+    spread: u64,
+    is_on_demand: bool,
+}
+
+impl Pool<'_> {
+    /// Some of `peers`, picked by `spread`, so that capabilities favour different ones.
+    fn some_of(&self, peers: &Peers) -> impl Iterator<Item = DeviceRef> + use<> {
+        let most = if self.is_on_demand { ON_DEMAND_PER_ITEM } else { PEERS_PER_ITEM };
+        // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
+        let order = |peer: &DeviceRef| FixedState::with_seed(self.spread).hash_one(peer);
+        let mut some = Vec::from_iter(peers.iter().map(|peer| (order(peer), *peer)));
+        if some.len() > most {
+            some.select_nth_unstable(most);
+            some.truncate(most);
         }
+        some.into_iter().map(|(_, peer)| peer)
     }
 }
 
@@ -252,13 +320,6 @@ impl<'a> ScopeClipper<'a> {
         };
         clipped.entry(key).or_insert_with(narrowed).clone()
     }
-}
-
-/// A stretch of `peers` that starts where `spread` says, so that capabilities favour different ones.
-fn some_of(peers: &Peers, spread: u64) -> impl Iterator<Item = DeviceRef> {
-    let (first, last) = (*peers.get_min().unwrap_or(&0), *peers.get_max().unwrap_or(&0));
-    let start = first + (spread % (u64::from(last - first) + 1)) as DeviceRef;
-    peers.range(start..).chain(peers.range(..start)).take(PEERS_PER_ITEM).copied()
 }
 
 /// What both scopes cover, if anything. Once `effort` is spent it is all that is allowed, and the

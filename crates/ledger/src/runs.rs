@@ -73,7 +73,7 @@ impl Ledger {
     /// Whether the run may get units for `share`.
     pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
         let Run { superseded, device, .. } = self.runs[run];
-        !superseded && self.shares.appointment(share, device).is_some()
+        !superseded && self.answers_for(share, device)
     }
 
     pub(crate) fn start_run(

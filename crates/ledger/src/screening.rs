@@ -3,6 +3,7 @@
 
 use countdown_model::Refusal;
 use countdown_model::command::Command;
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::COMMAND_BYTES;
 
@@ -30,7 +31,7 @@ impl Ledger {
                 self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
             }
             (Command::Publish { version, .. } | Command::PublishOn { version, .. }, _)
-                if version.root == NEWEST =>
+                if [NEWEST, ANY_LIVE].contains(&version.root) =>
             {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }

@@ -209,9 +209,7 @@ impl Ledger {
         let share = self.owned_share(call.by, share, "appoint its peers")?;
         self.require_shared(share)?;
         let peer = self.devices.member(peer)?;
-        if self.shares[share].publisher == peer {
-            return Err(is_the_publisher());
-        }
+        self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, peer, scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
         self.on_reappointed(peer, share, call.effects);
@@ -221,6 +219,14 @@ impl Ledger {
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
+    }
+
+    pub(crate) fn require_not_publisher(
+        &self,
+        share: ShareId,
+        peer: DeviceRef,
+    ) -> Result<(), Refusal> {
+        if self.shares[share].publisher == peer { Err(is_the_publisher()) } else { Ok(()) }
     }
 
     /// Safe to repeat.
@@ -234,6 +240,9 @@ impl Ledger {
         let peer = self.devices.named(peer)?;
         if self.shares[share].publisher == peer && self.shares[share].is_owner(peer) {
             return Err(is_the_publisher());
+        }
+        if !self.replays_format4() {
+            return Ok(Done::Revoked(self.dismiss_wholly(call, share, peer)));
         }
         self.dismiss_peer(call, share, peer);
         Ok(Done::Ok)
@@ -255,7 +264,11 @@ impl Ledger {
     ) {
         let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
         let beyond = live.filter(|cap| {
-            !self.shares.is_appointed_to(share, peer, &self.scopes[self.caps[*cap].scope])
+            let scope = &self.scopes[self.caps[*cap].scope];
+            match self.caps[*cap].fetches() {
+                true => self.fetch_scope(share, peer) != Some(scope),
+                false => !self.shares.is_appointed_to(share, peer, scope),
+            }
         });
         self.revoke_all(call, beyond.collect());
     }
@@ -302,6 +315,7 @@ impl Ledger {
         if std::mem::replace(&mut self.devices[peer].address, address).is_some() == running {
             return;
         }
+        self.format5.on_demand.set_running(peer, running);
         for share in self.shares.served_by(peer, 0).collect::<Vec<_>>() {
             let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
             mirrors.set(peer, &appointments[&peer], running);

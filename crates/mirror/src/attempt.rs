@@ -373,6 +373,7 @@ impl<'a> Attempt<'a> {
             (&self.replicator.client, self.appointment);
         let mut held = client.holdings().await?;
         held.retain(|cap| cap.terms.for_mirror && cap.terms.share == *share_id);
+        held.retain(|cap| cap.terms.root != countdown_model::fetching::ANY_LIVE);
         let is_usable = |cap: &CapView| {
             cap.state == CapState::Live && cap.terms.scope.first_outside(scope).is_none()
         };

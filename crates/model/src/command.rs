@@ -35,7 +35,7 @@ pub enum Command {
     /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment. Revokes
     /// the capabilities that it has for copying anything else.
     Appoint { share: Name, peer: Name, scope: Scope },
-    /// `Ok`. Ends an appointment, and revokes the capabilities issued for it.
+    /// `Revoked`. Ends a peer's appointments of both kinds, and revokes the capabilities issued for them.
     Dismiss { share: Name, peer: Name },
     /// `Issued`. Root capabilities for the share's newest version. Only an owner may, except that
     /// a mirror may grant itself one leaf `for_mirror`, within its appointment. Any other grant is
@@ -88,6 +88,12 @@ pub enum Command {
     /// `Published`. Like `Publish`, and sets the share's excludes. Refused if the share has changed
     /// since its publisher saw `basis`.
     PublishOn { share: Name, basis: Box<Basis>, version: Version, excludes: ShareExcludes },
+    /// `Ok`. Lets `peer` serve `scope` of the share by fetching what is read through it, in place of any
+    /// earlier such appointment. An appointment to keep a copy stays as it is.
+    AppointOnDemand { share: Name, peer: Name, scope: Scope },
+    /// `Issued`: all of the caller's live leaves for [fetching](crate::fetching). A mirror first grants
+    /// itself more, until it has `leaves` or one for each other peer of the share.
+    GrantFetches { share: Name, leaves: u32 },
 }
 
 impl Command {

@@ -5,6 +5,7 @@
 
 pub mod command;
 pub mod excludes;
+pub mod fetching;
 pub mod following;
 pub mod group;
 pub mod limits;
@@ -19,6 +20,7 @@ pub mod ways;
 mod backoff;
 mod encoding;
 mod ids;
+mod load;
 mod notation;
 mod path;
 mod refusal;
@@ -28,6 +30,7 @@ mod scope;
 pub use backoff::Backoff;
 pub use encoding::encode_into;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
+pub use load::Load;
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
 pub use round_trip::{MIN_SILENCE, RoundTrip};

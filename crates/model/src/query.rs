@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Holding, Receipt, Version};
 use crate::excludes::Basis;
+use crate::fetching::Fetchable;
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
@@ -28,7 +29,7 @@ pub enum Query {
     OutstandingFor(Name),
     /// `Reach`: how much of what this holder has the caller may revoke. The rows add up.
     ReachOver { holder: Name, cursor: u64 },
-    /// `Routes`. For the holder, even once revoked. Any replica answers from what it has applied,
+    /// `Routes`. For the holder, even once revoked, and for the share's mirrors. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
     Routes { cap: CapId, path: SharePath },
     /// `Names`: some of the peers that are appointed to `path` and not running. For the holder.
@@ -72,6 +73,8 @@ pub enum Query {
     Members(Vec<DeviceId>),
     /// `Basis`: what the share's next version must build on. For its owners.
     Basis(Name),
+    /// `Fetchable`: what the caller may fetch as a mirror, in every share.
+    Fetchable { cursor: u64 },
 }
 
 /// The reply to a [`Query`].
@@ -98,6 +101,7 @@ pub enum Answer {
     Roots(Vec<Option<Hash>>),
     Relays(Vec<RelayView>),
     Basis(Basis),
+    Fetchable(Page<Fetchable>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -187,6 +191,18 @@ pub struct Mirror {
     pub endpoint: Endpoint,
     /// Clipped to the capability's scope, so that it shows no name outside.
     pub scope: Scope,
+    pub role: Role,
+}
+
+/// What a peer holds of the paths that it is appointed to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Only what was read through it. It fetches the rest.
+    OnDemand,
+    /// A full copy.
+    Copy,
+    /// The folder that was shared.
+    Publisher,
 }
 
 /// A share as it stands.

@@ -24,7 +24,8 @@ pub enum ToPeer {
     /// Another peer takes its [seat](crate::merge::Seat) here. Only as a connection's first frame.
     Merge { run: RunId },
     /// Like `Request`, for a capability that [follows](crate::following), in the share's version
-    /// of this number. Refused as replaced unless the capability has named that.
+    /// of this number. Refused as replaced unless the capability has named that. A mirror that
+    /// [fetches](crate::fetching) names a version in the same way.
     RequestIn { id: u64, cap: CapId, operation: Operation, version: u64 },
 }
 
@@ -38,6 +39,16 @@ pub enum Operation {
     List { path: SharePath, cursor: u64 },
     /// One piece of the version's manifest. Only for a capability issued to a mirror.
     Manifest { offset: u64 },
+}
+
+impl Operation {
+    /// What it reads or lists.
+    pub fn path(&self) -> Option<&SharePath> {
+        match self {
+            Self::Read { path, .. } | Self::List { path, .. } => Some(path),
+            Self::Manifest { .. } => None,
+        }
+    }
 }
 
 /// The head of one frame from a serving peer.
@@ -54,7 +65,13 @@ pub enum FromPeer {
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
     Pong {
         cut_off: bool,
+        /// Its recent [`Load`](crate::Load), from all readers.
+        load: u32,
     },
     /// The peer is about to close this connection.
     Closing(Refusal),
+    /// Like `Served`, from a mirror that first had to fetch something.
+    Fetched {
+        id: u64,
+    },
 }

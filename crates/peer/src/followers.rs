@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use countdown_model::query::{Answer, Query};
+use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, MIN_SILENCE, Refusal, RoundTrip, ShareId};
 use countdown_wire::Group;
 use foldhash::fast::FixedState;
@@ -25,6 +26,9 @@ const MAX_REST: Duration = Duration::from_millis(50);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
+/// The capabilities of a share that number its versions alike: its followers, or else its mirrors'
+/// leaves for fetching.
+type Series = (ShareId, bool);
 type Reply = oneshot::Sender<bool>;
 
 pub struct Followers {
@@ -36,7 +40,7 @@ struct State {
     /// What the grantors have confirmed.
     roots: LruCache<Key, Hash, FixedState>,
     /// The capabilities that have lately had a unit here.
-    readers: LruCache<CapId, ShareId, FixedState>,
+    readers: LruCache<CapId, Series, FixedState>,
     /// Each holds a unit, which bounds them.
     waiting: Vec<(Key, Reply)>,
     /// What reads will need once they have a unit.
@@ -44,6 +48,10 @@ struct State {
     /// When the question that is out was sent.
     asked_at: Option<Instant>,
     answers: RoundTrip,
+}
+
+pub fn series_of(terms: &Terms) -> Series {
+    (terms.share, terms.for_mirror)
 }
 
 impl Followers {
@@ -63,9 +71,9 @@ impl Followers {
     }
 
     /// The version's root, if the capability is known to have named it.
-    pub fn known_root(&self, key: Key, share: ShareId) -> Option<Hash> {
+    pub fn known_root(&self, key: Key, series: Series) -> Option<Hash> {
         let state = &mut *self.state.lock();
-        state.readers.put(key.0, share);
+        state.readers.put(key.0, series);
         if state.readers.len() > MAX_ASKED {
             state.readers.pop_lru();
         }
@@ -128,11 +136,11 @@ impl State {
         let needed = askers.iter().map(|(key, _)| *key).chain(std::mem::take(&mut self.expected));
         let mut asked: BTreeSet<_> =
             needed.filter(|key| !self.roots.contains(key)).take(MAX_ASKED).collect();
-        let mut newest = BTreeMap::<ShareId, u64>::new();
-        for (share, number) in
+        let mut newest = BTreeMap::<Series, u64>::new();
+        for (series, number) in
             asked.iter().filter_map(|(cap, it)| Some((self.readers.peek(cap)?, *it)))
         {
-            newest.entry(*share).and_modify(|it| *it = number.max(*it)).or_insert(number);
+            newest.entry(*series).and_modify(|it| *it = number.max(*it)).or_insert(number);
         }
         let others = self.readers.iter().filter_map(|(cap, it)| Some((*cap, *newest.get(it)?)));
         let room = MAX_ASKED - asked.len();
@@ -175,7 +183,7 @@ mod tests {
     fn question(followers: &Followers, reads: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
         for &(cap, number, share) in reads {
             followers.expect((CapId([cap; 8]), number));
-            followers.known_root((CapId([cap; 8]), number), share);
+            followers.known_root((CapId([cap; 8]), number), (share, false));
         }
         let state = &mut followers.state.lock();
         let (asked, askers) = state.next_question();

@@ -20,10 +20,11 @@ use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
 use countdown_model::ways::Ways;
-use countdown_model::{Outcome, Refusal, RunId, escape, limits};
+use countdown_model::{Load, Outcome, Refusal, RunId, escape, limits};
 use countdown_wire::{Connection, Group, Listener, Rank};
 use followers::Followers;
 pub use lock::MachineLock;
+use parking_lot::Mutex;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
 use session::Session;
@@ -91,6 +92,15 @@ struct Shared {
     bytes_relayed: AtomicU64,
     refused: AtomicU64,
     connections: AtomicU64,
+    load: Mutex<Load>,
+}
+
+impl Shared {
+    fn load(&self, now: Duration) -> u32 {
+        let [replies, bytes] =
+            [&self.served, &self.bytes_sent].map(|it| it.load(Ordering::Relaxed));
+        self.load.lock().observe(now, replies, bytes)
+    }
 }
 
 impl Peer {
@@ -128,6 +138,7 @@ impl Peer {
             bytes_relayed: 0.into(),
             refused: 0.into(),
             connections: 0.into(),
+            load: Mutex::default(),
         });
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
         let pumped = shared.clone();

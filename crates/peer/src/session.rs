@@ -13,13 +13,13 @@ use countdown_budget::{Leaf, Taken, Unit};
 use countdown_content::{Unserved, Wait};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::{Hash, Refusal, SharePath, limits};
+use countdown_model::{CapId, Hash, Refusal, SharePath, limits};
 use countdown_wire::{Connection, decode};
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::followers::Key;
+use crate::followers::{Key, series_of};
 use crate::shared_budget::{Mail, Waiter};
 use crate::{Shared, disk};
 
@@ -30,6 +30,8 @@ const FLUSH_BYTES: usize = 512 << 10;
 const TURN_BYTES: usize = 1 << 20;
 /// A read that misses the page cache takes about as much processor time as sending this.
 const COLD_READ_BYTES: usize = 256 << 10;
+/// What was fetched for a read may be dropped or found damaged before the read has its unit again.
+const MAX_FETCHES: u8 = 3;
 const MAX_SHORT_READ: u32 = 64 << 10;
 /// A holder that takes no reply for this long is cut off, which frees its units.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
@@ -55,14 +57,22 @@ pub struct Session {
     sent_this_turn: usize,
 }
 
-struct Request {
+pub struct Request {
     id: u64,
+    cap: CapId,
     operation: Operation,
     /// The version that a follower asks for.
     version: Option<Key>,
+    /// How often the source has had to fetch for it.
+    fetches: u8,
 }
 
 impl Request {
+    fn served(&self) -> FromPeer {
+        let id = self.id;
+        if self.fetches > 0 { FromPeer::Fetched { id } } else { FromPeer::Served { id } }
+    }
+
     fn is_long(&self) -> bool {
         matches!(self.operation, Operation::Read { length, .. } if length > MAX_SHORT_READ)
     }
@@ -171,13 +181,12 @@ impl Session {
                             Ok(()) => budget.take(now, Leaf { cap, reader }, waiter),
                             Err(refusal) => Some(Err(refusal)),
                         };
+                        let request = Request { id, cap, operation, version, fetches: 0 };
                         match taken {
-                            Some(taken) => {
-                                ready.push_back((Request { id, operation, version }, taken))
-                            }
+                            Some(taken) => ready.push_back((request, taken)),
                             None => {
                                 version.into_iter().for_each(|it| shared.followers.expect(it));
-                                waiting.insert(Some(Request { id, operation, version }));
+                                waiting.insert(Some(request));
                             }
                         }
                     }
@@ -196,6 +205,7 @@ impl Session {
                         cut_off: budget.is_cut_off(now)
                             || shared.group.is_cut_off()
                             || shared.followers.is_overdue(),
+                        load: shared.load(now),
                     })?,
                     ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
                     ToPeer::Nudge => shared.nudge.notify_one(),
@@ -217,11 +227,11 @@ impl Session {
                 }
                 Ok(())
             }
-            Mail::Loaded { id, unit, body } => {
+            Mail::Loaded { request, unit, followed, body } => {
                 self.loading -= 1;
                 let copy = |out: &mut Vec<u8>| body.map(|body| out.extend_from_slice(&body));
-                let queued = self.connection.writer.push_with(&FromPeer::Served { id }, copy);
-                self.conclude(id, unit, queued)
+                let queued = self.connection.writer.push_with(&request.served(), copy);
+                self.conclude(*request, unit, followed.map(|terms| *terms), queued)
             }
         }
     }
@@ -234,7 +244,8 @@ impl Session {
         };
         let mut followed = None;
         if let Some(version) = request.version {
-            let Some(root) = self.shared.followers.known_root(version, unit.terms().share) else {
+            let Some(root) = self.shared.followers.known_root(version, series_of(unit.terms()))
+            else {
                 self.confirm(request, unit, version);
                 return Ok(());
             };
@@ -242,30 +253,63 @@ impl Session {
         }
         let (source, terms) = (&self.shared.source, followed.as_ref().unwrap_or(unit.terms()));
         let body = |out: &mut _| source.answer(terms, &request.operation, Wait::No, out);
-        match self.connection.writer.push_with(&FromPeer::Served { id }, body) {
+        match self.connection.writer.push_with(&request.served(), body) {
             Ok(Err(first @ (Unserved::WouldBlock | Unserved::Loading))) => {
                 self.load(request, unit, followed, first);
                 Ok(())
             }
-            queued => self.conclude(id, unit, queued.map(|inner| inner.map_err(refusal_of))),
+            queued => self.conclude(request, unit, followed, queued),
         }
     }
 
     /// Spends the unit if its reply was queued, and puts it back if not.
     fn conclude(
         &mut self,
-        id: u64,
+        request: Request,
         unit: Unit,
-        queued: io::Result<Result<(), Refusal>>,
+        followed: Option<Terms>,
+        queued: io::Result<Result<(), Unserved>>,
     ) -> io::Result<()> {
-        if let Ok(Ok(())) = queued {
-            self.leaving.push(unit);
-            self.was_served.store(true, Relaxed);
-            self.wrong_guesses = self.wrong_guesses.saturating_sub(1);
-            return Ok(());
+        let terms = followed.as_ref().unwrap_or(unit.terms());
+        // A mirror that makes a full copy can wait for a peer that has the bytes.
+        let is_copy = terms.for_mirror && request.version.is_none();
+        match queued {
+            Ok(Ok(())) => {
+                self.shared.source.on_served(request.cap, terms, &request.operation);
+                self.leaving.push(unit);
+                self.was_served.store(true, Relaxed);
+                self.wrong_guesses = self.wrong_guesses.saturating_sub(1);
+                Ok(())
+            }
+            Ok(Err(Unserved::Missing)) if request.fetches < MAX_FETCHES && !is_copy => {
+                self.fetch(request, terms.clone());
+                self.unspent.push(unit);
+                Ok(())
+            }
+            queued => {
+                self.unspent.push(unit);
+                queued?.or_else(|unserved| self.refuse(request.id, refusal_of(unserved)))
+            }
         }
-        self.unspent.push(unit);
-        queued?.or_else(|refusal| self.refuse(id, refusal))
+    }
+
+    /// Has the request wait with no unit while the source fetches, and then for a unit again. So a
+    /// slow fetch holds up no other read, and a revocation meanwhile stops this one.
+    fn fetch(&mut self, request: Request, terms: Terms) {
+        let fetching = self.shared.source.fetch(request.cap, terms, request.operation.clone());
+        let leaf = Leaf { cap: request.cap, reader: self.connection.remote };
+        let slot = self.waiting.insert(Some(Request { fetches: request.fetches + 1, ..request }));
+        let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
+        tokio::spawn(async move {
+            let waiter = || Waiter { slot, mailbox: mailbox.clone() };
+            let taken = match fetching.await {
+                Ok(()) => shared.budget.with(|budget, now| budget.take(now, leaf, waiter)),
+                Err(refusal) => Some(Err(refusal)),
+            };
+            taken
+                .into_iter()
+                .for_each(|taken| deliver(&shared, &mailbox, Mail::Taken { slot, taken }));
+        });
     }
 
     /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
@@ -274,10 +318,11 @@ impl Session {
         self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
-            let (Request { id, operation, .. }, source) = (request, shared.source.clone());
+            let (operation, source) = (request.operation.clone(), shared.source.clone());
             let terms = followed.as_ref().unwrap_or(unit.terms());
-            let body = disk::answer(source, terms, operation, first).await.map_err(refusal_of);
-            deliver(&shared, &mailbox, Mail::Loaded { id, unit, body });
+            let body = disk::answer(source, terms, operation, first).await;
+            let (request, followed) = (Box::new(request), followed.map(Box::new));
+            deliver(&shared, &mailbox, Mail::Loaded { request, unit, followed, body });
         });
     }
 
@@ -359,10 +404,7 @@ fn in_version(unit: &Unit, root: Hash) -> Terms {
 }
 
 fn replaced(operation: &Operation) -> Refusal {
-    Refusal::Replaced(match operation {
-        Operation::Read { path, .. } | Operation::List { path, .. } => path.clone(),
-        Operation::Manifest { .. } => SharePath::root(),
-    })
+    Refusal::Replaced(operation.path().cloned().unwrap_or_else(SharePath::root))
 }
 
 fn within_limits(operation: &Operation, in_flight: usize) -> Result<(), Refusal> {
@@ -381,6 +423,7 @@ fn within_limits(operation: &Operation, in_flight: usize) -> Result<(), Refusal>
 fn refusal_of(unserved: Unserved) -> Refusal {
     match unserved {
         Unserved::Refused(refusal) => refusal,
+        Unserved::Missing => Refusal::NotHere,
         Unserved::WouldBlock | Unserved::Loading => {
             Refusal::Unavailable("the peer's disk is busy; try later".into())
         }

@@ -3,13 +3,16 @@
 use std::pin::pin;
 
 use countdown_budget::{Budget, Taken, Time, Unit};
+use countdown_content::Unserved;
 use countdown_model::Refusal;
+use countdown_model::refill::Terms;
 use countdown_wire::{RefillEvent, RefillLink};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::removals::Removals;
+use crate::session::Request;
 
 /// A read that waits for a unit: where it is kept, and whom to tell.
 pub struct Waiter {
@@ -25,9 +28,10 @@ pub enum Mail {
     },
     /// A reply that had to come from the disk.
     Loaded {
-        id: u64,
+        request: Box<Request>,
         unit: Unit,
-        body: Result<Vec<u8>, Refusal>,
+        followed: Option<Box<Terms>>,
+        body: Result<Vec<u8>, Unserved>,
     },
 }
 

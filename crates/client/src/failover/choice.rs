@@ -21,9 +21,11 @@ const MAX_LANE_PEERS: usize = 4;
 /// Where in a route a handle starts.
 #[derive(Clone, Copy)]
 pub(crate) enum Preference {
-    /// At the peer with this rank. Ordinary reads start at 0.
-    Rank(usize),
-    /// A download's lanes take the best few peers in turn.
+    /// At the peer with the best score.
+    Best,
+    /// At the peer in this place of the route, whatever its score.
+    Place(usize),
+    /// A download's lanes take the best few peers of one role in turn.
     Lane(usize),
 }
 
@@ -135,12 +137,19 @@ impl Failover<'_> {
     fn for_each_candidate(&self, now: Instant, mut wants_more: impl FnMut(Candidate) -> bool) {
         let peers = &self.route.peers;
         let first = match self.capability.preference {
-            Preference::Rank(rank) => rank % peers.len().max(1),
-            Preference::Lane(lane) => lane % peers.len().clamp(1, MAX_LANE_PEERS),
+            Preference::Best => None,
+            Preference::Place(place) => place.checked_rem(peers.len()),
+            Preference::Lane(lane) => {
+                let mut best = Vec::from_iter(self.route.ranked().take(MAX_LANE_PEERS));
+                let role = best.first().map(|index| self.route.role(*index));
+                best.retain(|index| Some(self.route.role(*index)) == role);
+                lane.checked_rem(best.len()).map(|lane| best[lane])
+            }
         };
+        let order = first.into_iter().chain(self.route.ranked().filter(|it| Some(*it) != first));
         let mut stale = peers.is_empty() || self.route.table.is_old(now);
         let (mut answering, mut found) = (0, false);
-        for peer in peers[first..].iter().chain(&peers[..first]) {
+        for peer in order.map(|index| &peers[index]) {
             let retry = self.may_retry(peer, now);
             if retry == Retry::Never {
                 continue;
@@ -161,7 +170,7 @@ impl Failover<'_> {
             found = true;
             let has_refused = retry == Retry::Due;
             // Lanes want the links of several peers, and a manifest is asked of each in turn.
-            let is_ordinary = matches!(self.capability.preference, Preference::Rank(0));
+            let is_ordinary = matches!(self.capability.preference, Preference::Best);
             let is_lane = matches!(self.capability.preference, Preference::Lane(_));
             let distance =
                 peer.distance().filter(|far| is_ordinary || (is_lane && *far >= RELAYED_DISTANCE));

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Capability;
 use crate::peers::{Event, Fault, Lateness, Peer, Phase, Request, Standing, Ticket};
 use crate::routes::Route;
-use crate::timing::{OVERDUE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
+use crate::timing::{OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
 use choice::{Candidate, FIRST_CANDIDATES};
 use refusals::Refused;
@@ -41,6 +41,8 @@ pub(crate) struct Failover<'a> {
     earlier: Vec<Attempt>,
     /// The latest from each peer.
     refusals: Vec<Refused>,
+    /// The on-demand mirror that could not get it. From then on only full copies are asked.
+    unfetched_by: Option<Arc<Peer>>,
     losses: usize,
     /// How many of the route's peers that answer are considered.
     max_candidates: usize,
@@ -73,7 +75,7 @@ impl<'a> Failover<'a> {
         path: &'a SharePath,
         request: Request,
         route: Arc<Route>,
-        started: Instant,
+        deadline: Instant,
     ) -> Self {
         Self {
             capability,
@@ -83,13 +85,14 @@ impl<'a> Failover<'a> {
             current: None,
             earlier: Vec::new(),
             refusals: Vec::new(),
+            unfetched_by: None,
             losses: 0,
             max_candidates: FIRST_CANDIDATES,
             signs_of_life: None,
             stuck_since: None,
             waiting_place: None,
             refreshed_routes: false,
-            deadline: started + PROGRESS_LIMIT,
+            deadline,
         }
     }
 
@@ -115,9 +118,10 @@ impl<'a> Failover<'a> {
             };
             match event {
                 Some((attempt, _, Event::Answered(Ok(body)))) => {
+                    let bytes = body.len();
                     match verify(self.route.table.terms(), body) {
                         Some(verified) => {
-                            pool.on_served(&attempt.peer, attempt.chosen_as);
+                            self.on_served(&attempt, bytes);
                             return Ok(verified);
                         }
                         None => self.on_bad_proof(&attempt.peer),
@@ -138,6 +142,7 @@ impl<'a> Failover<'a> {
             }
             if self.route.table.is_replaced() {
                 self.route = Box::pin(self.capability.route_by(self.path, self.deadline)).await?;
+                self.leave_out_on_demand();
             }
             self.widen_if_grantors_work(now);
         }
@@ -173,11 +178,15 @@ impl<'a> Failover<'a> {
     }
 
     fn send(&mut self, to: &Candidate, now: Instant) -> Result<(), Refusal> {
-        let ticket = self.capability.pool().submit(&to.peer, self.request.clone(), now)?;
+        let request = self.capability.addressed(&self.request, &to.peer);
+        let ticket = self.capability.pool().submit(&to.peer, request, now)?;
         if to.has_refused {
             to.peer.on_checked(now);
         }
-        self.capability.on_read(&to.peer);
+        // The reader's next read is for its mirror again, which should keep its units.
+        if self.unfetched_by.is_none() {
+            self.capability.on_read(&to.peer);
+        }
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
         let time_left = self.deadline - now;
         let attempt = Attempt {
@@ -194,6 +203,20 @@ impl<'a> Failover<'a> {
             self.earlier.push(old);
         }
         Ok(())
+    }
+
+    fn on_served(&self, attempt: &Attempt, bytes: usize) {
+        let pool = self.capability.pool();
+        pool.on_served(&attempt.peer, attempt.chosen_as, bytes);
+        self.route.on_served(pool);
+        // So it was there to be had.
+        self.unfetched_by.iter().for_each(|it| it.avoid(Fault::Lacking, Instant::now()));
+    }
+
+    fn leave_out_on_demand(&mut self) {
+        if self.unfetched_by.is_some() {
+            self.route = Arc::new(self.route.without_on_demand(self.path));
+        }
     }
 
     /// The request moves only once its peer confirms that it spent no unit. That peer is then

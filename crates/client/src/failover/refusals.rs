@@ -57,6 +57,17 @@ impl Failover<'_> {
     /// Fails if no other peer could answer differently.
     pub(super) fn on_refusal(&mut self, peer: &Arc<Peer>, refusal: Refusal) -> Result<(), Refusal> {
         let now = Instant::now();
+        let is_about_the_file = matches!(refusal, Refusal::NotHere | Refusal::NoSuchPath(_))
+            || refusal.concerns_one_file();
+        if is_about_the_file && self.route.is_on_demand(peer) {
+            self.unfetched_by = Some(peer.clone());
+            self.leave_out_on_demand();
+            // Its word counts only if it has a full copy too.
+            if !self.route.peers.iter().any(|it| Arc::ptr_eq(it, peer)) {
+                self.record(peer, Refusal::NotHere, now);
+                return Ok(());
+            }
+        }
         let refusal = match refusal {
             Refusal::NoSuchPath(_) => {
                 let missing = Refusal::NoSuchPath(self.path.clone());

@@ -13,14 +13,12 @@ use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{Connection, FrameReader, Network};
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::changes::Changes;
-use super::congestion::Congestion;
 use super::link::{Lateness, Link, Phase};
 use super::liveness::{Liveness, Verdict};
-use super::peer::{Fault, Peer};
+use super::peer::Peer;
 use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, PING_AFTER, RELAYED_DISTANCE};
 use crate::{Exchange, Observer, raw};
 
@@ -28,11 +26,10 @@ use crate::{Exchange, Observer, raw};
 pub struct Context {
     pub network: Arc<dyn Network>,
     pub observer: Option<Observer>,
-    pub congestion: Mutex<Congestion>,
     pub changes: Changes,
 }
 
-/// Runs `link` until it fails or is of no more use. If it is congested, `blamed` is avoided.
+/// Runs `link` until it fails or is of no more use. What its pings show is told to `blamed`.
 pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, context: Arc<Context>) {
     let started = Instant::now();
     let (error, failed) = match dial(&link, &*context.network, &endpoint).await {
@@ -206,9 +203,10 @@ impl Driver<'_> {
         }
         while let Some(frame) = next {
             match raw::split(frame)? {
-                (FromPeer::Served { id }, body) => self.answer(id, Ok(body), now),
-                (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), now),
-                (FromPeer::Pong { cut_off }, _) => self.on_pong(cut_off, now)?,
+                (FromPeer::Served { id }, body) => self.answer(id, Ok(body), false, now),
+                (FromPeer::Fetched { id }, body) => self.answer(id, Ok(body), true, now),
+                (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), false, now),
+                (FromPeer::Pong { cut_off, load }, _) => self.on_pong(cut_off, load, now)?,
                 (FromPeer::Closing(refusal), _) => {
                     self.link.enter(Phase::Failed { at: now });
                     return Err(io::Error::other(escaped(refusal)));
@@ -234,29 +232,23 @@ impl Driver<'_> {
         self.context.changes.on_peer(self.peer);
     }
 
-    fn on_pong(&mut self, cut_off: bool, now: Instant) -> io::Result<()> {
+    fn on_pong(&mut self, cut_off: bool, load: u32, now: Instant) -> io::Result<()> {
         (self.cut_off, self.check_at) = (cut_off, now);
-        let Some(sent_at) = self.liveness.on_pong(now) else { return Ok(()) };
+        let Some((sent_at, queue)) = self.liveness.on_pong(now) else { return Ok(()) };
         self.note_distance();
         let is_back = !cut_off && self.blamed.upgrade().is_some_and(|peer| peer.on_able());
         if self.link.on_answer(sent_at) || is_back {
             self.context.changes.on_peer(self.peer);
         }
-        // A move costs several round trips, so a queue of less than one counts as none.
-        let queueing = (now - sent_at).saturating_sub(2 * self.liveness.round_trip().min());
-        let dice = || self.context.network.random();
-        let congested =
-            |_: &_| self.context.congestion.lock().on_sample(self.peer, queueing, now, dice);
         // The pong on a connection that was given up tells of a pause, not of a queue.
-        let blamed = self.blamed.upgrade().filter(|_| !self.link.is_retired());
-        if let Some(peer) = blamed.filter(congested) {
-            peer.avoid_jittered(Fault::Congested, now, dice());
+        if let Some(peer) = self.blamed.upgrade().filter(|_| !self.link.is_retired()) {
+            peer.on_pong(load, queue, now);
         }
         // A probe that came while this ping was out needs a later one.
         self.ping_if_wanted(now)
     }
 
-    fn answer(&mut self, id: u64, result: Result<Bytes, Refusal>, now: Instant) {
+    fn answer(&mut self, id: u64, result: Result<Bytes, Refusal>, fetched: bool, now: Instant) {
         let Some(pending) = self.link.settle(id, result.is_ok(), now) else { return };
         self.cut_off &= result.is_err();
         self.liveness.on_reply(now - pending.since, result.as_ref().map_or(0, Bytes::len));
@@ -270,6 +262,7 @@ impl Driver<'_> {
                 sent_at: pending.since,
                 answered_at: now,
                 result: result.as_ref().map(Bytes::len),
+                fetched,
                 abandoned: pending.cancelled,
             });
         }

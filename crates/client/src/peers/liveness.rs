@@ -93,15 +93,17 @@ impl Liveness {
         }
     }
 
-    /// The frame was a pong. Returns when its ping was sent.
-    pub fn on_pong(&mut self, now: Instant) -> Option<Instant> {
+    /// The frame was a pong. Returns when its ping was sent, and how long it was queued.
+    pub fn on_pong(&mut self, now: Instant) -> Option<(Instant, Duration)> {
         let ping = self.ping.take()?;
         (self.sampled_at, self.writes_since_sample) = (now, 0);
         self.ping_delay.next_delay();
         // Time behind a steady flow of our own replies is no reason to be slow to notice its end.
         let waited = ping.longest_wait_for_frame.max(self.round_trip.min());
-        self.round_trip.sample(waited.min(now - ping.sent_at));
-        Some(ping.sent_at)
+        let waited = waited.min(now - ping.sent_at);
+        self.round_trip.sample(waited);
+        // A move costs several round trips, so a queue of less than one counts as none.
+        Some((ping.sent_at, waited.saturating_sub(2 * self.round_trip.min())))
     }
 
     /// The frame was a reply, which took this long. It may have waited for a unit.

@@ -1,11 +1,9 @@
 //! The client's connections to serving peers, and what it knows of each peer.
 //!
 //! The [`Pool`] holds one [`Peer`] for each endpoint. A peer has a [`Link`], on which readers queue
-//! requests. The link's task is in [`connection`], which asks [`liveness`] whether the peer is silent
-//! and [`congestion`] whether it is overloaded.
+//! requests. The link's task is in [`connection`], which asks [`liveness`] whether the peer is silent.
 
 mod changes;
-mod congestion;
 mod connection;
 mod link;
 mod liveness;
@@ -13,7 +11,7 @@ mod peer;
 mod pool;
 
 pub use link::{Event, Lateness, Phase, Request, Ticket};
-pub use peer::{Fault, Peer, Standing};
+pub use peer::{Fault, Figures, Peer, Standing};
 pub use pool::Pool;
 
 #[cfg(doc)]

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_model::group::Endpoint;
-use countdown_model::{Backoff, CapId};
+use countdown_model::{Backoff, CapId, Load};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -17,6 +17,18 @@ pub struct Peer {
     pub endpoint: Endpoint,
     pub(super) state: Mutex<State>,
     served: AtomicU64,
+    bytes_served: AtomicU64,
+}
+
+/// What a peer's pongs have shown.
+#[derive(Clone, Copy, Debug)]
+pub struct Figures {
+    pub at: Instant,
+    /// Its load from other clients, and from this one.
+    pub others: u32,
+    pub own: u32,
+    /// The shorter wait of its last two pings, as one alone may have met a passing stall.
+    pub queue: Duration,
 }
 
 /// Whether a peer is worth asking. Better ones sort first.
@@ -34,8 +46,8 @@ pub enum Standing {
 /// Why a peer is avoided. Milder faults sort first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
-    /// It serves, but has a queue.
-    Congested,
+    /// It is an on-demand mirror, and could not fetch what a full copy then served.
+    Lacking,
     /// It could not serve a read: it has no majority, is overloaded or is stopping.
     Unable,
     /// It sent bytes that do not verify, or never answered a read.
@@ -56,6 +68,10 @@ pub(super) struct State {
     pub unable_after: u64,
     /// When a waiting read last checked whether it can serve again.
     checked_at: Option<Instant>,
+    figures: Option<Figures>,
+    last_queue: Duration,
+    /// This client's load on it, and the start of that estimate's time.
+    own_load: (Load, Instant),
 }
 
 impl Peer {
@@ -69,17 +85,15 @@ impl Peer {
             distance: None,
             unable_after: 0,
             checked_at: None,
+            figures: None,
+            last_queue: Duration::ZERO,
+            own_load: (Load::default(), Instant::now()),
         };
-        Self { endpoint, state: Mutex::new(state), served: AtomicU64::new(0) }
+        Self { endpoint, state: Mutex::new(state), served: 0.into(), bytes_served: 0.into() }
     }
 
     /// Puts the peer behind its mirrors. For one that is unable, the time doubles while that recurs.
     pub fn avoid(&self, fault: Fault, now: Instant) {
-        self.avoid_jittered(fault, now, 0);
-    }
-
-    /// Like [`Self::avoid`]. `random` spreads the return of readers that left together.
-    pub(super) fn avoid_jittered(&self, fault: Fault, now: Instant, random: u64) {
         let state = &mut *self.state.lock();
         match state.avoid_until {
             Some((known, until)) if now < until && fault <= known => return,
@@ -87,16 +101,27 @@ impl Peer {
             _ => {}
         }
         let time = match fault {
-            Fault::Unable => state.avoid_for.next_jittered(random),
-            Fault::Congested | Fault::Broken => {
-                Backoff::new(MAX_AVOID, MAX_AVOID).next_jittered(random)
-            }
+            Fault::Lacking | Fault::Unable => state.avoid_for.next_delay(),
+            Fault::Broken => MAX_AVOID,
         };
         state.avoid_until = Some((fault, now + time));
     }
 
-    pub(super) fn on_served(&self) {
+    pub(super) fn on_served(&self, bytes: usize) {
         self.served.fetch_add(1, Relaxed);
+        self.bytes_served.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(super) fn on_pong(&self, load: u32, queue: Duration, now: Instant) {
+        let state = &mut *self.state.lock();
+        let (own_load, since) = &mut state.own_load;
+        let own = own_load.observe(now - *since, self.served(), self.bytes_served.load(Relaxed));
+        let queue = queue.min(std::mem::replace(&mut state.last_queue, queue));
+        state.figures = Some(Figures { at: now, others: load.saturating_sub(own), own, queue });
+    }
+
+    pub fn figures(&self) -> Option<Figures> {
+        self.state.lock().figures
     }
 
     /// The peer has shown, or says, that it can get units. Returns whether that is news.
@@ -147,7 +172,7 @@ impl State {
 impl Standing {
     /// Whether nothing suggests that the peer would fail a read.
     pub fn is_serving(self) -> bool {
-        matches!(self, Self::Ready | Self::Avoided(Fault::Congested, _))
+        self == Self::Ready
     }
 }
 
@@ -169,8 +194,8 @@ mod tests {
     }
 
     /// Returns for how many seconds the peer is then avoided.
-    fn fail(peer: &Peer, fault: Fault, now: Instant, random: u64) -> u64 {
-        peer.avoid_jittered(fault, now, random);
+    fn fail(peer: &Peer, fault: Fault, now: Instant) -> u64 {
+        peer.avoid(fault, now);
         let Standing::Avoided(_, until) = peer.state.lock().standing(now) else { panic!() };
         (until - now).as_secs()
     }
@@ -179,14 +204,7 @@ mod tests {
     fn a_peer_that_keeps_failing_is_avoided_for_longer_until_it_has_had_a_good_spell() {
         let (peer, start) = (peer(), Instant::now());
         let at = |second| start + Duration::from_secs(second);
-        let times = [0, 1, 2, 6, 14, 30, 99].map(|s| fail(&peer, Fault::Unable, at(s), 0));
+        let times = [0, 1, 2, 6, 14, 30, 99].map(|s| fail(&peer, Fault::Unable, at(s)));
         assert_eq!(times, [2, 1, 4, 8, 16, 30, 2]);
-    }
-
-    #[test]
-    fn the_readers_of_a_congested_peer_return_at_different_times() {
-        let times =
-            [0, 512, 1023].map(|dice| fail(&peer(), Fault::Congested, Instant::now(), dice));
-        assert_eq!(times, [30, 22, 15]);
     }
 }

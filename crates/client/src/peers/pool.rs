@@ -29,12 +29,8 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
-        let context = Context {
-            network,
-            observer: options.observer.clone(),
-            congestion: Mutex::default(),
-            changes: Changes::default(),
-        };
+        let context =
+            Context { network, observer: options.observer.clone(), changes: Changes::default() };
         Self {
             context: Arc::new(context),
             max_links: options.connections,
@@ -59,6 +55,10 @@ impl Pool {
 
     pub fn changes(&self) -> &Changes {
         &self.context.changes
+    }
+
+    pub fn random(&self) -> u64 {
+        self.context.network.random()
     }
 
     /// Judges `peer`, and redials it in the background if it does not answer and that is due.
@@ -122,8 +122,8 @@ impl Pool {
     }
 
     /// Records a verified reply from a peer that was chosen with this standing.
-    pub fn on_served(&self, peer: &Peer, chosen_as: Standing) {
-        peer.on_served();
+    pub fn on_served(&self, peer: &Peer, chosen_as: Standing, bytes: usize) {
+        peer.on_served(bytes);
         self.served.fetch_add(1, Relaxed);
         if matches!(chosen_as, Standing::Avoided(Fault::Unable, _)) && peer.on_able() {
             self.changes().on_peer(peer.endpoint.device);
@@ -142,8 +142,10 @@ impl Pool {
 
     /// Whether other peers have served since `peer` was found unable, so that the fault is its own.
     pub fn fails_alone(&self, peer: &Peer, standing: Standing) -> bool {
-        matches!(standing, Standing::Avoided(Fault::Unable, _))
-            && self.served() > peer.state.lock().unable_after
+        match standing {
+            Standing::Avoided(Fault::Unable, _) => self.served() > peer.state.lock().unable_after,
+            _ => matches!(standing, Standing::Avoided(Fault::Lacking, _)),
+        }
     }
 
     /// How many reads all peers have served.
@@ -184,7 +186,7 @@ impl Pool {
         Ok(link)
     }
 
-    /// Opens a connection, whose congestion is held against `blamed`.
+    /// Opens a connection, whose pings tell of `blamed`.
     fn dial(
         &self,
         endpoint: &Endpoint,

@@ -184,6 +184,7 @@ impl World {
             state.route_queries += 1;
             let known = state.peers.iter().enumerate().filter(|(i, _)| !state.hidden.contains(i));
             let mirrors = known.map(|(index, peer)| Mirror {
+                role: countdown_model::query::Role::Copy,
                 name: name(index),
                 endpoint: endpoint(index),
                 scope: peer.appointed.clone().unwrap_or(terms.scope.clone()),
@@ -245,7 +246,7 @@ impl World {
                 }
                 Some(ToPeer::Ping) => {
                     let cut_off = self.mood(peer) == Mood::Dark;
-                    connection.writer.push(&FromPeer::Pong { cut_off })?;
+                    connection.writer.push(&FromPeer::Pong { cut_off, load: 0 })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;

@@ -91,7 +91,7 @@ impl Status {
 }
 
 /// A file that can be read without waiting for its disk.
-pub(super) struct OpenFile {
+pub(crate) struct OpenFile {
     file: File,
     /// On tmpfs, which has no disk and rejects `RWF_NOWAIT`.
     in_memory: bool,
@@ -101,6 +101,10 @@ impl OpenFile {
     pub fn new(file: File) -> io::Result<Self> {
         const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
         Ok(Self { in_memory: rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC, file })
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
     }
 
     /// Whether it is a regular file of `size` bytes that still has a name. Asks no server.

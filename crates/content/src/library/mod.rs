@@ -7,7 +7,7 @@ mod check;
 mod contents;
 mod copies;
 mod copy;
-mod disk;
+pub(crate) mod disk;
 mod excludes;
 mod finished;
 mod forgetting;

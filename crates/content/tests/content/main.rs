@@ -1,6 +1,7 @@
 //! The crate as its callers use it.
 
 mod adopting;
+mod cache;
 mod damage;
 mod excludes;
 mod listings;

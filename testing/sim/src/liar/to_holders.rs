@@ -36,7 +36,7 @@ impl Liar {
                 })??,
                 5..12 => writer.push(&FromPeer::Refused { id, refusal: self.excuse() })?,
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
-                13 => writer.push(&FromPeer::Pong { cut_off: dice.one_in(2) })?,
+                13 => writer.push(&FromPeer::Pong { cut_off: dice.one_in(2), load: 0 })?,
                 14 => push_raw(writer, &noise)?,
                 _ => {}
             }

@@ -1,0 +1,143 @@
+//! How a mirror fetches what it lacks. See [`countdown_model::fetching`].
+//!
+//! A fetch goes by the routes of the capability whose read missed, so a job costs the grantors one
+//! question whatever it reads. It is paid for by the mirror's own leaf for the peer that it asks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use countdown_model::command::{Command, Done};
+use countdown_model::fetching::number;
+use countdown_model::read::Operation;
+use countdown_model::{CapId, DeviceId, Hash, Name, Refusal};
+use countdown_wire::Group;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::cache::{Flight, Lru, launch, lru, trim};
+use crate::failover::Failover;
+use crate::peers::Request;
+use crate::timing::FETCH_LIMIT;
+use crate::{Capability, Client, unexpected};
+
+/// Capabilities whose routes are kept.
+const MAX_READERS: usize = 1_024;
+/// Leaves are granted this many for each source that has been met, so that few fetches wait for one.
+const LEAVES_PER_SOURCE: usize = 4;
+
+/// Fetches for the readers of one share.
+pub struct Fetcher {
+    client: Client,
+    leaves: Arc<Leaves>,
+    readers: Mutex<Lru<CapId, Capability>>,
+}
+
+/// The mirror's own leaves, and which source each is for.
+pub(crate) struct Leaves {
+    group: Group,
+    share: Name,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    caps: Vec<CapId>,
+    sources: BTreeMap<DeviceId, usize>,
+    /// How many it last asked for. The group grants no more than the share has peers.
+    asked: usize,
+    granting: Option<Flight<()>>,
+}
+
+impl Fetcher {
+    /// For a mirror of `share`. It asks for nothing until it is used.
+    pub fn new(client: Client, share: Name) -> Self {
+        let leaves = Leaves { group: client.group().clone(), share, state: Mutex::default() };
+        Self { client, leaves: Arc::new(leaves), readers: Mutex::new(lru()) }
+    }
+
+    /// Gets the leaves for this many sources ahead of any fetch.
+    pub fn prepare(&self, sources: usize) {
+        drop(self.leaves.ask_for(&mut self.leaves.state.lock(), sources));
+    }
+
+    /// Has `operation` served in the version `root`, for a read under `reader`. Returns the first reply
+    /// that `verify` accepts, and gives up after a second without progress.
+    pub async fn fetch<T>(
+        &self,
+        (reader, root): (CapId, Hash),
+        operation: Operation,
+        verify: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, Refusal> {
+        let (capability, started) = (self.reader(reader), Instant::now());
+        let path = operation.path().ok_or(Refusal::NotHere)?.clone();
+        let (route, any) = tokio::try_join!(capability.route(&path), self.leaves.any())?;
+        if route.peers.is_empty() {
+            capability.route_cache().refresh(&route.table, true, started);
+            return Err(Refusal::NoPeer);
+        }
+        let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
+        let deadline = Instant::now() + FETCH_LIMIT;
+        let mut failover = Failover::new(&capability, &path, request, route, deadline);
+        let fetched = failover.run(&|_, body| verify(body)).await;
+        if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted)) {
+            self.leaves.renew();
+        }
+        fetched
+    }
+
+    fn reader(&self, id: CapId) -> Capability {
+        let mut readers = self.readers.lock();
+        trim(&mut readers, MAX_READERS);
+        let new = || self.client.capability_for_fetching(id, self.leaves.clone());
+        readers.get_or_insert(id, new).clone()
+    }
+}
+
+impl Leaves {
+    /// The leaf for `source`. While there are too few, it shares one with another source.
+    pub fn for_source(self: &Arc<Self>, source: DeviceId) -> Option<CapId> {
+        let state = &mut *self.state.lock();
+        let met = state.sources.len();
+        let index = *state.sources.entry(source).or_insert(met);
+        if index == met && (2 * met >= state.asked || met >= state.caps.len()) {
+            drop(self.ask_for(state, LEAVES_PER_SOURCE * met));
+        }
+        state.caps.get(index.checked_rem(state.caps.len())?).copied()
+    }
+
+    async fn any(self: &Arc<Self>) -> Result<CapId, Refusal> {
+        let granting = {
+            let state = &mut *self.state.lock();
+            match state.caps.first() {
+                Some(cap) => return Ok(*cap),
+                None => self.ask_for(state, LEAVES_PER_SOURCE),
+            }
+        };
+        granting.await?;
+        self.state.lock().caps.first().copied().ok_or_else(unexpected)
+    }
+
+    /// One of them was revoked. The group replaces it unless the appointment has ended.
+    fn renew(self: &Arc<Self>) {
+        drop(self.ask_for(&mut self.state.lock(), 0));
+    }
+
+    fn ask_for(self: &Arc<Self>, state: &mut State, total: usize) -> Flight<()> {
+        let grant = || {
+            state.asked = state.asked.max(total);
+            let command =
+                Command::GrantFetches { share: self.share.clone(), leaves: state.asked as u32 };
+            let leaves = self.clone();
+            launch(async move {
+                let done = leaves.group.command(command).await;
+                let mut state = leaves.state.lock();
+                state.granting = None;
+                let Done::Issued(caps) = done? else { return Err(unexpected()) };
+                state.caps = caps;
+                Ok(())
+            })
+        };
+        state.granting.get_or_insert_with(grant).clone()
+    }
+}

@@ -1,0 +1,124 @@
+//! Which records are held, and the queue of those that are only in memory.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+
+use super::record::{Key, Place, Record};
+
+/// A record counts as at least this large, which bounds the memory that many small ones take.
+const MIN_WEIGHT: u64 = 4 << 10;
+
+pub struct Index {
+    state: Mutex<State>,
+    queued: Condvar,
+    max_unwritten: u64,
+}
+
+#[derive(Default)]
+struct State {
+    records: HashMap<Key, Arc<Record>>,
+    bytes: u64,
+    /// Oldest first. While the disk is full or slow, this is all the cache that grows.
+    unwritten: VecDeque<Arc<Record>>,
+    unwritten_weight: u64,
+    closed: bool,
+}
+
+pub fn weight(record: &Record) -> u64 {
+    MIN_WEIGHT.max(record.length.into())
+}
+
+impl Index {
+    pub fn new(max_unwritten: u64) -> Self {
+        Self { state: Mutex::default(), queued: Condvar::new(), max_unwritten }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<Arc<Record>> {
+        self.state.lock().records.get(key).cloned()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.state.lock().bytes
+    }
+
+    pub fn records(&self) -> Vec<Arc<Record>> {
+        self.state.lock().records.values().cloned().collect()
+    }
+
+    /// Holds `bytes` under `key` and queues them for the disk, unless something is held there.
+    pub fn add(&self, key: Key, bytes: Bytes) -> Arc<Record> {
+        let state = &mut *self.state.lock();
+        if let Some(held) = state.records.get(&key) {
+            return held.clone();
+        }
+        let record = Record::new(key, bytes.len() as u32, Place::Memory(bytes));
+        state.hold(&record);
+        state.unwritten_weight += weight(&record);
+        state.unwritten.push_back(record.clone());
+        while state.unwritten_weight > self.max_unwritten
+            && let Some(oldest) = state.pop_unwritten()
+        {
+            state.forget(&oldest);
+        }
+        self.queued.notify_one();
+        record
+    }
+
+    /// Holds a record that was found on the disk, in place of any older one.
+    pub fn add_stored(&self, record: &Arc<Record>) {
+        self.state.lock().hold(record);
+    }
+
+    pub fn forget(&self, record: &Arc<Record>) {
+        self.state.lock().forget(record);
+    }
+
+    /// Waits for a record to write. It stays queued until [`Self::on_written`]. `None` once the
+    /// index is closed and all is written.
+    pub fn next_unwritten(&self) -> Option<Arc<Record>> {
+        let mut state = self.state.lock();
+        self.queued.wait_while(&mut state, |state| state.unwritten.is_empty() && !state.closed);
+        state.unwritten.front().cloned()
+    }
+
+    pub fn on_written(&self, record: &Arc<Record>) {
+        let mut state = self.state.lock();
+        if state.unwritten.front().is_some_and(|first| Arc::ptr_eq(first, record)) {
+            state.pop_unwritten();
+        }
+    }
+
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.queued.notify_one();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
+    }
+}
+
+impl State {
+    fn hold(&mut self, record: &Arc<Record>) {
+        if let Some(older) = self.records.get(&record.key).cloned() {
+            self.forget(&older);
+        }
+        self.bytes += u64::from(record.length);
+        self.records.insert(record.key, record.clone());
+    }
+
+    fn forget(&mut self, record: &Arc<Record>) {
+        record.move_to(Place::Gone);
+        if self.records.get(&record.key).is_some_and(|held| Arc::ptr_eq(held, record)) {
+            self.records.remove(&record.key);
+            self.bytes -= u64::from(record.length);
+        }
+    }
+
+    fn pop_unwritten(&mut self) -> Option<Arc<Record>> {
+        self.unwritten.pop_front().inspect(|record| self.unwritten_weight -= weight(record))
+    }
+}

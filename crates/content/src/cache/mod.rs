@@ -1,0 +1,345 @@
+//! What a mirror keeps of the replies that it has fetched: pieces of files, the proofs of their
+//! entries, and pages of listings. All of it is disposable, and is checked before it is sent.
+
+mod index;
+mod piece;
+mod record;
+mod segments;
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use countdown_model::limits::OPERATION_BYTES;
+use countdown_model::read::Operation;
+use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use index::Index;
+use parking_lot::Mutex;
+pub use piece::PIECE_BYTES;
+use piece::{Piece, pieces_touched, split_entry, verify_pieces, write_from_pieces};
+use quick_cache::sync::Cache;
+use record::{Key, Kind, Place, Record};
+use segments::Segments;
+
+use crate::codec::Reader;
+use crate::source::Fault;
+use crate::{BadProof, FileEntry, Unserved, Wait, verify_page};
+
+/// The most that waits in memory for the disk.
+const MAX_UNWRITTEN: u64 = 256 << 20;
+/// About 256 MiB of hashes, for 10 GiB of pieces. Any other piece is hashed again when it is read.
+const CHECKED_PIECES: usize = 160 << 10;
+const CHECKED_ENTRIES: usize = 256 << 10;
+/// How long a disk that has refused a write is left alone.
+const AFTER_REFUSAL: Duration = Duration::from_secs(1);
+
+/// Parts of the files and listings of any number of shares, up to a size.
+pub struct PieceCache {
+    index: Arc<Index>,
+    disk: Option<(Arc<Mutex<Segments>>, JoinHandle<()>)>,
+    entries: Cache<(ShareId, Hash, SharePath), (FileEntry, Arc<Record>)>,
+    pieces: Cache<Key, Arc<(Piece, Arc<Record>)>>,
+}
+
+/// A reply from another peer that has been verified, for [`PieceCache::keep`].
+pub struct Arrived {
+    share: ShareId,
+    root: Hash,
+    path: SharePath,
+    /// With its proof, if the reply had that.
+    entry: Option<(FileEntry, Option<Bytes>)>,
+    pieces: Vec<(Piece, Bytes)>,
+    page: Option<(u64, Bytes)>,
+}
+
+impl Arrived {
+    /// Checks the reply to `operation`, which lists a path or reads whole pieces. `known` is the
+    /// file's entry, exactly if the operation said that it is known.
+    pub fn verify(
+        (share, root): (ShareId, Hash),
+        operation: &Operation,
+        known: Option<FileEntry>,
+        body: Bytes,
+    ) -> Result<Self, BadProof> {
+        let path = operation.path().ok_or(BadProof("it has no path"))?.clone();
+        let empty = Self { share, root, path, entry: None, pieces: Vec::new(), page: None };
+        match *operation {
+            Operation::Read { ref path, offset, length, .. } => {
+                let (file, proof, body) = match known {
+                    Some(file) => (file, None, body),
+                    None => split_entry(root, path, body)
+                        .map(|(file, proof, rest)| (file, Some(copied(&proof)), rest))?,
+                };
+                let pieces = verify_pieces(&file, pieces_touched(&file, offset, length), &body)?;
+                let stored = |(piece, at): (Piece, _)| {
+                    let record = piece.record(&body[at]).into();
+                    (piece, record)
+                };
+                let pieces = pieces.into_iter().map(stored).collect();
+                Ok(Self { entry: Some((file, proof)), pieces, ..empty })
+            }
+            Operation::List { ref path, cursor } => {
+                verify_page(root, &Scope::everything(), path, cursor, &body)?;
+                Ok(Self { page: Some((cursor, copied(&body))), ..empty })
+            }
+            Operation::Manifest { .. } => Ok(empty),
+        }
+    }
+}
+
+impl PieceCache {
+    /// A cache that takes at most `max_bytes` of the disk in `folder`, or else a quarter of what would be
+    /// free without it. What an earlier run left there is found in the background. Without a working
+    /// disk it holds a little in memory.
+    pub fn open(folder: PathBuf, max_bytes: Option<u64>) -> std::io::Result<Self> {
+        let mut cache = Self::in_memory(MAX_UNWRITTEN);
+        let max_bytes =
+            max_bytes.map_or_else(|| segments::room_for(&folder).map(|it| it / 4), Ok)?;
+        let segments = Arc::new(Mutex::new(Segments::new(folder, max_bytes)));
+        let (index, theirs, (tell, locked)) =
+            (cache.index.clone(), segments.clone(), std::sync::mpsc::channel());
+        let writer = std::thread::Builder::new().name("cache".into()).spawn(move || {
+            {
+                let mut segments = theirs.lock();
+                tell.send(()).ok();
+                segments.load(&index);
+            }
+            write_all(&index, &theirs);
+        })?;
+        // Otherwise `retain` could pass over the files that have yet to be found.
+        locked.recv().ok();
+        cache.disk = Some((segments, writer));
+        Ok(cache)
+    }
+
+    /// A cache of the latest `max_bytes`, with no disk and no thread.
+    pub fn in_memory(max_bytes: u64) -> Self {
+        Self {
+            index: Arc::new(Index::new(max_bytes)),
+            disk: None,
+            entries: Cache::new(CHECKED_ENTRIES),
+            pieces: Cache::new(CHECKED_PIECES),
+        }
+    }
+
+    /// Appends the reply to `operation` in a version, for a holder whose scope covers its path.
+    /// Whatever is not held, or no longer verifies, is [`Unserved::Missing`].
+    pub fn answer(
+        &self,
+        version: (ShareId, Hash),
+        operation: &Operation,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        let start = out.len();
+        let answered = match *operation {
+            Operation::Read {
+                ref path,
+                offset,
+                length: length @ ..=OPERATION_BYTES,
+                known_entry,
+            } => self.read(version, path, (offset, length), known_entry, wait, out),
+            Operation::List { ref path, cursor } => self.list(version, path, cursor, wait, out),
+            _ => Err(Refusal::NotHere.into()),
+        };
+        answered.inspect_err(|_| out.truncate(start))
+    }
+
+    pub fn keep(&self, arrived: Arrived) {
+        let Arrived { share, root, path, entry, pieces, page } = arrived;
+        if let Some((cursor, page)) = page {
+            self.index.add(Key::of_page(share, root, &path, cursor), page);
+        }
+        let Some((file, proof)) = entry else { return };
+        for (piece, bytes) in pieces {
+            let (key, length) = (Key::of_piece(share, &file, piece.number()), bytes.len());
+            let record = self.index.add(key, bytes);
+            // One from an earlier run may have any length.
+            if record.length as usize == length {
+                self.pieces.insert(key, Arc::new((piece, record)));
+            }
+        }
+        if let Some(proof) = proof {
+            let record = self.index.add(Key::of_entry(share, root, &path), proof);
+            self.entries.insert((share, root, path), (file, record));
+        }
+    }
+
+    /// The entry of the file at `path`, if it has been verified and its proof is held.
+    pub fn entry(&self, (share, root): (ShareId, Hash), path: &SharePath) -> Option<FileEntry> {
+        let known = self.entries.get(&(share, root, path.clone()));
+        known.filter(|(_, record)| !record.is_gone()).map(|(file, _)| file)
+    }
+
+    /// The numbers, among `pieces`, of those that the file has and the cache lacks.
+    pub fn lacking(&self, share: ShareId, file: &FileEntry, pieces: Range<u64>) -> Vec<u64> {
+        let pieces = pieces.start..pieces.end.min(file.size.div_ceil(PIECE_BYTES));
+        pieces.filter(|it| self.index.get(&Key::of_piece(share, file, *it)).is_none()).collect()
+    }
+
+    /// Whether [`Self::retain`] may have to wait.
+    pub fn has_disk(&self) -> bool {
+        self.disk.is_some()
+    }
+
+    /// The bytes that it holds.
+    pub fn bytes(&self) -> u64 {
+        self.index.bytes()
+    }
+
+    /// Deletes all but what belongs to the versions that `is_kept` accepts. Waits for the disk.
+    pub fn retain(&self, is_kept: impl Fn(ShareId, Hash) -> bool) {
+        let mut segments = self.disk.as_ref().map(|(segments, _)| segments.lock());
+        let records = self.index.records();
+        let is_kept_entry = |key: &Key| key.kind == Kind::Entry && is_kept(key.share, key.within);
+        let file_of = |record: &Arc<Record>| {
+            let file = FileEntry::read(&mut Reader(&record.read_all(Wait::Yes).ok()?)).ok()?;
+            Some((record.key.share, file.hash))
+        };
+        let files: HashSet<_> =
+            records.iter().filter(|it| is_kept_entry(&it.key)).filter_map(file_of).collect();
+        let keep = |key: &Key| match key.kind {
+            Kind::Piece => files.contains(&(key.share, key.within)),
+            Kind::Entry | Kind::Page => is_kept(key.share, key.within),
+        };
+        records.iter().filter(|it| !keep(&it.key)).for_each(|it| self.index.forget(it));
+        segments.iter_mut().for_each(|segments| segments.erase_unless(keep, &self.index));
+    }
+
+    fn read(
+        &self,
+        (share, root): (ShareId, Hash),
+        path: &SharePath,
+        (offset, length): (u64, u32),
+        known_entry: bool,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        let name = (share, root, path.clone());
+        let file = match self.entries.get(&name).filter(|it| known_entry && !it.1.is_gone()) {
+            Some((file, record)) => {
+                record.mark_used();
+                file
+            }
+            None => {
+                let check = |body| split_entry(root, path, body);
+                let ((file, proof, _), record) =
+                    self.checked(&Key::of_entry(share, root, path), wait, check)?;
+                out.extend_from_slice(if known_entry { &[] } else { &proof });
+                self.entries.insert(name, (file, record));
+                file
+            }
+        };
+        if offset > file.size {
+            return Err(Refusal::NotHere.into());
+        }
+        let held =
+            pieces_touched(&file, offset, length).map(|it| self.piece(share, &file, it, wait));
+        let held = held.collect::<Result<Vec<_>, _>>()?;
+        let pieces = Vec::from_iter(held.iter().map(|held| &held.0));
+        let read = |at: usize, offset, buffer: &mut [u8]| held[at].1.read(offset, buffer, wait);
+        write_from_pieces(&file, (offset, length), &pieces, read, out)
+            .map_err(|(at, fault)| self.on_fault(&held[at].1, fault))
+    }
+
+    fn list(
+        &self,
+        (share, root): (ShareId, Hash),
+        path: &SharePath,
+        cursor: u64,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        let key = Key::of_page(share, root, path, cursor);
+        let page = match self.index.get(&key).ok_or(Unserved::Missing)?.place() {
+            Place::Memory(page) => page,
+            // Checking a page takes milliseconds, too long for a thread of reads.
+            _ if wait == Wait::No => return Err(Unserved::WouldBlock),
+            _ => {
+                let all = Scope::everything();
+                let check = |page| verify_page(root, &all, path, cursor, &page).map(|_| page);
+                self.checked(&key, wait, check)?.0
+            }
+        };
+        out.extend_from_slice(&page);
+        Ok(())
+    }
+
+    fn piece(
+        &self,
+        share: ShareId,
+        file: &FileEntry,
+        number: u64,
+        wait: Wait,
+    ) -> Result<Arc<(Piece, Arc<Record>)>, Unserved> {
+        let key = Key::of_piece(share, file, number);
+        if let Some(held) = self.pieces.get(&key).filter(|held| !held.1.is_gone()) {
+            held.1.mark_used();
+            return Ok(held);
+        }
+        let check = |body: Bytes| Ok(verify_pieces(file, number..number + 1, &body)?.remove(0).0);
+        let held = Arc::new(self.checked(&key, wait, check)?);
+        self.pieces.insert(key, held.clone());
+        Ok(held)
+    }
+
+    /// Reads a whole record, and has `check` verify it.
+    fn checked<T>(
+        &self,
+        key: &Key,
+        wait: Wait,
+        check: impl FnOnce(Bytes) -> Result<T, BadProof>,
+    ) -> Result<(T, Arc<Record>), Unserved> {
+        let record = self.index.get(key).ok_or(Unserved::Missing)?;
+        record.mark_used();
+        match record.read_all(wait).and_then(|body| Ok(check(body)?)) {
+            Ok(checked) => Ok((checked, record)),
+            Err(fault) => Err(self.on_fault(&record, fault)),
+        }
+    }
+
+    /// A record that cannot be used is dropped, to be fetched again.
+    fn on_fault(&self, record: &Arc<Record>, fault: Fault) -> Unserved {
+        if let Fault::Unserved(unserved) = fault {
+            return unserved;
+        }
+        tracing::warn!("dropped a piece of the cache: {fault}");
+        self.index.forget(record);
+        Unserved::Missing
+    }
+}
+
+/// Writes what is still in memory, unless the disk refuses.
+impl Drop for PieceCache {
+    fn drop(&mut self) {
+        self.index.close();
+        self.disk.take().map(|(_, writer)| writer.join());
+    }
+}
+
+fn write_all(index: &Index, segments: &Mutex<Segments>) {
+    let mut is_failing = false;
+    while let Some(record) = index.next_unwritten() {
+        let written = segments.lock().write(&record, index);
+        match &written {
+            Ok(()) => index.on_written(&record),
+            Err(_) if index.is_closed() => return,
+            Err(error) => {
+                if !is_failing {
+                    tracing::warn!("the cache cannot write, and keeps to memory for now: {error}");
+                }
+                std::thread::sleep(AFTER_REFUSAL);
+            }
+        }
+        is_failing = written.is_err();
+    }
+}
+
+/// A slice of a frame would keep all of that frame's buffer.
+fn copied(bytes: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(bytes)
+}

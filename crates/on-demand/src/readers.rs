@@ -1,0 +1,97 @@
+//! What each leaf may cause this mirror to fetch. Without a bound, a holder could flush the cache
+//! for free by asking and hanging up.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use countdown_model::CapId;
+use countdown_model::read::Operation;
+use foldhash::fast::FixedState;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::ahead::{REGION_PIECES, Stream};
+
+/// The most misses of one leaf that cause a fetch, beyond the reads that it was served.
+const UNSERVED_MISSES: usize = 16;
+/// Each unit that a leaf spends lets a region be read ahead for it. It can save up this many pieces.
+const MAX_EARNED: u64 = 8 * REGION_PIECES;
+const MAX_READERS: usize = 1 << 16;
+
+/// The leaves that have lately missed.
+pub struct Readers(Mutex<LruCache<CapId, Arc<Reader>, FixedState>>);
+
+pub struct Reader {
+    misses: Semaphore,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Misses that were fetched for, and that no served read has made up for.
+    owed: usize,
+    earned: u64,
+    stream: Stream,
+}
+
+impl Default for Readers {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::unbounded_with_hasher(FixedState::default())))
+    }
+}
+
+impl Readers {
+    pub fn get(&self, cap: CapId) -> Arc<Reader> {
+        let mut readers = self.0.lock();
+        if readers.len() > MAX_READERS {
+            readers.pop_lru();
+        }
+        let new = || Reader { misses: Semaphore::new(UNSERVED_MISSES), state: Mutex::default() };
+        readers.get_or_insert(cap, || Arc::new(new())).clone()
+    }
+
+    pub fn known(&self, cap: CapId) -> Option<Arc<Reader>> {
+        self.0.lock().get(&cap).cloned()
+    }
+}
+
+impl Reader {
+    /// Waits until the leaf may cause another fetch. Dropping the permit gives that back.
+    pub async fn permit(&self) -> SemaphorePermit<'_> {
+        self.misses.acquire().await.expect("it is never closed")
+    }
+
+    /// A fetch has begun. Only a served read, or [`Self::repay`], gives its permit back.
+    pub fn charge(&self, permit: SemaphorePermit) {
+        permit.forget();
+        self.state.lock().owed += 1;
+    }
+
+    /// A fetch has failed, and so has pushed nothing out of the cache.
+    pub fn repay(&self) {
+        self.repay_in(&mut self.state.lock());
+    }
+
+    /// Returns the pieces of the same file that the leaf is about to want.
+    pub fn on_served(&self, operation: &Operation) -> Option<Range<u64>> {
+        let state = &mut *self.state.lock();
+        self.repay_in(state);
+        state.earned = MAX_EARNED.min(state.earned + REGION_PIECES);
+        let Operation::Read { path, offset, length, .. } = operation else { return None };
+        state.stream.on_read(path, *offset, *length)
+    }
+
+    /// Takes `pieces` from what the leaf has earned, if it has that many.
+    pub fn pays_for(&self, pieces: u64) -> bool {
+        let earned = &mut self.state.lock().earned;
+        earned.checked_sub(pieces).map(|left| *earned = left).is_some()
+    }
+
+    fn repay_in(&self, state: &mut State) {
+        if state.owed > 0 {
+            state.owed -= 1;
+            self.misses.add_permits(1);
+        }
+    }
+}
