@@ -239,11 +239,16 @@ impl PieceCache {
         }
         let held =
             pieces_touched(&file, offset, length).map(|it| self.piece(share, &file, it, wait));
-        let held = held.collect::<Result<Vec<_>, _>>()?;
+        // All are tried, so that one fetch can replace all that are damaged.
+        let held = Vec::from_iter(held).into_iter().collect::<Result<Vec<_>, _>>()?;
         let pieces = Vec::from_iter(held.iter().map(|held| &held.0));
         let read = |at: usize, offset, buffer: &mut [u8]| held[at].1.read(offset, buffer, wait);
-        write_from_pieces(&file, (offset, length), &pieces, read, out)
-            .map_err(|(at, fault)| self.on_fault(&held[at].1, fault))
+        write_from_pieces(&file, (offset, length), &pieces, read, out).map_err(|(at, fault)| {
+            if !matches!(fault, Fault::Unserved(_)) {
+                held[at..].iter().for_each(|unchecked| self.index.forget(&unchecked.1));
+            }
+            self.on_fault(&held[at].1, fault)
+        })
     }
 
     fn list(
