@@ -62,9 +62,9 @@ fn a_mirror_that_fell_behind_completes_versions_while_a_file_is_replaced_without
     cluster.stop("peer-1");
     let (draft, status) = (cluster.path("draft"), cluster.path("reel/status"));
     std::thread::scope(|threads| {
-        // Bounded, so that a failed test ends.
+        // Bounded, so that a failed test ends, but only after a wait has given up.
         threads.spawn(|| {
-            for take in (0..400).take_while(|_| !is_done.load(Relaxed)) {
+            for take in (0..600).take_while(|_| !is_done.load(Relaxed)) {
                 write(&draft, format!("take {take}"));
                 fs::rename(&draft, &status).unwrap();
                 std::thread::sleep(Duration::from_millis(300));
@@ -79,6 +79,22 @@ fn a_mirror_that_fell_behind_completes_versions_while_a_file_is_replaced_without
         }
         is_done.store(true, Relaxed);
     });
+}
+
+#[test]
+fn a_small_file_that_is_overwritten_again_can_be_read_in_the_version_that_a_watch_published() {
+    let cluster = Cluster::new();
+    cluster.share(&[("status", 10)]);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let mut watch = admin.start("share reel --name reel --watch");
+    write(cluster.path("reel/status"), "second");
+    eventually("it is published", || (admin.json("shares")[0]["bytes"] == 6).then_some(()));
+    watch.kill();
+    write(cluster.path("reel/status"), "third");
+    assert_eq!(agent.ok(&format!("cat {} status", cluster.grant(9))), "second");
+
+    admin.ok("unshare reel --revoke");
+    assert!(!cluster.path("homes/admin/library/shares/reel/recent").exists());
 }
 
 fn mirrored() -> Cluster {

@@ -15,7 +15,7 @@ use super::layout::ShareDir;
 use super::problems::{self, Note, Problem};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError};
+use super::{Library, LibraryError, recent};
 use crate::Wait;
 use crate::range::Blocks;
 use crate::source::{Fault, Wanted};
@@ -105,6 +105,7 @@ impl Library {
 
     /// Tries the version's own copy, then the same bytes at the same path in the newest version.
     /// Those keep an older version served after its folder has moved, or its tree was stored anew.
+    /// Last it tries the [`recent`] copies.
     fn search(
         &self,
         share: ShareId,
@@ -133,6 +134,9 @@ impl Library {
             return Ok(Search::Found(file));
         }
         let (copy, fault) = own.ok_or(Refusal::NotHere)?;
+        if let Ok(file) = read(version, &recent::of(&version.share_dir, &copy)) {
+            return Ok(Search::Found(file));
+        }
         let superseded = newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
         Ok(if superseded { Search::Superseded } else { Search::Failed(fault) })
     }

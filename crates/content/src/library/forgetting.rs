@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
 use super::stored_folder::StoredFolder;
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, problems};
+use super::{Library, LibraryError, problems, recent};
 use crate::codec::Format;
 use crate::source::Fault;
 
@@ -49,6 +49,7 @@ impl Library {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let before = disk_used(&share_dir.dir);
+        recent::clear(&share_dir).map_err(LibraryError::store(&share_dir.dir))?;
         // The latest run's version is otherwise kept, as it may be about to be published.
         if share_dir.latest().ok().flatten().is_some_and(|latest| roots.contains(&latest)) {
             share_dir.clear_latest()?;

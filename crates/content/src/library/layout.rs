@@ -10,6 +10,7 @@
 //! shares/NAME/latest           the root whose hashes the next run reuses
 //! shares/NAME/mounts           the disks that were mounted inside its folder
 //! shares/NAME/peaks            its largest versions of the last week
+//! shares/NAME/recent/HASH      the plain bytes of a small file that keeps changing
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the newest of those roots

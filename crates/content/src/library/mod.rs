@@ -18,6 +18,7 @@ mod manifests;
 mod patterns;
 mod peaks;
 mod problems;
+mod recent;
 mod run;
 mod scan;
 mod searching;

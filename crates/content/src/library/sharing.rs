@@ -92,6 +92,11 @@ impl Library {
             }
         }
         shrink::note_mounts(&run.share_dir, &scan, &only)?;
+        if let Some(earlier) = earlier.as_ref().filter(|_| options.watched.is_some())
+            && let Err(error) = super::recent::keep(&run, &scan, earlier)
+        {
+            tracing::warn!("cannot keep copies of the files that keep changing: {error}");
+        }
         let hashed_bytes = hash(&run, &mut scan, &mut rest, options, &progress)?;
 
         let secret = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
