@@ -1,90 +1,136 @@
-//! Which pieces to fetch before they are asked for. Pure.
+//! Fetching what a leaf is likely to read next, as far as it has earned that.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use countdown_content::PIECE_BYTES;
-use countdown_model::SharePath;
-use countdown_model::limits::OPERATION_BYTES;
+use countdown_content::{Listing, PIECE_BYTES};
+use countdown_model::{Hash, Refusal, ShareId, SharePath};
+use futures::future::join_all;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
 
-/// A file is divided into regions of this many pieces, which is what one fetch can bring.
-pub const REGION_PIECES: u64 = OPERATION_BYTES as u64 / PIECE_BYTES;
-/// The furthest that a stream is read ahead.
-const MAX_LEAD: u64 = 2 * OPERATION_BYTES as u64;
+use crate::fetches::{Fetches, Part, Subject};
+use crate::habits::{Guess, REGION_PIECES};
+use crate::readers::Reader;
 
-/// A leaf's latest run of reads, each of which began where the last ended.
-#[derive(Default)]
-pub struct Stream {
-    path: Option<SharePath>,
-    bytes: Range<u64>,
-    /// The first piece that has not been read ahead.
-    ahead_to: u64,
+/// The most pieces on their way that no read waits for. More would queue ahead of those that reads do
+/// wait for, and so a mirror whose fetches are slow reads ahead less.
+const PIECES_AT_ONCE: usize = 2 * REGION_PIECES as usize;
+const NEXT_FILES: usize = 4;
+/// The most names of files that are remembered, in all folders together.
+const NAMES: u64 = 200_000;
+
+type Folder = (ShareId, Hash, SharePath);
+/// Paths in order, with their sizes in pieces.
+type Files = Arc<[(SharePath, u64)]>;
+
+pub struct Ahead {
+    fetches: Arc<Fetches>,
+    room: Semaphore,
+    folders: Cache<Folder, Files, ByNames>,
 }
 
-/// The pieces that a read touches, in a file of any size.
-pub fn touched(offset: u64, length: u32) -> Range<u64> {
-    let first = offset / PIECE_BYTES;
-    first..if length == 0 {
-        first
-    } else {
-        offset.saturating_add(length.into()).div_ceil(PIECE_BYTES)
+#[derive(Clone)]
+struct ByNames;
+
+impl Weighter<Folder, Files> for ByNames {
+    fn weight(&self, _: &Folder, files: &Files) -> u64 {
+        1 + files.len() as u64
     }
 }
 
-/// The region that `piece` lies in.
-pub fn region_of(piece: u64) -> Range<u64> {
-    let first = piece - piece % REGION_PIECES;
-    first..first + REGION_PIECES
-}
+impl Ahead {
+    pub fn new(fetches: Arc<Fetches>) -> Arc<Self> {
+        let folders = Cache::with_weighter(4_096, NAMES, ByNames);
+        Arc::new(Self { fetches, room: Semaphore::new(PIECES_AT_ONCE), folders })
+    }
 
-/// Groups sorted pieces into runs that one fetch each can bring. A run spans gaps of at most `gap`.
-pub fn runs(pieces: &[u64], gap: u64) -> Vec<Range<u64>> {
-    let mut runs: Vec<Range<u64>> = Vec::new();
-    for &piece in pieces {
-        match runs.last_mut() {
-            Some(run) if piece - run.end <= gap && piece - run.start < REGION_PIECES => {
-                run.end = piece + 1;
+    /// Acts on a guess in the background. Only files that `is_wanted` accepts are fetched.
+    pub fn start(
+        self: &Arc<Self>,
+        guess: Guess,
+        subject: Subject,
+        reader: Arc<Reader>,
+        is_wanted: impl Fn(&SharePath) -> bool + Send + Sync + 'static,
+    ) {
+        let (ahead, Some(turn)) = (self.clone(), reader.turn_to_guess()) else { return };
+        tokio::spawn(async move {
+            let (ahead, reader, depth) = (&*ahead, &*reader, guess.of_next_files);
+            let next_files = async {
+                let files = if depth > 0 {
+                    ahead.files_beside(&subject, reader).await.ok()?
+                } else {
+                    None?
+                };
+                let (before, after) =
+                    files.split_at(files.partition_point(|it| it.0 <= subject.path));
+                let next = after.iter().chain(before).take(NEXT_FILES);
+                let fetch = async |(path, pieces): &(SharePath, u64)| {
+                    let subject = Subject { path: path.clone(), ..subject.clone() };
+                    ahead.fetch(&subject, 0..depth.min(*pieces), reader).await
+                };
+                let wanted =
+                    Vec::from_iter(next.filter(|it| it.0 != subject.path && is_wanted(&it.0)));
+                let mut all = Vec::new();
+                wanted.into_iter().for_each(|file| all.push(fetch(file)));
+                Some(join_all(all).await)
+            };
+            let _ = tokio::join!(ahead.fetch(&subject, guess.pieces, reader), next_files);
+            drop(turn);
+        });
+    }
+
+    /// Region by region, since only the first reply may tell where the file ends.
+    async fn fetch(
+        &self,
+        subject: &Subject,
+        pieces: Range<u64>,
+        reader: &Reader,
+    ) -> Result<(), Refusal> {
+        for start in pieces.clone().step_by(REGION_PIECES as usize) {
+            let region = Part::Pieces(start..pieces.end.min(start + REGION_PIECES));
+            let lacking = self.fetches.unasked(subject, &region);
+            if lacking > 0 {
+                let _room = self.room.acquire_many(lacking as u32).await;
+                if !reader.pays_for(lacking) {
+                    return Ok(());
+                }
+                self.fetches.ahead(subject, &region).await?;
+            } else if self.fetches.cache.entry(subject.version, &subject.path).is_none() {
+                self.fetches.ahead(subject, &region).await?;
             }
-            _ => runs.push(piece..piece + 1),
         }
+        Ok(())
     }
-    runs
-}
 
-impl Stream {
-    /// Returns the pieces to read ahead. The lead grows with the stream, and is topped up by halves.
-    pub fn on_read(&mut self, path: &SharePath, offset: u64, length: u32) -> Option<Range<u64>> {
-        let end = offset.saturating_add(length.into());
-        if self.path.as_ref() != Some(path) || offset != self.bytes.end {
-            *self = Self { path: Some(path.clone()), bytes: offset..end, ahead_to: 0 };
-            return None;
+    /// The files on the first page of the subject's folder.
+    async fn files_beside(&self, subject: &Subject, reader: &Reader) -> Result<Files, Refusal> {
+        let path = subject.path.parent().ok_or(Refusal::NotHere)?;
+        let (folder, cache) =
+            ((subject.version.0, subject.version.1, path.clone()), &self.fetches.cache);
+        if let Some(files) = self.folders.get(&folder) {
+            return Ok(files);
         }
-        self.bytes.end = end;
-        let lead = (end - self.bytes.start).saturating_mul(4).min(MAX_LEAD).div_ceil(PIECE_BYTES);
-        let next = end.div_ceil(PIECE_BYTES);
-        let wanted = self.ahead_to.max(next)..next + lead;
-        (2 * (wanted.end.saturating_sub(wanted.start)) >= lead.max(1)).then(|| {
-            self.ahead_to = wanted.end;
-            wanted
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stream_is_read_ahead_in_growing_steps_and_scattered_reads_are_not() {
-        let (path, mut stream) = ("clip.mov".parse().unwrap(), Stream::default());
-        let mut read = |piece: u64| stream.on_read(&path, piece * PIECE_BYTES, PIECE_BYTES as u32);
-        let ahead = Vec::from_iter((0..24).filter_map(&mut read));
-        assert_eq!(ahead, [2..10, 10..20, 20..35, 35..51]);
-        assert_eq!([90, 7, 50].map(read), [None, None, None]);
-    }
-
-    #[test]
-    fn a_run_fits_one_fetch() {
-        assert_eq!(runs(&Vec::from_iter(3..20), 0), [3..19, 19..20]);
-        assert_eq!(runs(&[1, 2, 4, 9], 1), [1..5, 9..10]);
+        if !reader.pays_for(REGION_PIECES) {
+            return Err(Refusal::NotHere);
+        }
+        let mut files = Vec::new();
+        // A folder that cannot be listed is not tried again either.
+        if self
+            .fetches
+            .ahead(&Subject { path: path.clone(), ..subject.clone() }, &Part::Page(0))
+            .await
+            .is_ok()
+            && let Some(Listing::Page { entries, .. }) = cache.first_page(subject.version, &path)
+        {
+            let file = |it: &countdown_content::Entry| {
+                Some((path.join(&it.name).ok()?, it.kind.file()?.size.div_ceil(PIECE_BYTES)))
+            };
+            files.extend(entries.iter().filter_map(file));
+        }
+        let files = Files::from(files);
+        self.folders.insert(folder, files.clone());
+        Ok(files)
     }
 }

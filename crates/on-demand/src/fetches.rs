@@ -6,19 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_client::Fetcher;
-use countdown_content::{Arrived, FileEntry, PIECE_BYTES, PieceCache};
+use countdown_content::{Arrived, PIECE_BYTES, PieceCache};
 use countdown_model::read::Operation;
 use countdown_model::{CapId, Hash, Refusal, ShareId, SharePath};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::ahead::{REGION_PIECES, region_of, runs, touched};
+use crate::habits::REGION_PIECES;
 use crate::readers::Reader;
-
-/// The most fetches at once that no read waits for. A mirror whose fetches are slow reads ahead less.
-const AHEAD_AT_ONCE: usize = 8;
 
 type Flight = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 type Flights = HashMap<(ShareId, Hash, SharePath), Vec<(Part, Sources, Flight)>>;
@@ -28,7 +24,6 @@ pub struct Fetches {
     pub count: AtomicU64,
     pub bytes: AtomicU64,
     flights: Mutex<Flights>,
-    ahead: Arc<Semaphore>,
 }
 
 /// A path in one version, and for whom it is fetched.
@@ -51,7 +46,7 @@ pub enum Sources {
 
 /// What one fetch brings. Pieces come with their file's entry, if that is not held.
 #[derive(Clone, PartialEq, Eq)]
-enum Part {
+pub enum Part {
     Pieces(Range<u64>),
     Page(u64),
 }
@@ -65,8 +60,7 @@ struct Plan {
 
 impl Fetches {
     pub fn new(cache: PieceCache) -> Self {
-        let (flights, ahead) = (Mutex::default(), Arc::new(Semaphore::new(AHEAD_AT_ONCE)));
-        Self { cache, count: 0.into(), bytes: 0.into(), flights, ahead }
+        Self { cache, count: 0.into(), bytes: 0.into(), flights: Mutex::default() }
     }
 
     /// Returns once the cache has had all that `operation` needs.
@@ -81,39 +75,45 @@ impl Fetches {
             Operation::List { cursor, .. } => Part::Page(cursor),
             Operation::Manifest { .. } => return Err(Refusal::NotHere),
         };
-        let (permit, mut region) = (reader.permit().await, None);
+        let permit = reader.permit().await;
         let awaited = {
             let flights = &mut *self.flights.lock();
-            let Plan { mut joined, new } = self.plan(flights, subject, &wanted, REGION_PIECES);
-            if let Some(Part::Pieces(pieces)) = new.first() {
-                region =
-                    Some(region_of(pieces.start)).filter(|it| self.has_any(flights, subject, it));
+            let plan = self.plan(flights, subject, &wanted, REGION_PIECES);
+            let payer = (!plan.new.is_empty()).then(|| reader.clone());
+            match &payer {
+                Some(payer) => payer.charge(permit),
+                None => drop(permit),
             }
-            let mut payer = (!new.is_empty()).then(|| reader.clone());
-            if payer.is_some() {
-                reader.charge(permit);
-            }
-            let begin = |part| self.begin(flights, subject, part, payer.take(), None);
-            joined.extend(new.into_iter().map(begin));
-            joined
+            self.carry_out(plan, flights, subject, payer)
         };
-        // A second miss in a region is the sign that the rest of it will be read too.
-        region.into_iter().for_each(|region| self.read_ahead(subject, region, reader));
         try_join_all(awaited).await.map(drop)
     }
 
-    /// Fetches what is lacking of `pieces`, as far as `reader` has earned it and there is room.
-    pub fn read_ahead(self: &Arc<Self>, subject: &Subject, pieces: Range<u64>, reader: &Reader) {
-        if self.cache.entry(subject.version, &subject.path).is_none() {
-            return;
-        }
-        let flights = &mut *self.flights.lock();
-        for part in self.plan(flights, subject, &Part::Pieces(pieces), 0).new {
-            let Ok(turn) = self.ahead.clone().try_acquire_owned() else { return };
-            if matches!(&part, Part::Pieces(pieces) if reader.pays_for(pieces.end - pieces.start)) {
-                drop(self.begin(flights, subject, part, None, Some(turn)));
-            }
-        }
+    /// Like [`Self::for_read`], for what no read waits for.
+    pub async fn ahead(self: &Arc<Self>, subject: &Subject, wanted: &Part) -> Result<(), Refusal> {
+        let awaited = {
+            let flights = &mut *self.flights.lock();
+            self.carry_out(self.plan(flights, subject, wanted, 0), flights, subject, None)
+        };
+        try_join_all(awaited).await.map(drop)
+    }
+
+    /// How many of the `wanted` pieces are neither held nor on their way.
+    pub fn unasked(&self, subject: &Subject, wanted: &Part) -> u64 {
+        let count = |part: &Part| if let Part::Pieces(it) = part { it.end - it.start } else { 0 };
+        self.plan(&self.flights.lock(), subject, wanted, 0).new.iter().map(count).sum()
+    }
+
+    fn carry_out(
+        self: &Arc<Self>,
+        plan: Plan,
+        flights: &mut Flights,
+        subject: &Subject,
+        mut payer: Option<Arc<Reader>>,
+    ) -> Vec<Flight> {
+        let begun =
+            plan.new.into_iter().map(|part| self.begin(flights, subject, part, payer.take()));
+        begun.chain(plan.joined).collect()
     }
 
     /// New fetches may span a `gap` of pieces that are not lacking.
@@ -124,8 +124,15 @@ impl Fetches {
         let under_way = under_way.filter(|(_, sources, _)| is_safe(*sources));
         let file = self.cache.entry(subject.version, &subject.path);
         let mut lacking = match (wanted, file) {
-            (Part::Pieces(pieces), Some(file)) => self.lacking(subject, &file, pieces),
+            (Part::Pieces(pieces), Some(file)) => {
+                self.cache.lacking(subject.version.0, &file, pieces.clone())
+            }
             (Part::Pieces(pieces), None) if !pieces.is_empty() => pieces.clone().collect(),
+            (Part::Page(cursor), _)
+                if self.cache.has_page(subject.version, &subject.path, *cursor) =>
+            {
+                Vec::new()
+            }
             _ => {
                 let same = under_way.clone().find(|(part, ..)| part == wanted);
                 let new = same.is_none().then(|| wanted.clone());
@@ -147,18 +154,6 @@ impl Fetches {
         plan
     }
 
-    /// Whether any of `region` is held or on its way.
-    fn has_any(&self, flights: &Flights, subject: &Subject, region: &Range<u64>) -> bool {
-        self.cache.entry(subject.version, &subject.path).is_some_and(|file| {
-            let all = region.start..region.end.min(file.size.div_ceil(PIECE_BYTES));
-            self.plan(flights, subject, &Part::Pieces(all.clone()), 0).new != [Part::Pieces(all)]
-        })
-    }
-
-    fn lacking(&self, subject: &Subject, file: &FileEntry, pieces: &Range<u64>) -> Vec<u64> {
-        self.cache.lacking(subject.version.0, file, pieces.clone())
-    }
-
     /// Starts a fetch, which runs to its end even if nobody waits. If it fails, `payer` is repaid.
     fn begin(
         self: &Arc<Self>,
@@ -166,14 +161,12 @@ impl Fetches {
         subject: &Subject,
         part: Part,
         payer: Option<Arc<Reader>>,
-        turn: Option<OwnedSemaphorePermit>,
     ) -> Flight {
         let (fetches, theirs, own) = (self.clone(), subject.clone(), part.clone());
         let task = tokio::spawn(async move {
             let fetched = fetches.fetch(&theirs, &own).await;
             payer.iter().filter(|_| fetched.is_err()).for_each(|payer| payer.repay());
             fetches.end(&theirs, &own);
-            drop(turn);
             fetched
         });
         let flight = task.map(|joined| joined.unwrap_or(Err(Refusal::NotHere))).boxed().shared();
@@ -216,5 +209,36 @@ impl Fetches {
 impl Subject {
     fn key(&self) -> (ShareId, Hash, SharePath) {
         (self.version.0, self.version.1, self.path.clone())
+    }
+}
+
+/// The pieces that a read touches, in a file of any size.
+fn touched(offset: u64, length: u32) -> Range<u64> {
+    let (first, end) = (offset / PIECE_BYTES, offset.saturating_add(length.into()));
+    first..if length == 0 { first } else { end.div_ceil(PIECE_BYTES) }
+}
+
+/// Groups sorted pieces into runs that one fetch each can bring. A run spans gaps of at most `gap`.
+fn runs(pieces: &[u64], gap: u64) -> Vec<Range<u64>> {
+    let mut runs: Vec<Range<u64>> = Vec::new();
+    for &piece in pieces {
+        match runs.last_mut() {
+            Some(run) if piece - run.end <= gap && piece - run.start < REGION_PIECES => {
+                run.end = piece + 1;
+            }
+            _ => runs.push(piece..piece + 1),
+        }
+    }
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_fits_one_fetch() {
+        assert_eq!(runs(&Vec::from_iter(3..20), 0), [3..19, 19..20]);
+        assert_eq!(runs(&[1, 2, 4, 9], 1), [1..5, 9..10]);
     }
 }

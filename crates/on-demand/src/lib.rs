@@ -4,12 +4,14 @@
 mod ahead;
 mod appointments;
 mod fetches;
+mod habits;
 mod readers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use ahead::Ahead;
 use appointments::{Appointments, Duty};
 use countdown_client::Client;
 use countdown_content::{Fetching, PieceCache, Source, Unserved, Wait};
@@ -17,7 +19,7 @@ use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal};
 use fetches::{Fetches, Sources, Subject};
-use readers::Readers;
+use readers::{Reader, Readers};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -32,6 +34,7 @@ struct Inner {
     own: Arc<dyn Source>,
     appointments: Appointments,
     fetches: Arc<Fetches>,
+    ahead: Arc<Ahead>,
     readers: Readers,
     answered: AtomicU64,
     misses: AtomicU64,
@@ -57,10 +60,12 @@ pub struct CacheStats {
 impl OnDemand {
     /// Until [`Self::run`] has read the device's appointments, it answers as `own` does.
     pub fn new(own: Arc<dyn Source>, cache: PieceCache, client: Client) -> Self {
+        let fetches = Arc::new(Fetches::new(cache));
         Self(Arc::new(Inner {
             own,
             appointments: Appointments::new(client),
-            fetches: Arc::new(Fetches::new(cache)),
+            ahead: Ahead::new(fetches.clone()),
+            fetches,
             readers: Readers::default(),
             answered: 0.into(),
             misses: 0.into(),
@@ -93,6 +98,28 @@ impl OnDemand {
 }
 
 impl Inner {
+    fn read_ahead(
+        self: &Arc<Self>,
+        cap: CapId,
+        terms: &Terms,
+        operation: &Operation,
+        reader: Arc<Reader>,
+    ) {
+        // A full copy is on its way already, and another mirror makes its own guesses.
+        let is_on_demand = |inner: &Self, share, path: &_| {
+            inner.appointments.duty(share, path) == Some(Duty::OnDemand)
+        };
+        if !terms.for_mirror
+            && let Some(guess) = reader.guess(operation)
+            && let Some(subject) = self.subject(cap, terms, operation)
+            && is_on_demand(self, terms.share, &subject.path)
+        {
+            let (inner, share, scope) = (self.clone(), terms.share, terms.scope.clone());
+            let is_wanted = move |path: &_| scope.covers(path) && is_on_demand(&inner, share, path);
+            self.ahead.start(guess, subject, reader, is_wanted);
+        }
+    }
+
     fn subject(&self, cap: CapId, terms: &Terms, operation: &Operation) -> Option<Subject> {
         Some(Subject {
             fetcher: self.appointments.fetcher(terms.share)?,
@@ -140,7 +167,11 @@ impl Source for OnDemand {
         Box::pin(async move {
             let fetched = async {
                 let subject = inner.subject(cap, &terms, &operation).ok_or(Refusal::NotHere)?;
-                inner.fetches.for_read(&subject, &operation, &inner.readers.get(cap)).await
+                let reader = inner.readers.get(cap);
+                // The read's own fetch leaves first.
+                let read_ahead =
+                    async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
+                tokio::join!(biased; inner.fetches.for_read(&subject, &operation, &reader), read_ahead).0
             };
             let fetched = timeout(WAIT_LIMIT, fetched).await.unwrap_or(Err(Refusal::NoPeer));
             fetched.map_err(|refusal| {
@@ -154,10 +185,7 @@ impl Source for OnDemand {
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.0.own.on_served(cap, terms, operation);
         let Some(reader) = self.0.readers.known(cap) else { return };
-        if let Some(pieces) = reader.on_served(operation)
-            && let Some(subject) = self.0.subject(cap, terms, operation)
-        {
-            self.0.fetches.read_ahead(&subject, pieces, &reader);
-        }
+        reader.on_served();
+        self.0.read_ahead(cap, terms, operation, reader);
     }
 }

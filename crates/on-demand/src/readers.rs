@@ -1,7 +1,6 @@
 //! What each leaf may cause this mirror to fetch. Without a bound, a holder could flush the cache
 //! for free by asking and hanging up.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use countdown_model::CapId;
@@ -9,14 +8,16 @@ use countdown_model::read::Operation;
 use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-use crate::ahead::{REGION_PIECES, Stream};
+use crate::habits::{Guess, Habits, REGION_PIECES};
 
 /// The most misses of one leaf that cause a fetch, beyond the reads that it was served.
 const UNSERVED_MISSES: usize = 16;
 /// Each unit that a leaf spends lets a region be read ahead for it. It can save up this many pieces.
-const MAX_EARNED: u64 = 8 * REGION_PIECES;
+const MAX_EARNED: u64 = 32 * REGION_PIECES;
+/// The most guesses about one leaf that are acted on at once.
+const GUESSES: usize = 32;
 const MAX_READERS: usize = 1 << 16;
 
 /// The leaves that have lately missed.
@@ -24,6 +25,7 @@ pub struct Readers(Mutex<LruCache<CapId, Arc<Reader>, FixedState>>);
 
 pub struct Reader {
     misses: Semaphore,
+    guesses: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -32,7 +34,7 @@ struct State {
     /// Misses that were fetched for, and that no served read has made up for.
     owed: usize,
     earned: u64,
-    stream: Stream,
+    habits: Habits,
 }
 
 impl Default for Readers {
@@ -47,7 +49,11 @@ impl Readers {
         if readers.len() > MAX_READERS {
             readers.pop_lru();
         }
-        let new = || Reader { misses: Semaphore::new(UNSERVED_MISSES), state: Mutex::default() };
+        let new = || Reader {
+            misses: Semaphore::new(UNSERVED_MISSES),
+            guesses: Arc::new(Semaphore::new(GUESSES)),
+            state: Mutex::default(),
+        };
         readers.get_or_insert(cap, || Arc::new(new())).clone()
     }
 
@@ -73,13 +79,20 @@ impl Reader {
         self.repay_in(&mut self.state.lock());
     }
 
-    /// Returns the pieces of the same file that the leaf is about to want.
-    pub fn on_served(&self, operation: &Operation) -> Option<Range<u64>> {
+    pub fn on_served(&self) {
         let state = &mut *self.state.lock();
         self.repay_in(state);
         state.earned = MAX_EARNED.min(state.earned + REGION_PIECES);
-        let Operation::Read { path, offset, length, .. } = operation else { return None };
-        state.stream.on_read(path, *offset, *length)
+    }
+
+    /// What the leaf is likely to want after `operation`.
+    pub fn guess(&self, operation: &Operation) -> Option<Guess> {
+        let Operation::Read { path, offset, .. } = operation else { return None };
+        self.state.lock().habits.on_read(path, *offset)
+    }
+
+    pub fn turn_to_guess(&self) -> Option<OwnedSemaphorePermit> {
+        self.guesses.clone().try_acquire_owned().ok()
     }
 
     /// Takes `pieces` from what the leaf has earned, if it has that many.

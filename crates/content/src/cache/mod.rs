@@ -27,7 +27,7 @@ use segments::Segments;
 
 use crate::codec::Reader;
 use crate::source::Fault;
-use crate::{BadProof, FileEntry, Unserved, Wait, verify_page};
+use crate::{BadProof, FileEntry, Listing, Unserved, Wait, verify_page};
 
 /// The most that waits in memory for the disk.
 const MAX_UNWRITTEN: u64 = 256 << 20;
@@ -173,6 +173,17 @@ impl PieceCache {
     pub fn entry(&self, (share, root): (ShareId, Hash), path: &SharePath) -> Option<FileEntry> {
         let known = self.entries.get(&(share, root, path.clone()));
         known.filter(|(_, record)| !record.is_gone()).map(|(file, _)| file)
+    }
+
+    /// Whether it holds this page of the listing of `path`.
+    pub fn has_page(&self, (share, root): (ShareId, Hash), path: &SharePath, cursor: u64) -> bool {
+        self.index.get(&Key::of_page(share, root, path, cursor)).is_some()
+    }
+
+    /// The start of the listing of `path`, if that can be had without waiting.
+    pub fn first_page(&self, (share, root): (ShareId, Hash), path: &SharePath) -> Option<Listing> {
+        let check = |page| verify_page(root, &Scope::everything(), path, 0, page);
+        Some(self.checked(&Key::of_page(share, root, path, 0), Wait::No, check).ok()?.0.listing)
     }
 
     /// The numbers, among `pieces`, of those that the file has and the cache lacks.
