@@ -27,6 +27,7 @@ mod own_work;
 mod owners;
 mod pruning;
 mod publishing;
+mod random_show;
 mod receipts;
 mod relays;
 mod render_jobs;
