@@ -14,12 +14,14 @@ fn get_empties_no_disk_that_is_mounted_in_its_destination() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10)]);
     let cap = cluster.grant(10);
-    for (copy, folder, option) in [("swept", "extra", "--delete"), ("replaced", "f", "--replace")] {
+    // An extra folder of the user's is no fault. One that has a file's name is.
+    let cases = [("swept", "extra", "--delete", 0), ("replaced", "f", "--replace", 2)];
+    for (copy, folder, option, code) in cases {
         fs::create_dir_all(cluster.path(copy).join(folder)).unwrap();
         let disk = Disk::mount(&cluster, &format!("{copy}/{folder}/disk"));
         fs::write(disk.outside.join("work"), "mine").unwrap();
         let ran = Ran::of(&mut disk.command("agent-1", &format!("get {cap} {copy} {option}")), "");
-        assert_eq!(ran.code, 1, "{}", ran.stderr);
+        assert_eq!(ran.code, code, "{}", ran.stderr);
         assert_eq!(fs::read(disk.outside.join("work")).unwrap(), b"mine");
     }
 }
