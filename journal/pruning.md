@@ -15,7 +15,7 @@ Only publishing brings a root back. A mirror then fetches it again, and at an ow
 since an offset would skip a version when an earlier one left.
 
 Live grants are counted for each root in an index that is derived and not stored, so no entry scans a share's capabilities. The ledger remembers 16 replaced versions,
-which is why `--keep` stops at 16: an older one could not be granted anyway.
+which is why `--keep` stops at 16. Mirrors at first held only their last 16 too; they now [hold versions for days](keeping-versions.md).
 
 An ended share keeps its record, because share numbers are places in a table and devices file their copies by name. Its mirrors stay appointed until they report
 that they have deleted their copies, so an idle peer still asks one question a round. A restore drops those appointments, as the share may have been published again

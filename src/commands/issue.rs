@@ -76,7 +76,7 @@ impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let root = match &self.version {
-            Some(name) => Some(name.find(&client.versions(self.share.clone()).await?)?),
+            Some(name) => Some(name.resolve(&client, &self.share).await?),
             None => None,
         };
         let mut measure = None;

@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
-use countdown_model::query::{KeptVersion, ShareView};
+use countdown_model::query::{KeptVersion, ShareView, WatchTrouble};
 use countdown_model::{Name, Refusal};
 use indicatif::HumanBytes;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::output::{number, table};
+use crate::output::{number, table, time};
 
 #[derive(clap::Args)]
 pub struct Shares {}
@@ -18,6 +18,28 @@ pub struct Shares {}
 pub struct Versions {
     /// The share
     share: Name,
+}
+
+/// A line of `shares` and of `status`.
+#[derive(serde::Serialize)]
+pub struct TroubledWatch {
+    share: Name,
+    #[serde(flatten)]
+    trouble: WatchTrouble,
+}
+
+impl TroubledWatch {
+    pub fn of(share: &ShareView) -> impl Iterator<Item = Self> {
+        let troubles = share.watch_troubles.iter().cloned();
+        troubles.map(|trouble| Self { share: share.name.clone(), trouble })
+    }
+}
+
+impl std::fmt::Display for TroubledWatch {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { share, trouble: WatchTrouble { device, since_unix_ms, why } } = self;
+        write!(f, "since {}, the watch of {share} on {device} {why}", time(*since_unix_ms))
+    }
 }
 
 impl Shares {
@@ -36,6 +58,7 @@ impl Shares {
                 "owners": share.owners,
                 "mirrors": share.appointments.iter().map(|(peer, _)| peer).collect::<Vec<_>>(),
                 "unshared": share.ended,
+                "troubled_watches": TroubledWatch::of(share).collect::<Vec<_>>(),
             })
         };
         let row = |share: &ShareView| {
@@ -50,7 +73,9 @@ impl Shares {
         };
         let heading = ["SHARE", "VERSION", "FILES", "SIZE", "PUBLISHER", "MIRRORS"];
         let values: Vec<_> = shares.iter().map(value).collect();
-        context.out.lines(&values, table(&heading, shares.iter().map(row)))
+        let mut lines = table(&heading, shares.iter().map(row));
+        lines.extend(shares.iter().flat_map(TroubledWatch::of).map(|it| it.to_string()));
+        context.out.lines(&values, lines)
     }
 }
 
@@ -72,6 +97,8 @@ impl Versions {
                 "bytes": kept.view.map(|view| view.version.bytes),
                 "mirrors": kept.mirrors,
                 "grants": kept.grants,
+                "published_unix_ms": kept.published.as_ref().map(|it| it.unix_ms),
+                "publisher": kept.published.as_ref().map(|it| &it.by),
             })
         };
         let row = |kept: &KeptVersion| {
@@ -81,9 +108,11 @@ impl Versions {
             });
             let [place, files, size] = known.unwrap_or_else(|| ["-"; 3].map(String::from));
             let hash = format!("{:.16}", kept.root);
-            vec![place, hash, files, size, number(kept.mirrors), number(kept.grants)]
+            let published = kept.published.as_ref().map(|it| [time(it.unix_ms), it.by.to_string()]);
+            let [when, by] = published.unwrap_or_else(|| ["-"; 2].map(String::from));
+            vec![place, hash, files, size, number(kept.mirrors), number(kept.grants), when, by]
         };
-        let heading = ["VERSION", "HASH", "FILES", "SIZE", "MIRRORS", "GRANTS"];
+        let heading = ["VERSION", "HASH", "FILES", "SIZE", "MIRRORS", "GRANTS", "PUBLISHED", "BY"];
         let values: Vec<_> = versions.iter().map(value).collect();
         context.out.lines(&values, table(&heading, versions.iter().map(row)))
     }

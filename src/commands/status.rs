@@ -13,6 +13,7 @@ use countdown_wire::{Group, Tls};
 use futures::future::join_all;
 use serde::Serialize;
 
+use super::shares::TroubledWatch;
 use crate::context::Context;
 use crate::output::{counted, number, table, word};
 use crate::reach::{self, OwnReach, Path};
@@ -44,6 +45,8 @@ struct Peers {
     relays: Vec<RelayRow>,
     /// If it serves.
     this_device: Option<OwnReach>,
+    /// Of the shares that this device owns, or of all for an administrator.
+    troubled_watches: Vec<TroubledWatch>,
 }
 
 #[derive(Serialize)]
@@ -160,7 +163,7 @@ impl Report {
                 row.trouble.clone().unwrap_or_default(),
             ]
         });
-        let Peers { peers, relays, this_device } = &self.peers;
+        let Peers { peers, relays, this_device, troubled_watches } = &self.peers;
         let peer_rows = peers.iter().map(|row| {
             let address = escape(row.address.as_deref().unwrap_or("-")).into();
             let path = row.path.map_or("-".into(), word);
@@ -179,8 +182,9 @@ impl Report {
             lines.extend(table(&["PEER", "ADDRESS", "STATE", "UNITS HELD", "PATH"], peer_rows));
         }
         lines.extend(this_device.iter().flat_map(|reach| [String::new(), reach.describe()]));
-        if !self.withdrawn.is_empty() {
+        if !self.withdrawn.is_empty() || !troubled_watches.is_empty() {
             lines.push(String::new());
+            lines.extend(troubled_watches.iter().map(TroubledWatch::to_string));
             lines.extend(self.withdrawn.iter().map(Problem::to_string));
         }
         lines
@@ -231,7 +235,9 @@ fn rivals(claims: &[Claim]) -> Option<[DeviceId; 2]> {
 /// Peers in trouble first, and then by the units that they hold.
 async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     let client = Client::new(group.clone());
-    let (mut peers, relays) = tokio::try_join!(client.devices(true), client.relays())?;
+    let (mut peers, relays, shares) =
+        tokio::try_join!(client.devices(true), client.relays(), client.visible_shares())?;
+    let troubled_watches = shares.iter().flat_map(TroubledWatch::of).collect();
     peers.retain(|peer| !peer.removed || peer.holding > 0);
     peers.sort_by_key(|peer| (Reverse(peer.holding), peer.address.is_none()));
     let rows = peers.iter().enumerate().map(async |(rank, peer)| {
@@ -253,7 +259,7 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     };
     let (mut peers, relays, this_device) = tokio::join!(join_all(rows), join_all(relay_rows), own);
     peers.sort_by_key(|row| row.state);
-    Ok(Peers { peers, relays, this_device })
+    Ok(Peers { peers, relays, this_device, troubled_watches })
 }
 
 async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Path>) {

@@ -2,11 +2,15 @@
 
 use std::str::FromStr;
 
+use countdown_client::Client;
+use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::VersionView;
-use countdown_model::{Hash, Refusal};
+use countdown_model::{Hash, Name, Refusal};
 
 /// Shorter text is a number, although it could be the start of a hash.
 const SHORTEST_HASH: usize = 8;
+/// Most versions that a refusal offers.
+const LISTED: usize = 10;
 
 #[derive(Clone)]
 pub enum VersionName {
@@ -29,8 +33,18 @@ impl FromStr for VersionName {
 }
 
 impl VersionName {
-    /// Its root hash, if it is one of `versions`.
-    pub fn find(&self, versions: &[VersionView]) -> Result<Hash, Refusal> {
+    /// Its root hash, if a peer holds it.
+    pub async fn resolve(&self, client: &Client, share: &Name) -> Result<Hash, Refusal> {
+        let mut versions = client.versions(share.clone()).await?;
+        if versions.len() == PAGE_ROWS && self.find(&versions).is_err() {
+            let kept = client.kept_versions(share.clone()).await?;
+            versions.extend(kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| it.view));
+        }
+        self.find(&versions)
+    }
+
+    /// `versions` begins with the newest.
+    fn find(&self, versions: &[VersionView]) -> Result<Hash, Refusal> {
         let is_named = |view: &&VersionView| match self {
             Self::Number(number) => view.number == *number,
             Self::Hash(start) => view.version.root.to_string().starts_with(start),
@@ -41,9 +55,11 @@ impl VersionName {
             Some(_) => Err(Refusal::BadInput("several versions start so; type more".into())),
             None => {
                 let each = |it: &VersionView| format!("{} ({:.16})", it.number, it.version.root);
-                let known = versions.iter().map(each).collect::<Vec<_>>().join(", ");
+                let known = versions.iter().take(LISTED).map(each).collect::<Vec<_>>().join(", ");
+                let more =
+                    if versions.len() > LISTED { ", or see `countdown versions`" } else { "" };
                 Err(Refusal::NoSuchName(format!(
-                    "that version is not the newest, and no peer holds it; choose from {known}"
+                    "that version is not the newest, and no peer holds it; choose from {known}{more}"
                 )))
             }
         }

@@ -98,6 +98,11 @@ impl Folders {
         self.inotify.clone()
     }
 
+    pub fn set_excludes(&mut self, patterns: Vec<String>) {
+        self.patterns = patterns;
+        self.start_afresh();
+    }
+
     pub fn watched(&mut self) -> Watched {
         let as_of = SystemTime::now();
         self.read_events();

@@ -72,6 +72,11 @@ impl Watcher {
         }
     }
 
+    /// Looks at everything again, with other excludes.
+    pub fn set_excludes(&self, excludes: Vec<String>) {
+        self.0.folders().set_excludes(excludes);
+    }
+
     /// What the events up to now say of the files that were written lately.
     pub fn watched(&self) -> Watched {
         self.0.folders().watched()

@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use crate::common::{BINARY, Cluster, Process, eventually, write};
+use crate::common::{BINARY, Cluster, Process, assert_same_folders, eventually, write};
+use crate::operating::{get, start_monitored};
 use crate::true_copies::shell;
 
 const WATCH: &str = "share reel --name reel --watch";
@@ -192,4 +193,77 @@ fn a_change_that_has_no_event_is_found() {
     let _watch = cluster.admin().start(WATCH);
     write(cluster.path("other-name"), "retake");
     await_bytes(&cluster, "b", "retake");
+}
+
+#[test]
+fn a_watch_that_cannot_publish_says_so_where_the_studio_looks_until_it_can() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    cluster.stop("grantor-1");
+    let (_grantor, metrics) = start_monitored(&cluster, "grantor-1", "grantor run");
+    let await_metric = |count: u8| {
+        let line = format!("\ncountdown_grantor_troubled_watches {count}\n");
+        eventually(&line, || get(&metrics, "/metrics").contains(&line).then_some(()));
+    };
+    cluster.admin().once_available("shares");
+    let mut watch = cluster.admin().start(WATCH);
+    shell(&cluster, "mv reel away");
+    await_metric(1);
+    for command in ["status", "shares"] {
+        let told = cluster.admin().ok(command);
+        assert!(told.contains("the watch of reel on admin cannot publish: cannot read"), "{told}");
+    }
+    assert_eq!(cluster.admin().json("status")["troubled_watches"][0]["share"], "reel");
+    assert!(!cluster.agent(1).ok("status").contains("reel"));
+    shell(&cluster, "mv away reel");
+    await_metric(0);
+
+    // The report outlasts its watch, since the share is still behind its folder.
+    shell(&cluster, "mv reel away");
+    await_metric(1);
+    assert!(watch.stop());
+    shell(&cluster, "mv away reel");
+    assert!(cluster.admin().ok("shares").contains("the watch of reel"));
+    cluster.admin().ok("share reel --name reel");
+    assert!(!cluster.admin().ok("shares").contains("the watch of reel"));
+}
+
+#[test]
+fn a_watch_that_the_kernel_refuses_says_so_and_still_publishes() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    // The limit is that of the new user namespace alone.
+    let script = format!("echo 1 > /proc/sys/user/max_inotify_watches; exec \"$@\" {WATCH}");
+    let _watch = Process::start(&mut in_namespace(&cluster, &script));
+    fs::create_dir(cluster.path("reel/shot")).unwrap();
+    let is_told = || cluster.admin().ok("shares").contains("shot`; raise the limits");
+    eventually("it is reported", || is_told().then_some(()));
+    catch_up(&cluster);
+    write(cluster.path("reel/shot/f"), "found by a walk");
+    await_bytes(&cluster, "shot/f", "found by a walk");
+}
+
+#[test]
+fn a_show_that_was_replaced_shot_by_shot_can_still_be_granted_whole() {
+    let cluster = Cluster::with(1, 1);
+    let shots: Vec<_> = (0..20).map(|shot| format!("sh{shot}")).collect();
+    cluster.share(&shots.iter().map(|shot| (&**shot, 10)).collect::<Vec<_>>());
+    shell(&cluster, "cp -a reel whole");
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-1");
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let before = now();
+    for shot in &shots {
+        fs::remove_file(cluster.path("reel").join(shot)).unwrap();
+        admin.ok("share reel --name reel --wait --allow-shrink");
+    }
+    let cap = admin.ok("grant reel --to agent-1 --reads 99 --version 1");
+    cluster.agent(1).ok(&format!("get {cap} out"));
+    assert_same_folders(&cluster.path("whole"), &cluster.path("out"));
+
+    let versions = admin.json("versions reel");
+    let versions = versions.as_array().unwrap();
+    assert!(versions.len() == 21 && versions.iter().all(|it| it["publisher"] == "admin"));
+    let times = versions.iter().rev().map(|it| it["published_unix_ms"].as_u64().unwrap());
+    assert!([before].into_iter().chain(times.skip(1)).chain([now()]).is_sorted());
 }

@@ -179,6 +179,11 @@ impl Client {
         self.plain(Command::CheckCopies { share }).await
     }
 
+    /// Says why this device's watch of `share` is in trouble, or that it no longer is.
+    pub async fn report_watch(&self, share: Name, trouble: Option<String>) -> Result<(), Refusal> {
+        self.plain(Command::ReportWatch { share, trouble }).await
+    }
+
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
     /// its parent's count as it reads; any other takes its count at once. A follower's children follow.
     pub async fn delegate(

@@ -171,6 +171,8 @@ impl Node {
             recoveries_total: counters.recoveries.get(),
             disk_failures_total: counters.disk_failures.get(),
             digest_agreed_at: replica.map_or(0, |replica| replica.core.digests.agreed_at()),
+            troubled_watches: replica
+                .map_or(0, |it| it.core.state.read().ledger.troubled_watches()),
             ledger: replica.map(|replica| replica.core.state.read().ledger.totals()),
         }
     }

@@ -51,6 +51,8 @@ pub struct GrantorStats {
     pub disk_failures_total: u64,
     /// The latest position at which its ledger's digest matched the other voters', or 0.
     pub digest_agreed_at: u64,
+    /// Runs of `share --watch` that have reported trouble.
+    pub troubled_watches: u64,
     /// `None` while it is held back.
     pub ledger: Option<Totals>,
 }

@@ -109,6 +109,9 @@ impl Ledger {
             Command::PublishOn { share, basis, version, excludes } => {
                 self.publish_on(call, share, basis, *version, excludes)
             }
+            Command::ReportWatch { share, trouble } => {
+                self.report_watch(call, share, trouble.as_deref())
+            }
             Command::ChangeOwners { share, add, remove } => {
                 self.change_owners(call, share, add, remove)
             }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::held::Edition;
+use crate::editions::Edition;
 use crate::query::page;
 use crate::shares::{DATE_STEP_MS, Share, Shares};
 
@@ -226,7 +226,7 @@ impl Ledger {
                     .map(|slot| &self.caps[slot])
                     .any(|cap| cap.root == last.version.root && self.scopes[cap.scope] == *scope)
             {
-                self.added.held.add(share, peer, scope, last);
+                self.hold(share, peer, &scope.clone(), last);
             }
             progress.report.iter().for_each(|report| self.note_held(share, peer, report));
         }
@@ -238,7 +238,7 @@ impl Ledger {
             return;
         };
         match (&report.state, report.missing) {
-            (CopyState::Complete, _) => self.added.held.add(share, peer, scope, edition),
+            (CopyState::Complete, _) => self.hold(share, peer, &scope.clone(), edition),
             (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
                 self.added.held.remove(share, peer, edition.version.root);
             }

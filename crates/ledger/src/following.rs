@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::held::Edition;
+use crate::editions::Edition;
 use crate::table::Slot;
 
 #[derive(Clone, Default, Serialize, Deserialize)]

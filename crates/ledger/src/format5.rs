@@ -11,6 +11,8 @@ pub struct Added {
     in_force: bool,
     pub on_demand: crate::on_demand::OnDemand,
     pub excludes: crate::excludes::Excludes,
+    pub publications: crate::publications::Publications,
+    pub watches: crate::watches::Watches,
     /// The place in the list of sweeps of the one whose turn it last was.
     pub last_sweep_turn: usize,
 }
@@ -22,6 +24,7 @@ impl Added {
             in_force: true,
             on_demand: self.on_demand.restored(),
             excludes: self.excludes.clone(),
+            publications: self.publications.clone(),
             ..Self::default()
         }
     }

@@ -1,11 +1,12 @@
 //! Which versions of a share some peer holds whole. Only those can be granted.
 //!
 //! The publisher holds the newest version. A mirror holds each version that it reported complete,
-//! until it reports that it lacks part of it.
+//! until it reports that it lacks part of it, or the version is pruned or expires.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
-use countdown_model::command::{Done, Issue, Version};
+use countdown_model::command::{Done, Issue};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{Page, UnheldShare, VersionView};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::Ledger;
 use crate::command::Call;
 use crate::devices::DeviceRef;
+use crate::editions::{Edition, Editions};
 use crate::query::page;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,44 +30,20 @@ pub struct HeldVersions(
 struct MirrorCopy {
     /// The paths that it holds in each of `versions`. Never wider than its appointment.
     scope: Scope,
-    /// The latest few, oldest first.
-    versions: Vec<Edition>,
-}
-
-/// A version, with its place in its share's history.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Edition {
-    /// Counts from 1.
-    pub number: u64,
-    pub version: Version,
-    pub published_unix_ms: u64,
+    versions: Editions,
 }
 
 impl MirrorCopy {
     fn has(&self, root: Hash) -> bool {
-        self.versions.iter().any(|held| held.version.root == root)
+        self.versions.get(root).is_some()
     }
 }
 
 impl HeldVersions {
-    /// `peer` has all of `scope` in this version.
-    pub fn add(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, edition: Edition) {
-        let empty = || MirrorCopy { scope: scope.clone(), versions: Vec::new() };
-        let copy = self.0.entry((share, peer)).or_insert_with(empty);
-        if copy.scope != *scope {
-            *copy = empty();
-        }
-        copy.versions.retain(|held| held.number != edition.number);
-        if copy.versions.len() >= MISSED_VERSIONS {
-            copy.versions.remove(0);
-        }
-        copy.versions.push(edition);
-    }
-
     /// `peer` lacks part of this version.
     pub fn remove(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
         if let Some(copy) = self.0.get_mut(&(share, peer)) {
-            copy.versions.retain(|held| held.version.root != root);
+            copy.versions.remove(root);
         }
     }
 
@@ -73,7 +51,8 @@ impl HeldVersions {
     pub fn retain(&mut self, share: ShareId, keep: impl Fn(&Edition) -> bool) {
         let copies = self.0.range((share, 0)..=(share, DeviceRef::MAX));
         for key in copies.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.0[&key].versions.retain(&keep);
+            let versions = &mut self.0[&key].versions;
+            *versions = versions.iter().filter(&keep).collect();
         }
     }
 
@@ -93,6 +72,23 @@ impl HeldVersions {
 }
 
 impl Ledger {
+    /// `peer` has all of `scope` in this version.
+    pub(crate) fn hold(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, it: Edition) {
+        // Earlier formats kept only the latest few.
+        let expired = if self.replays_format4() {
+            u64::MAX
+        } else {
+            self.format5.publications.expired(share)
+        };
+        let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
+        let copy = self.added.held.0.entry((share, peer)).or_insert_with(empty);
+        if copy.scope != *scope {
+            *copy = empty();
+        }
+        copy.versions.add(it);
+        copy.versions.drop_oldest(|edition| edition.number <= expired);
+    }
+
     /// Grants the version `root`, which need not be the newest.
     pub(crate) fn grant_held(
         &mut self,
@@ -105,8 +101,7 @@ impl Ledger {
             return self.grant_following(call, name, issue);
         }
         let share = self.owned_share(call.by, name, "grant it")?;
-        let edition = self.held_editions(share).into_values().rfind(|it| it.version.root == root);
-        let edition = edition.ok_or_else(|| {
+        let edition = self.held_edition(share, root).ok_or_else(|| {
             Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
         })?;
         self.grant_version(call, name, edition, issue, false)
@@ -136,12 +131,12 @@ impl Ledger {
         )))
     }
 
-    /// The newest version, and the earlier ones that a peer holds, newest first.
+    /// The newest version, and a page of the earlier ones that a peer holds, newest first.
     pub(crate) fn versions(&self, by: DeviceRef, name: &Name) -> Result<Vec<VersionView>, Refusal> {
         let share = self.owned_share(by, name, "list its versions")?;
         self.require_shared(share)?;
-        let editions = self.held_editions(share).into_values().rev().take(PAGE_ROWS);
-        Ok(editions
+        Ok(self
+            .latest_editions(share, PAGE_ROWS)
             .map(|Edition { number, version, .. }| VersionView { number, version })
             .collect())
     }
@@ -168,15 +163,36 @@ impl Ledger {
         self.copies_of(share).filter(|copy| copy.has(root)).count() as u64
     }
 
-    /// The newest version and those that a peer holds, by number.
-    pub(crate) fn held_editions(&self, share: ShareId) -> BTreeMap<u64, Edition> {
-        let held = self.copies_of(share).flat_map(|copy| copy.versions.iter().copied());
-        held.chain([self.newest_edition(share)]).map(|it| (it.number, it)).collect()
+    /// The versions that mirrors hold, in the order of their roots, from past `after`.
+    pub(crate) fn held_after(
+        &self,
+        share: ShareId,
+        after: Option<Hash>,
+    ) -> impl Iterator<Item = Edition> {
+        let next = move |after| {
+            self.copies_of(share).filter_map(|copy| copy.versions.next_root(after)).min()
+        };
+        successors(next(after), move |root| next(Some(*root)))
+            .filter_map(move |root| self.held_edition(share, root))
+    }
+
+    /// The last version with this root, if that is the newest or a mirror holds it.
+    fn held_edition(&self, share: ShareId, root: Hash) -> Option<Edition> {
+        let newest = Some(self.newest_edition(share)).filter(|it| it.version.root == root);
+        let held = self.copies_of(share).filter_map(|copy| copy.versions.get(root));
+        held.chain(newest).max_by_key(|it| it.number)
+    }
+
+    /// The last `count` of the newest version and those that a mirror holds, newest first.
+    fn latest_editions(&self, share: ShareId, count: usize) -> impl Iterator<Item = Edition> {
+        let held = self.copies_of(share).flat_map(|copy| copy.versions.iter().rev().take(count));
+        let all = held.chain([self.newest_edition(share)]).map(|it| (it.number, it));
+        all.collect::<BTreeMap<_, _>>().into_values().rev().take(count)
     }
 
     /// The number of the latest version in which peers hold all of `scope`.
     fn latest_held(&self, share: ShareId, scope: &Scope) -> Option<u64> {
-        let mut editions = self.held_editions(share).into_values().rev().take(MISSED_VERSIONS + 1);
+        let mut editions = self.latest_editions(share, MISSED_VERSIONS + 1);
         editions.find(|it| self.is_held(share, it.version.root, scope)).map(|it| it.number)
     }
 

@@ -9,7 +9,7 @@ use crate::Ledger;
 use crate::caps::Cap;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::held::Edition;
+use crate::editions::Edition;
 use crate::table::Slot;
 
 impl Ledger {

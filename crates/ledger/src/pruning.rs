@@ -17,7 +17,7 @@ use crate::Ledger;
 use crate::audit::Row;
 use crate::command::Call;
 use crate::devices::DeviceRef;
-use crate::held::Edition;
+use crate::editions::Edition;
 use crate::selection::Selection;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -114,15 +114,17 @@ impl Ledger {
         let mut kept: BTreeMap<_, _> = granted.map(|(root, _)| (root, None)).collect();
         kept.remove(&NEWEST);
         let followers = self.caps.live_grants(share, NEWEST);
-        let mut editions = self.held_editions(share);
-        editions.extend(self.recent_editions(share).map(|it| (it.number, it)));
+        let held = self.held_after(share, after).take(PAGE_ROWS);
+        let editions = held.chain(self.recent_editions(share)).map(|it| (it.number, it));
+        let editions: BTreeMap<_, _> = editions.collect();
         for Edition { number, version, .. } in editions.into_values() {
             kept.insert(version.root, Some(VersionView { number, version }));
         }
         let rest = kept.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let row = |(&root, &view)| KeptVersion {
+        let row = |(&root, &view): (_, &Option<VersionView>)| KeptVersion {
             root,
             view,
+            published: view.and_then(|view| self.publication(share, view.number)),
             grants: self.caps.live_grants(share, root)
                 + if root == self.shares[share].newest.root { followers } else { 0 },
             mirrors: self.mirrors_holding(share, root),

@@ -146,6 +146,7 @@ impl Ledger {
         let previous = std::mem::replace(&mut record.newest, newest);
         self.added.unconfirmed.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
+        self.note_publication(call, share);
         self.resume_if_ended(call, share);
         self.move_followers(share);
         self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
@@ -190,7 +191,7 @@ impl Ledger {
             self.on_reappointed(call.by, share, call.effects);
             if self.shares[share].is_owner(last) {
                 let edition = self.newest_edition(share);
-                self.added.held.add(share, last, &Scope::everything(), edition);
+                self.hold(share, last, &Scope::everything(), edition);
             } else {
                 self.dismiss_peer(call, share, last);
             }

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "b2e92e4c6e1fc72ab8304822f3b07049866815b0b54155904b0221afc27fa4df",
+        "4ce1a219313b7537e4256494b161993c329eb4b87f16a3aed324998da21b4411",
         "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -94,6 +94,8 @@ pub enum Command {
     /// `Issued`: all of the caller's live leaves for [fetching](crate::fetching). A mirror first grants
     /// itself more, until it has `leaves` or one for each other peer of the share.
     GrantFetches { share: Name, leaves: u32 },
+    /// `Ok`. An owner says why its watch of a share is in trouble, or that it no longer is.
+    ReportWatch { share: Name, trouble: Option<String> },
 }
 
 impl Command {

@@ -54,6 +54,8 @@ pub const OPEN_COPIES: usize = 64;
 
 /// Most replaced versions that a mirror still copies when it has fallen behind.
 pub const MISSED_VERSIONS: usize = 16;
+/// For at least this many days after it was replaced, a version that a mirror holds can be granted.
+pub const KEPT_DAYS: u64 = 7;
 
 /// Most versions back from the newest in which a capability that follows may still read.
 pub const FOLLOWED_VERSIONS: usize = 1_024;

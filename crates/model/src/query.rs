@@ -225,6 +225,25 @@ pub struct ShareView {
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.
     pub appointments: Vec<(Name, Scope)>,
+    /// Only for owners and administrators.
+    pub watch_troubles: Vec<WatchTrouble>,
+}
+
+/// Why a device's `share --watch` has fallen behind its folder, as it last reported.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchTrouble {
+    pub device: Name,
+    pub since_unix_ms: u64,
+    /// Safe to print.
+    pub why: String,
+}
+
+/// When and by whom a version was published.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    /// By the leader's clock.
+    pub unix_ms: u64,
+    pub by: Name,
 }
 
 /// Who knows the newest version of a share that was restored from a backup.
@@ -244,11 +263,13 @@ pub struct VersionView {
 }
 
 /// A version that is recent, that a mirror holds, or that a live capability names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptVersion {
     pub root: Hash,
     /// `None` if only a capability remembers it.
     pub view: Option<VersionView>,
+    /// `None` also if it has expired, or a release before 0.4 published it.
+    pub published: Option<Publication>,
     /// The live capabilities that name it and do not take it from a parent, mirrors' own included.
     pub grants: u64,
     /// The mirrors that hold their paths of it.

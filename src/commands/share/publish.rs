@@ -103,6 +103,10 @@ impl Share {
 
         if last.is_none() {
             warn_if_unreachable(client, &start.myself, context.out).await;
+            let mut troubles = start.share.iter().flat_map(|share| &share.watch_troubles);
+            if troubles.any(|trouble| trouble.device == start.myself.name) {
+                client.report_watch(self.name.clone(), None).await?;
+            }
         }
         self.report(client, &shared, context.out).await?;
         if self.wait {
@@ -245,9 +249,13 @@ impl Share {
             let folder = shown(&self.folder);
             out.note(format_args!("`{folder}` holds no file; is its disk mounted?"));
         }
-        let kept = client.kept_versions(name.clone()).await?;
-        let place = kept.iter().find(|it| it.root == version.root).and_then(|it| it.view);
-        let place = place.map(|view| view.number);
+        let place = match client.share(name.clone()).await? {
+            share if share.newest == version => Some(share.number),
+            _ => {
+                let kept = client.kept_versions(name.clone()).await?;
+                kept.iter().find(|it| it.root == version.root).and_then(|it| Some(it.view?.number))
+            }
+        };
         let value = json!({
             "share": name,
             "number": place,

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Library, Watched};
-use countdown_model::excludes::ShareExcludes;
-use countdown_model::{Outcome, Refusal, Scope, SharePath};
+use countdown_model::{Name, Outcome, Refusal, Scope};
 use futures::FutureExt;
 use tokio::task::block_in_place;
 
@@ -14,6 +13,7 @@ use super::Share;
 use super::publish::Round;
 use crate::context::Context;
 use crate::daemon::stop_signal;
+use crate::output::Output;
 use crate::watcher::{Backlog, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
@@ -21,6 +21,15 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// How often a watch asks whether an exclude has ended, so that it must watch more folders. A new
 /// exclude does not wait for this, since every publication reads them.
 const EXCLUDES_INTERVAL: Duration = Duration::from_secs(5);
+/// A report is repeated, since it may have failed, or a plain `share` may have ended it.
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What the log and the group were told of the watch's trouble.
+#[derive(Default)]
+struct Told {
+    trouble: Option<String>,
+    repeat_at: Option<Instant>,
+}
 
 impl Share {
     pub(super) async fn watch(
@@ -33,33 +42,24 @@ impl Share {
         // Hashing cannot be interrupted, and needs no tidying up.
         tokio::spawn(stop_signal()?.map(|()| std::process::exit(0)));
         let watched = only.clone().unwrap_or_else(Scope::everything);
-        let start = |excludes: &ShareExcludes| {
-            block_in_place(|| {
-                Watcher::start(&self.folder, watched.clone(), excludes.patterns.clone())
-            })
-        };
         let mut excludes = self.start(context, client, library, true).await?.rules.published;
-        let (mut watcher, mut asked_at) = (start(&excludes)?, Instant::now());
+        let start = || Watcher::start(&self.folder, watched.clone(), excludes.patterns.clone());
+        let (watcher, mut asked_at) = (block_in_place(start)?, Instant::now());
         // So that the files which were finished just before this are in the first version.
         tokio::time::sleep(Watched::QUIET).await;
         let first = Round { only: only.clone(), watched: Some(watcher.watched()), changes: None };
         let shared = self.publish(context, client, library, first).await?;
         let (mut root, mut backlog) = (shared.version.root, Backlog::default());
         backlog.published(shared.unfinished, Instant::now());
-        let mut told = None;
+        let mut told = Told::default();
         loop {
             let trouble = backlog.trouble(Instant::now()).or_else(|| watcher.trouble());
-            if trouble != told {
-                context.out.note(trouble.as_deref().unwrap_or("the watch is well again"));
-                told = trouble;
-            }
+            told.update(trouble, client, &self.name, context.out).await;
             if asked_at.elapsed() > EXCLUDES_INTERVAL {
                 let now = client.basis(self.name.clone()).await.ok().and_then(|it| it.excludes);
-                if let Some(now) = now.filter(|now| *now != excludes)
-                    && let Ok(restarted) = start(&now)
-                {
-                    (watcher, excludes) = (restarted, now);
-                    backlog.add([SharePath::root()].into());
+                if let Some(now) = now.filter(|now| *now != excludes) {
+                    block_in_place(|| watcher.set_excludes(now.patterns.clone()));
+                    excludes = now;
                 }
                 asked_at = Instant::now();
             }
@@ -83,6 +83,21 @@ impl Share {
                 },
             }
             tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+impl Told {
+    async fn update(&mut self, trouble: Option<String>, client: &Client, name: &Name, out: Output) {
+        if trouble != self.trouble {
+            let news = trouble.as_deref().unwrap_or("is no longer in trouble");
+            out.note(format_args!("the watch {news}"));
+            *self = Self { trouble, repeat_at: Some(Instant::now()) };
+        }
+        if self.repeat_at.is_some_and(|at| at <= Instant::now()) {
+            let has_failed = client.report_watch(name.clone(), self.trouble.clone()).await.is_err();
+            let must_repeat = has_failed || self.trouble.is_some();
+            self.repeat_at = must_repeat.then(|| Instant::now() + REPORT_INTERVAL);
         }
     }
 }

@@ -201,6 +201,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
         (OWNER, Command::Appoint { share: name(9), peer: name(HOLDER), scope: scope() }),
         (OWNER, Command::CheckCopies { share: name(9) }),
+        (OWNER, Command::ReportWatch { share: name(9), trouble: Some("no disk".into()) }),
         (OWNER, Command::VerifyCopy { share: name(9), peer: name(PEER) }),
         (OWNER, Command::Prune { share: name(9), keep: 1 }),
         (OWNER, Command::Unshare { share: name(9), revoke: true }),

@@ -28,5 +28,6 @@ mod state;
 mod sweeps;
 mod trail;
 #[cfg(debug_assertions)]
+mod versions;
 mod work;
 mod world;
