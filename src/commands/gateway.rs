@@ -9,7 +9,7 @@ use countdown_model::Refusal;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::daemon;
+use crate::{daemon, input};
 
 #[derive(clap::Args)]
 pub struct Gateway {
@@ -31,21 +31,28 @@ pub struct Reading {
     /// Memory for verified blocks
     #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
     cache_mib: u32,
+    /// The most disk, in the home, for verified blocks that the memory cannot hold. 0 uses none
+    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = input::size)]
+    disk_cache: u64,
 }
 
 impl Reading {
     pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
         let capability = context.capability(cap).await?;
         let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
+        if self.disk_cache > 0
+            && let Err(error) = blocks.spill_to(&context.home.cache_dir(), self.disk_cache)
+        {
+            tracing::warn!("blocks are kept only in memory, as the home cannot be used: {error}");
+        }
         Ok(if self.pin { blocks.over(blocks.capability().fixed().await?) } else { blocks })
     }
 
     /// The same options, for another process.
     pub fn words(&self) -> impl Iterator<Item = String> {
-        self.pin
-            .then(|| "--pin".into())
-            .into_iter()
-            .chain([format!("--cache-mib={}", self.cache_mib)])
+        let Self { pin, cache_mib, disk_cache } = self;
+        let sizes = [format!("--cache-mib={cache_mib}"), format!("--disk-cache={disk_cache}")];
+        sizes.into_iter().chain(pin.then(|| "--pin".into()))
     }
 }
 

@@ -227,6 +227,25 @@ fn small_reads_cost_a_unit_a_mib_and_a_probe_reads_nothing_ahead() {
 }
 
 #[test]
+fn random_tiles_of_a_texture_that_outgrows_the_memory_fit_in_two_passes() {
+    const TILE: usize = 16 << 10;
+    let (cluster, size) = (Cluster::new(), 64 * MIB);
+    cluster.share(&[("texture", size)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --passes 2");
+    let _background = Unmounts(&cluster, "mnt");
+    // The default memory is half of a texture of 512 MiB.
+    cluster.agent(1).ok(&format!("mount {cap} mnt --cache-mib 32"));
+    let (texture, file) =
+        (noise("texture", size), File::open(cluster.path("mnt/texture")).unwrap());
+    let (tiles, mut tile) = (size / TILE, [0; TILE]);
+    for start in (0..tiles / 3).map(|number| number * 1_571 % tiles * TILE) {
+        file.read_exact_at(&mut tile, start as u64).unwrap();
+        assert!(tile == texture[start..][..TILE]);
+    }
+    cluster.agent(1).ok("unmount mnt --check");
+}
+
+#[test]
 fn small_files_cost_a_unit_each_and_looking_at_them_costs_a_listing() {
     let cluster = Cluster::new();
     let paths = |folder| (0..50).map(move |number| format!("{folder}/{number}"));

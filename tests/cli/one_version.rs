@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use countdown_client::Client;
+use rustix::process::{Signal, kill_process};
 
 use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
 use crate::mount::Unmounts;
@@ -197,34 +198,44 @@ fn a_replaced_file_that_is_open_can_be_opened_again_through_its_descriptor() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_program_never_goes_back_under_another_capability_even_through_two_mounts() {
+#[test]
+fn a_program_that_reads_two_mounts_never_goes_back_a_version() {
     let cluster = mirrored(&[("f", 9)]);
-    let (agent, caps) = (cluster.agent(1), [follower(&cluster), follower(&cluster)]);
-    let _mounts = [0, 1].map(|n| agent.start(&format!("mount {} mnt{n} --foreground", caps[n])));
-    // It has no home in which to learn from other processes.
-    let client = Client::new(Client::open(&agent.home).unwrap().group().clone());
-    let handles = caps.map(|cap| client.capability(cap.parse().unwrap()));
-    let files = [0, 1].map(|n| cluster.path(format!("mnt{n}/f")));
+    let mount =
+        |n| cluster.agent(1).start(&format!("mount {} mnt{n} --foreground", follower(&cluster)));
+    let (mounts, files) = ([0, 1].map(mount), [0, 1].map(|n| cluster.path(format!("mnt{n}/f"))));
     let take = |n: usize| fs::read(&files[n]).unwrap().len();
     for size in 10..30 {
-        let (first, second) = (size % 2, 1 - size % 2);
-        let before = handles[first].fixed().await.unwrap();
-        handles[second].fixed().await.unwrap();
+        // So the second has yet to hear of the version when the program turns to it.
+        let signal = |signal| kill_process(mounts[1].pid(), signal).unwrap();
+        take(1);
+        signal(Signal::STOP);
         write(cluster.path("next"), vec![0; size]);
+        publish(&cluster, "mv ../next f");
+        eventually("the first has moved on", || (take(0) == size).then_some(()));
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(take(1), size));
+            std::thread::sleep(Duration::from_millis(20));
+            signal(Signal::CONT);
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_no_home_never_goes_back_under_another_capability() {
+    let cluster = mirrored(&[("f", 9)]);
+    let client = Client::new(Client::open(&cluster.agent(1).home).unwrap().group().clone());
+    let handles = [(); 2].map(|()| client.capability(follower(&cluster).parse().unwrap()));
+    for take in 0..20 {
+        let (before, other) = (handles[take % 2].fixed().await.unwrap(), &handles[1 - take % 2]);
+        other.fixed().await.unwrap();
         let watch = async {
             let newer = before.newer().await.unwrap().version();
-            assert_eq!(handles[second].fixed().await.unwrap().version(), newer);
+            assert_eq!(other.fixed().await.unwrap().version(), newer);
         };
         std::thread::scope(|scope| {
             scope.spawn(|| futures::executor::block_on(watch));
-            scope.spawn(|| {
-                // Between its overwriting and its publication the mirror serves it.
-                let began = Instant::now();
-                while take(first) < size && began.elapsed() < Duration::from_secs(120) {}
-                assert_eq!(take(second), size);
-            });
-            publish(&cluster, "mv ../next f");
+            publish(&cluster, &format!("echo {take} > f"));
         });
     }
 }

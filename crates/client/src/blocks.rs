@@ -1,30 +1,34 @@
-//! Whole blocks, cached and read ahead, for tools that make many small reads.
+//! Blocks and parts of blocks, cached for tools that make many small reads.
 
 use std::future::Future;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
 use countdown_model::{Hash, Refusal, SharePath};
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::cache::{Weighted, launch};
+use crate::cache::{Flight, Weighted, launch};
+use crate::parts::{self, Allowance, LONG_BYTES, Parts};
+use crate::spill::{Slot, Spill};
+use crate::status::says_revoked;
 use crate::timing::STATUS_INTERVAL;
-use crate::{BLOCK_BYTES, Capability};
+use crate::{BLOCK_BYTES, Capability, OpenFile};
 
-/// Read-ahead starts once this many blocks were read in a row, so that a probe pays for none.
-const RUN_BEFORE_READ_AHEAD: u64 = 3;
-const MAX_BLOCKS_AHEAD: u64 = 8;
 /// A small block keeps the rest of its receive buffer alive.
 const MIN_WEIGHT: usize = 64 << 10;
+/// What one bit of [`Block::unread`] stands for.
+const STRETCH_BYTES: usize = BLOCK_BYTES as usize / 64;
 
 /// A bounded cache of one capability's verified 1 MiB blocks. Clones share it.
 ///
-/// A file read from start to end costs one unit a block, however small the reads. Once the reader
+/// A file read from start to end costs one unit a block, however small the reads. Scattered small
+/// reads fetch only their own bytes, with at most a sixteenth of the count. Once the reader
 /// learns of a revocation, from a peer or from the status that it polls, the cache is dropped and
 /// every read is refused.
 ///
@@ -39,24 +43,21 @@ const MIN_WEIGHT: usize = 64 << 10;
 #[derive(Clone)]
 pub struct BlockReader(Arc<Inner>, Capability);
 
-/// One reader's view of a file. It follows that reader's reads to tell whether they are sequential.
-pub struct OpenFile {
-    blocks: BlockReader,
-    path: SharePath,
-    entry: FileEntry,
-    /// Nothing from here on is read ahead.
-    horizon: u64,
-    run: Mutex<Run>,
-}
-
 struct Inner {
     most_bytes: usize,
-    cache: Mutex<Weighted<Key, Block>>,
+    cache: Mutex<Cache>,
     /// Open files that are reading ahead.
     streams: AtomicUsize,
     revoked: watch::Sender<bool>,
 }
 
+struct Cache {
+    blocks: Weighted<Key, Held, Block>,
+    spill: Option<Spill<Key>>,
+    allowance: Allowance,
+}
+
+/// A path, and the index of a block of it.
 type Key = (SharePath, u64, Origin);
 
 /// Tells apart the files that one path has held.
@@ -68,19 +69,25 @@ enum Origin {
 }
 
 #[derive(Clone)]
+enum Held {
+    Whole(Block),
+    Parts(Arc<Parts>),
+}
+
+#[derive(Clone)]
 struct Block {
     entry: FileEntry,
     bytes: Bytes,
+    /// A bit for each stretch that no read has touched. A stream leaves none, and is never spilled.
+    unread: Arc<AtomicU64>,
 }
 
-/// The consecutive blocks that a reader has touched.
-#[derive(Default)]
-struct Run {
-    first: u64,
-    length: u64,
-    /// Blocks before this one have been asked for.
-    asked_until: u64,
-    streaming: bool,
+/// Where a read's bytes will come from.
+enum Source {
+    Ready(Option<Bytes>),
+    Disk(Arc<Slot>),
+    Part,
+    Whole(Flight<Block>),
 }
 
 impl BlockReader {
@@ -89,9 +96,10 @@ impl BlockReader {
 
     /// A cache of at most `most_bytes`, or one block if that is more. Needs a tokio runtime.
     pub fn new(capability: Capability, most_bytes: usize) -> Self {
+        let (blocks, allowance) = (Weighted::new(most_bytes), Allowance::default());
         let inner = Arc::new(Inner {
             most_bytes,
-            cache: Mutex::new(Weighted::new(most_bytes)),
+            cache: Mutex::new(Cache { blocks, spill: None, allowance }),
             streams: AtomicUsize::new(0),
             revoked: watch::Sender::new(false),
         });
@@ -99,11 +107,25 @@ impl BlockReader {
         Self(inner, capability)
     }
 
-    /// Like [`Self::new`], but fails now if the capability is revoked or another device's. Free.
+    /// Like [`Self::new`], but fails now if the capability is revoked or another device's. It also
+    /// learns the count, so that scattered reads can fetch parts from the start. Free.
     pub async fn start(capability: Capability, most_bytes: usize) -> Result<Self, Refusal> {
-        let (terms, revoked) = tokio::join!(capability.terms(), capability.is_revoked());
+        let (terms, status) = tokio::join!(capability.terms(), capability.status());
         terms?;
-        if revoked { Err(Refusal::Revoked) } else { Ok(Self::new(capability, most_bytes)) }
+        if says_revoked(&status) {
+            return Err(Refusal::Revoked);
+        }
+        let blocks = Self::new(capability, most_bytes);
+        let count = status.map_or(0, |view| view.units.free + view.units.outstanding);
+        blocks.0.cache.lock().allowance.count = count;
+        Ok(blocks)
+    }
+
+    /// From now on, a block that leaves the memory before it was read to the end goes to a nameless
+    /// file in `folder`. That holds at most `most_bytes`, and a third of what the disk has free.
+    pub fn spill_to(&self, folder: &Path, most_bytes: u64) -> std::io::Result<()> {
+        self.0.cache.lock().spill = Some(Spill::create(folder, most_bytes)?);
+        Ok(())
     }
 
     /// The capability, for listings.
@@ -149,189 +171,273 @@ impl BlockReader {
     /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
     /// [`Capability::following`]. The file stays in the version that it was opened in.
     pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
+        self.open_to_read(path, offset..u64::MAX).await
+    }
+
+    /// Like [`Self::open_at`], for a reader that wants only `range`, which may cost fewer bytes.
+    pub async fn open_to_read(
+        &self,
+        path: &SharePath,
+        range: Range<u64>,
+    ) -> Result<OpenFile, Refusal> {
         self.check()?;
+        let range = &range;
         let open = self.1.in_one_version(|fixed| async move {
-            self.over(fixed.into_owned()).open_in_version(path, offset).await
+            self.over(fixed.into_owned()).open_in_version(path, range).await
         });
         open.await
     }
 
-    async fn open_in_version(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
+    async fn open_in_version(
+        &self,
+        path: &SharePath,
+        range: &Range<u64>,
+    ) -> Result<OpenFile, Refusal> {
         let entry = match self.capability().cached_kind(path).transpose()? {
             Some(Kind::File(entry)) => entry,
             Some(Kind::Folder(modified)) => {
                 return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
             }
             Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
-            None => self.block(path, None, offset / BLOCK_BYTES).await?.entry,
+            None => self.prove_entry(path, range).await?,
         };
         Ok(self.file(path.clone(), entry))
+    }
+
+    /// Fetches the start of `range`, unless its block is cached.
+    async fn prove_entry(
+        &self,
+        path: &SharePath,
+        range: &Range<u64>,
+    ) -> Result<FileEntry, Refusal> {
+        let key = self.key(path, None, range.start / BLOCK_BYTES);
+        let is_short = range.end.saturating_sub(range.start) < LONG_BYTES;
+        let range = range.start..range.end.min((key.1 + 1).saturating_mul(BLOCK_BYTES));
+        let whole = {
+            let cache = &mut *self.0.cache.lock();
+            if let Some(Held::Whole(block)) = cache.blocks.get(&key) {
+                return Ok(block.entry);
+            }
+            let is_part = is_short && cache.takes_a_part(&key, &range);
+            (!is_part).then(|| self.flight(cache, &key, None))
+        };
+        match whole {
+            Some(flight) => Ok(flight.await?.entry),
+            None => Ok(self.fetch_part(key, None, &range).await?.0),
+        }
     }
 
     /// Opens a file whose `entry` came from this handle's listing, so a follower's must be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
-        OpenFile { blocks: self.clone(), path, entry, horizon: entry.size, run: Mutex::default() }
+        OpenFile::new(self.clone(), path, entry)
     }
 
     /// Whether the block that holds `offset` is in the cache.
     pub fn has(&self, path: &SharePath, offset: u64) -> bool {
         let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
-        self.0.cache.lock().get(&(path.clone(), offset / BLOCK_BYTES, self.origin(entry))).is_some()
+        self.0.cache.lock().has(&self.key(path, entry, offset / BLOCK_BYTES))
     }
 
-    fn origin(&self, entry: Option<FileEntry>) -> Origin {
-        match (self.1.version(), entry) {
-            (Some(_), Some(entry)) => Origin::Content(entry.content().1),
-            (version, _) => Origin::Version(version),
+    pub(crate) fn streams(&self) -> &AtomicUsize {
+        &self.0.streams
+    }
+
+    pub(crate) fn fetch_ahead(&self, path: &SharePath, entry: FileEntry, index: u64) {
+        let (key, cache) = (self.key(path, Some(entry), index), &mut *self.0.cache.lock());
+        if !cache.has(&key) {
+            drop(self.flight(cache, &key, Some(entry)));
         }
     }
 
-    /// Starts the fetch, if one is needed, before it is awaited.
-    fn block(
+    /// `range` of a file, which must lie in one block. A whole block's fetch starts before this is
+    /// awaited, and so before any that is read ahead.
+    pub(crate) fn bytes(
+        &self,
+        path: &SharePath,
+        entry: FileEntry,
+        range: Range<u64>,
+        is_scattered: bool,
+    ) -> impl Future<Output = Result<Bytes, Refusal>> {
+        let key = self.key(path, Some(entry), range.start / BLOCK_BYTES);
+        let mut source = self.source(&key, entry, &range, is_scattered);
+        async move {
+            let bytes = loop {
+                break match source {
+                    Source::Ready(bytes) => bytes,
+                    Source::Whole(flight) => flight.await?.read(&range),
+                    Source::Part => self.fetch_part(key, Some(entry), &range).await?.1.get(&range),
+                    Source::Disk(slot) => {
+                        if let Some(bytes) = slot.read(in_block(&range)).await {
+                            return self.check().map(|()| bytes);
+                        }
+                        source = self.source(&key, entry, &range, is_scattered);
+                        continue;
+                    }
+                };
+            };
+            bytes.ok_or_else(|| Refusal::Corrupt(path.clone()))
+        }
+    }
+
+    fn source(
+        &self,
+        key: &Key,
+        entry: FileEntry,
+        range: &Range<u64>,
+        is_scattered: bool,
+    ) -> Source {
+        let cache = &mut *self.0.cache.lock();
+        match cache.blocks.get(key) {
+            Some(Held::Whole(block)) => return Source::Ready(block.read(range)),
+            Some(Held::Parts(parts)) if let Some(bytes) = parts.get(range) => {
+                return Source::Ready(Some(bytes));
+            }
+            _ => {}
+        }
+        let is_long_block = entry.size - key.1 * BLOCK_BYTES >= LONG_BYTES;
+        match cache.spill.as_mut().and_then(|spill| spill.get(key)) {
+            Some(slot) => Source::Disk(slot),
+            None if is_scattered && is_long_block && cache.takes_a_part(key, range) => Source::Part,
+            None => Source::Whole(self.flight(cache, key, Some(entry))),
+        }
+    }
+
+    fn key(&self, path: &SharePath, entry: Option<FileEntry>, index: u64) -> Key {
+        let origin = match (self.1.version(), entry) {
+            (Some(_), Some(entry)) => Origin::Content(entry.content().1),
+            (version, _) => Origin::Version(version),
+        };
+        (path.clone(), index, origin)
+    }
+
+    /// The fetch of a whole block, which its readers share.
+    fn flight(&self, cache: &mut Cache, key: &Key, entry: Option<FileEntry>) -> Flight<Block> {
+        let start = || launch(self.clone().fetch_whole(key.clone(), entry));
+        cache.blocks.fetching.get_or_insert_ref(key, start).clone()
+    }
+
+    async fn fetch_whole(self, key: Key, entry: Option<FileEntry>) -> Result<Block, Refusal> {
+        let fetched = self.fetch(&key.0, entry, key.1 * BLOCK_BYTES, BLOCK_BYTES).await;
+        let (block, spilled) = {
+            let mut cache = self.0.cache.lock();
+            cache.blocks.fetching.pop(&key);
+            self.check()?;
+            let (entry, bytes) = fetched?;
+            let unread = Arc::new(AtomicU64::new(stretches(&(0..bytes.len()))));
+            let block = Block { entry, bytes, unread };
+            (block.clone(), cache.keep(self.key(&key.0, Some(entry), key.1), Held::Whole(block)))
+        };
+        write(spilled).await;
+        Ok(block)
+    }
+
+    /// Also gives the parts of its block that were there.
+    async fn fetch_part(
+        &self,
+        (path, index, _): Key,
+        entry: Option<FileEntry>,
+        range: &Range<u64>,
+    ) -> Result<(FileEntry, Arc<Parts>), Refusal> {
+        let Range { start, end } = parts::around(range);
+        let (entry, bytes) = self.fetch(&path, entry, start, end - start).await?;
+        let (parts, spilled) = {
+            let (key, mut cache) = (self.key(&path, Some(entry), index), self.0.cache.lock());
+            self.check()?;
+            let held = cache.blocks.get(&key);
+            let mut parts =
+                if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
+            Arc::make_mut(&mut parts).add(start, &bytes);
+            match held {
+                Some(Held::Whole(_)) => (parts, Vec::new()),
+                _ => (parts.clone(), cache.keep(key, Held::Parts(parts))),
+            }
+        };
+        write(spilled).await;
+        Ok((entry, parts))
+    }
+
+    async fn fetch(
         &self,
         path: &SharePath,
         entry: Option<FileEntry>,
-        index: u64,
-    ) -> impl Future<Output = Result<Block, Refusal>> + use<> {
-        let key = (path.clone(), index, self.origin(entry));
-        let mut cache = self.0.cache.lock();
-        if let Some(block) = cache.get(&key) {
-            return std::future::ready(Ok(block)).left_future();
-        }
-        let fetch = cache
-            .fetching
-            .get_or_insert_ref(&key, || launch(self.clone().fetch(key.clone(), entry)));
-        fetch.clone().right_future()
-    }
-
-    async fn fetch(self, key: Key, entry: Option<FileEntry>) -> Result<Block, Refusal> {
-        let (path, index, _) = &key;
+        offset: u64,
+        length: u64,
+    ) -> Result<(FileEntry, Bytes), Refusal> {
         // The handle may have forgotten it since the file was opened.
         entry.into_iter().for_each(|entry| self.1.remember_entry(path, entry));
-        let read = self.capability().read_once(path, index * BLOCK_BYTES, BLOCK_BYTES).await;
-        let fetched = read.map(|read| Block { entry: read.entry, bytes: read.bytes });
-        if matches!(fetched, Err(Refusal::Revoked)) {
-            self.0.on_revoked();
-        }
-        let mut cache = self.0.cache.lock();
-        cache.fetching.pop(&key);
-        self.check()?;
-        if let Ok(block) = &fetched {
-            let key = (key.0, key.1, self.origin(Some(block.entry)));
-            cache.keep(key, block.clone(), block.bytes.len().max(MIN_WEIGHT));
-        }
-        fetched
+        let read = self.1.read_once(path, offset, length).await;
+        read.inspect_err(|refusal| self.learn(refusal)).map(|read| (read.entry, read.bytes))
     }
 }
 
-impl OpenFile {
-    /// The file's path in its share.
-    pub fn path(&self) -> &SharePath {
-        &self.path
+impl Cache {
+    fn has(&mut self, key: &Key) -> bool {
+        matches!(self.blocks.get(key), Some(Held::Whole(_)))
+            || self.spill.as_mut().is_some_and(|spill| spill.get(key).is_some())
     }
 
-    /// The file's size and hash.
-    pub fn entry(&self) -> FileEntry {
-        self.entry
+    /// Whether a short read of `range` that has missed should fetch only that. If so, it is charged.
+    fn takes_a_part(&mut self, key @ (path, index, origin): &Key, range: &Range<u64>) -> bool {
+        let goes_on = range.start.is_multiple_of(BLOCK_BYTES)
+            && (*index == 0 || self.has(&(path.clone(), index - 1, *origin)));
+        let is_popular = matches!(
+            self.blocks.get(key),
+            Some(Held::Parts(parts)) if parts.call_for_the_whole(range.start)
+        );
+        !goes_on && !is_popular && !self.blocks.fetching.contains(key) && self.allowance.take()
     }
 
-    /// The same bytes for another reader.
-    pub fn reopen(&self) -> Self {
-        self.blocks.file(self.path.clone(), self.entry)
-    }
-
-    /// Tells the file that its reader will stop at `end`, so that nothing past it is read ahead.
-    pub fn stop_at(&mut self, end: u64) {
-        self.horizon = end.min(self.entry.size);
-    }
-
-    /// Reads `length` bytes from `offset`. The result is short only at the end of the file.
-    pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Refusal> {
-        let end = offset.saturating_add(length).min(self.entry.size);
-        let first = self.read_in_block(offset, end).await?;
-        if offset + first.len() as u64 >= end {
-            return Ok(first);
-        }
-        let mut all = Vec::new();
-        // Only a hint: the size is the word of the share's owner.
-        all.try_reserve_exact((end - offset) as usize).ok();
-        all.extend_from_slice(&first);
-        while offset + (all.len() as u64) < end {
-            all.extend_from_slice(&self.read_in_block(offset + all.len() as u64, end).await?);
-        }
-        Ok(all.into())
-    }
-
-    /// The bytes from `offset` up to `end` or the end of their block, with no copy.
-    pub async fn read_in_block(&self, offset: u64, end: u64) -> Result<Bytes, Refusal> {
-        self.blocks.check()?;
-        let end = end.min(self.entry.size);
-        if offset >= end {
-            return Ok(Bytes::new());
-        }
-        let index = offset / BLOCK_BYTES;
-        let block = self.blocks.block(&self.path, Some(self.entry), index);
-        self.read_ahead(index);
-        let (bytes, start) = (block.await?.bytes, index * BLOCK_BYTES);
-        let range = (offset - start) as usize..(end - start).min(BLOCK_BYTES) as usize;
-        let part = bytes.get(range).ok_or_else(|| Refusal::Corrupt(self.path.clone()))?;
-        Ok(bytes.slice_ref(part))
-    }
-
-    fn read_ahead(&self, index: u64) {
-        let mut run = self.run.lock();
-        run.touch(index);
-        let streams = self.set_streaming(run.length >= RUN_BEFORE_READ_AHEAD, &mut run);
-        // Blocks read ahead must not push each other out before they are used.
-        let fair_share = self.blocks.0.most_bytes / 2 / streams.max(1);
-        let ahead = run.earned().min(fair_share as u64 / BLOCK_BYTES);
-        let until = (index + 1 + ahead).min(self.horizon.div_ceil(BLOCK_BYTES));
-        for next in run.asked_until.max(index + 1)..until {
-            drop(self.blocks.block(&self.path, Some(self.entry), next));
-            run.asked_until = next + 1;
-        }
-    }
-
-    /// Returns how many files are streaming.
-    fn set_streaming(&self, streaming: bool, run: &mut Run) -> usize {
-        let streams = &self.blocks.0.streams;
-        match (std::mem::replace(&mut run.streaming, streaming), streaming) {
-            (false, true) => streams.fetch_add(1, Ordering::Relaxed) + 1,
-            (true, false) => streams.fetch_sub(1, Ordering::Relaxed) - 1,
-            _ => streams.load(Ordering::Relaxed),
-        }
+    /// Keeps what a unit has paid for. Gives the slots of the blocks that it pushes out to the disk.
+    fn keep(&mut self, key: Key, held: Held) -> Vec<Arc<Slot>> {
+        self.allowance.spent += 1;
+        let weight = match &held {
+            Held::Whole(block) => block.bytes.len().max(MIN_WEIGHT),
+            Held::Parts(parts) => parts.bytes() + key.0.as_str().len() + size_of::<(Key, Held)>(),
+        };
+        let spill = |(key, held)| match held {
+            Held::Whole(block) if block.unread.load(Ordering::Relaxed) != 0 => {
+                self.spill.as_mut()?.admit(key, block.bytes)
+            }
+            _ => None,
+        };
+        self.blocks.keep(key, held, weight).into_iter().filter_map(spill).collect()
     }
 }
 
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.set_streaming(false, &mut self.run.lock());
+impl Block {
+    /// `None` if it is shorter than its file's entry says.
+    fn read(&self, range: &Range<u64>) -> Option<Bytes> {
+        let range = in_block(range);
+        self.unread.fetch_and(!stretches(&range), Ordering::Relaxed);
+        Some(self.bytes.slice_ref(self.bytes.get(range)?))
     }
 }
 
-impl Run {
-    /// The kernel sends a mount its reads slightly out of order, so the block before the newest
-    /// does not end the run.
-    fn touch(&mut self, index: u64) {
-        let next = self.first + self.length;
-        if index == next {
-            self.length += 1;
-        } else if index > next || index + 2 < next || index < self.first {
-            (self.first, self.length, self.asked_until) = (index, 1, 0);
-        }
-    }
+fn in_block(range: &Range<u64>) -> Range<usize> {
+    let start = (range.start % BLOCK_BYTES) as usize;
+    start..start + (range.end - range.start) as usize
+}
 
-    /// Grows with the run, so that a reader that stops wastes less than it used.
-    fn earned(&self) -> u64 {
-        (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD).min(MAX_BLOCKS_AHEAD)
+/// The bits of the stretches that `range` touches.
+fn stretches(range: &Range<usize>) -> u64 {
+    let below = |stretches: usize| !u64::MAX.unbounded_shl(stretches as u32);
+    below(range.end.div_ceil(STRETCH_BYTES)) & !below(range.start / STRETCH_BYTES)
+}
+
+/// The fetch that pushed them out waits for this, so that a slow disk cannot fill the memory.
+async fn write(spilled: Vec<Arc<Slot>>) {
+    for slot in spilled {
+        slot.write().await;
     }
 }
 
 impl Inner {
     fn on_revoked(&self) {
         self.revoked.send_replace(true);
-        self.cache.lock().clear();
+        let mut cache = self.cache.lock();
+        cache.blocks.clear();
+        cache.spill = None;
     }
 }
 

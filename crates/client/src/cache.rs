@@ -15,9 +15,9 @@ pub(crate) type Lru<K, V> = lru::LruCache<K, V, FixedState>;
 pub(crate) type Flight<T> = Shared<BoxFuture<'static, Result<T, Refusal>>>;
 
 /// A cache that is bounded by the weight of its values, and shares the fetch of each.
-pub(crate) struct Weighted<K, V> {
+pub(crate) struct Weighted<K, V, Fetched = V> {
     ready: Lru<K, (V, usize)>,
-    pub fetching: Lru<K, Flight<V>>,
+    pub fetching: Lru<K, Flight<Fetched>>,
     weight: usize,
     max_weight: usize,
 }
@@ -45,7 +45,7 @@ pub(crate) fn interrupted(error: tokio::task::JoinError) -> Refusal {
     Refusal::Unavailable(format!("the work was interrupted ({error}); try again"))
 }
 
-impl<K: Hash + Eq, V: Clone> Weighted<K, V> {
+impl<K: Hash + Eq, V: Clone, Fetched> Weighted<K, V, Fetched> {
     pub fn new(max_weight: usize) -> Self {
         Self { ready: lru(), fetching: lru(), weight: 0, max_weight }
     }
@@ -54,13 +54,19 @@ impl<K: Hash + Eq, V: Clone> Weighted<K, V> {
         self.ready.get(key).map(|(value, _)| value.clone())
     }
 
-    /// The newest value stays even if it alone is too heavy.
-    pub fn keep(&mut self, key: K, value: V, weight: usize) {
+    /// Gives what has to go. The newest value stays even if it alone is too heavy.
+    pub fn keep(&mut self, key: K, value: V, weight: usize) -> Vec<(K, V)> {
         self.weight += weight;
         self.weight -= self.ready.put(key, (value, weight)).map_or(0, |(_, old)| old);
-        while self.weight > self.max_weight && self.ready.len() > 1 {
-            self.weight -= self.ready.pop_lru().map_or(0, |(_, (_, old))| old);
+        let mut gone = Vec::new();
+        while self.weight > self.max_weight
+            && self.ready.len() > 1
+            && let Some((key, (value, weight))) = self.ready.pop_lru()
+        {
+            self.weight -= weight;
+            gone.push((key, value));
         }
+        gone
     }
 
     pub fn clear(&mut self) {

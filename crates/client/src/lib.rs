@@ -37,20 +37,23 @@ mod links;
 mod listing;
 mod manifest;
 mod newest;
+mod open_file;
 mod options;
+mod parts;
 mod peers;
 mod queries;
 mod raw;
 mod read;
 mod release;
 mod routes;
+mod spill;
 mod status;
 mod timing;
 mod walk;
 
 use countdown_model::Refusal;
 
-pub use blocks::{BlockReader, OpenFile};
+pub use blocks::BlockReader;
 pub use capability::Capability;
 pub use client::Client;
 pub use commands::Revoked;
@@ -63,6 +66,7 @@ pub use download::{
 pub use fetcher::Fetcher;
 pub use invitation::Invitation;
 pub use listing::Listed;
+pub use open_file::OpenFile;
 pub use options::{Exchange, Observer, Options};
 pub use raw::RawPeer;
 pub use walk::Inventory;

@@ -51,10 +51,11 @@ impl Pieces {
     pub async fn prime(&mut self) -> Result<(), Refusal> {
         let first = self.queue.iter().find_map(|piece| match piece {
             Piece::Ready(_) => None,
-            Piece::File(range) => Some(range.start),
+            Piece::File(range) => Some(range.clone()),
         });
-        let start = first.unwrap_or(0);
-        self.file.read_in_block(start, start + 1).await.map(drop)
+        let Range { start, end } = first.unwrap_or_default();
+        // A file of its own, so that these bytes do not count twice toward a sequential run.
+        self.file.reopen().read_in_block(start, end).await.map(drop)
     }
 
     /// Gives the reader a moment to hang up before anything is fetched.

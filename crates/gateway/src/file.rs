@@ -70,12 +70,12 @@ async fn find_and_send(
     asked @ Asked { request, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
-    let (reader, first_byte) = (&blocks, first_byte(request, asked.wanted.as_ref()));
+    let (reader, span) = (&blocks, &span(request, asked.wanted.as_ref()));
     let find = |path: SharePath| async move {
         let kind = if asked.is_frame {
             probes.look_up(reader, &path).await?
         } else {
-            look_up(reader, &path, first_byte).await?
+            look_up(reader, &path, span.clone()).await?
         };
         if let Kind::Link(_) = kind { Err(Refusal::IsLink(path)) } else { Ok((path, kind)) }
     };
@@ -156,24 +156,24 @@ async fn send(
     Ok(response)
 }
 
-/// Where the body will start, if there is sure to be one and its place is known.
-fn first_byte(request: &Parts, wanted: Option<&Wanted>) -> Option<u64> {
+/// What the body will hold at most, if there is sure to be one and its place is known.
+fn span(request: &Parts, wanted: Option<&Wanted>) -> Option<Range<u64>> {
     let conditions = [header::IF_NONE_MATCH, header::IF_RANGE, header::IF_UNMODIFIED_SINCE];
     let conditional = conditions.iter().any(|name| request.headers.contains_key(name))
         || request.headers.typed_get::<IfMatch>().is_some_and(|tags| !tags.is_any());
     let sure = request.method == Method::GET && !conditional;
-    wanted.map_or(Some(0), Wanted::start).filter(|_| sure)
+    wanted.map_or(Some(0..u64::MAX), Wanted::span).filter(|_| sure)
 }
 
 /// The first block proves the file's entry too, which saves the unit for a stat.
 async fn look_up(
     blocks: &BlockReader,
     path: &SharePath,
-    first_byte: Option<u64>,
+    span: Option<Range<u64>>,
 ) -> Result<Kind, Refusal> {
     blocks.check()?;
-    if let Some(offset) = first_byte {
-        match blocks.open_at(path, offset).await {
+    if let Some(span) = span {
+        match blocks.open_to_read(path, span).await {
             // A folder, or a range past the end.
             Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => {}
             opened => return Ok(Kind::File(opened?.entry())),

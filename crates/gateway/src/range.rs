@@ -31,10 +31,10 @@ impl Wanted {
         Some(Self(specs.filter(|specs| specs.len() <= MAX_RANGES).unwrap_or_default()))
     }
 
-    /// Where the reply will start, if that does not depend on the file's size.
-    pub fn start(&self) -> Option<u64> {
+    /// What the reply will hold at most, if that does not depend on the file's size.
+    pub fn span(&self) -> Option<Range<u64>> {
         match self.0[..] {
-            [Spec::Between(first, _)] => Some(first),
+            [Spec::Between(first, last)] => Some(first..last.saturating_add(1)),
             _ => None,
         }
     }

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use countdown_client::{BLOCK_BYTES, BlockReader};
 use countdown_model::SharePath;
-use futures::future::join_all;
 
 const MAX_BLOCKS_AHEAD: u64 = 16;
 const MAX_FRAMES_AHEAD: i64 = 8;
@@ -86,12 +85,7 @@ impl Prefetch {
     /// Fills the cache. A refusal is left for the real read to meet.
     pub async fn fetch(self, cache: BlockReader) {
         let Ok(file) = cache.open(&self.path).await else { return };
-        // A file for each block, so that none reads further ahead by itself.
-        let block = async |index| {
-            let start = index * BLOCK_BYTES;
-            cache.file(self.path.clone(), file.entry()).read_in_block(start, start + 1).await
-        };
-        join_all((0..self.blocks).map(block)).await;
+        file.fetch_ahead(1..self.blocks);
     }
 }
 

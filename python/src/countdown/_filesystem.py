@@ -120,7 +120,7 @@ class CountdownFileSystem(AbstractFileSystem):
         on_error: str = "return",
         **_: Any,
     ) -> list[bytes | Exception]:
-        """Several ranges at once. Those in one block share its unit, so ``max_gap`` is ignored."""
+        """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored."""
 
         def fetch(job: tuple[str, int | None, int | None]) -> bytes | Exception:
             try:

@@ -2,7 +2,11 @@ use std::time::Duration;
 
 use countdown_client::BlockReader;
 use countdown_model::Refusal;
+use countdown_model::read::Operation;
 use futures::future::try_join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
 use tokio::time::sleep;
 
 use crate::world::{MIB, World, contents, path};
@@ -94,5 +98,69 @@ async fn cached_blocks_stop_once_a_peer_or_the_group_tells_of_a_revocation() {
             blocks.revoked().await;
         }
         assert_eq!(file.read(0, 1).await, Err(Refusal::Revoked));
+    }
+}
+
+const TILE: u64 = 16 << 10;
+
+/// A reader that knows that it has `units`.
+async fn counted_reader(world: &World, blocks: u64, units: u64) -> BlockReader {
+    world.state().units = units;
+    BlockReader::start(world.capability(), (blocks * MIB) as usize).await.unwrap()
+}
+
+/// Reads and checks `count` tiles at random places, each through an open file of its own if `reopens`.
+async fn read_tiles(blocks: &BlockReader, size: u64, count: usize, reopens: bool) {
+    let (all, mut file) = (contents(size), blocks.open(&path("f")).await.unwrap());
+    for tile in sample(&mut StdRng::seed_from_u64(1), (size / TILE) as usize, count) {
+        let start = tile * TILE as usize;
+        assert!(file.read(start as u64, TILE).await.unwrap() == all[start..][..TILE as usize]);
+        file = if reopens { file.reopen() } else { file };
+    }
+}
+
+fn bytes_asked_for(world: &World) -> u64 {
+    let length = |request: &Operation| match request {
+        Operation::Read { length, .. } => u64::from(*length),
+        _ => 0,
+    };
+    world.state().peers.iter().flat_map(|peer| &peer.requests).map(length).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_tiles_take_at_most_five_times_their_bytes_however_many_are_read() {
+    for (count, reopens) in [(64, false), (500, true), (1_100, false), (4_000, true)] {
+        let world = World::new(1, &[("f", 64 * MIB)]);
+        read_tiles(&counted_reader(&world, 64, 100_000).await, 64 * MIB, count, reopens).await;
+        let bytes = bytes_asked_for(&world);
+        assert!(bytes <= 5 * TILE * count as u64, "{bytes} bytes for {count} tiles");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiles_of_a_file_that_outgrows_the_memory_cost_a_pass_and_a_sixteenth_of_the_count() {
+    let (world, folder) = (World::new(1, &[("f", 32 * MIB)]), tempfile::tempdir().unwrap());
+    let blocks = counted_reader(&world, 4, 64).await;
+    blocks.spill_to(folder.path(), 32 * MIB).unwrap();
+    read_tiles(&blocks, 32 * MIB, 1_500, false).await;
+    assert_eq!(spent_in_the_end(&world).await, 32 + 64 / 16);
+    world.state().revoked = true;
+    blocks.revoked().await;
+    assert!((0..32).all(|block| !blocks.has(&path("f"), block * MIB)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_fetches_no_part_but_after_a_seek_and_never_uses_the_disk() {
+    for (from, reopens, units) in [(0, false, 12), (0, true, 12), (MIB + 5, true, 12 + 2)] {
+        let (world, folder) = (World::new(1, &[("f", 12 * MIB)]), tempfile::tempdir().unwrap());
+        let blocks = counted_reader(&world, 4, 100_000).await;
+        blocks.spill_to(folder.path(), 32 * MIB).unwrap();
+        let mut file = blocks.open(&path("f")).await.unwrap();
+        for offset in (from..12 * MIB).step_by(TILE as usize) {
+            file.read(offset, TILE).await.unwrap();
+            file = if reopens { file.reopen() } else { file };
+        }
+        assert_eq!(spent_in_the_end(&world).await, units, "from {from}");
+        assert!((2..6).all(|block| !blocks.has(&path("f"), block * MIB)));
     }
 }

@@ -214,7 +214,7 @@ impl World {
             terms,
             pooled: false,
             leaves: 1,
-            units: Units::default(),
+            units: Units { free: state.units, ..Units::default() },
             subtree_served: 0,
             subtree_outstanding: 64,
             worst_leak: 64,

@@ -1,0 +1,78 @@
+//! When a read fetches only its own part of a block. Pure.
+//!
+//! A whole block costs one unit, and 64 times the bytes of a 16 KiB tile. A part costs a unit too,
+//! and few bytes. So scattered reads fetch parts until a block proves popular, and only with a small
+//! share of the count: a count that was sized for whole blocks must still be enough.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+/// A read of this much, or one that goes on from this much, is worth a whole block.
+pub(crate) const LONG_BYTES: u64 = 256 << 10;
+/// With this many parts before the whole, tiles of 16 KiB never take 5 times their bytes.
+const MAX_PARTS: usize = 16;
+/// A read that goes on from this many parts in a row is sequential.
+const PARTS_IN_A_ROW: usize = 2;
+/// One unit in this many may be spent on a part.
+const UNITS_FOR_A_PART: u64 = 16;
+const ALIGNMENT: u64 = 4 << 10;
+
+/// The parts of one block that were fetched, by their offsets in the file.
+#[derive(Clone, Default)]
+pub(crate) struct Parts(Vec<(u64, Bytes)>);
+
+/// How many parts a reader may still fetch.
+#[derive(Default)]
+pub(crate) struct Allowance {
+    /// The units that the capability had left at the start.
+    pub count: u64,
+    /// Every fetch since. It passes the count after a top-up.
+    pub spent: u64,
+    parts: u64,
+}
+
+impl Parts {
+    pub fn get(&self, range: &Range<u64>) -> Option<Bytes> {
+        self.0.iter().find_map(|(start, bytes)| {
+            let from = range.start.checked_sub(*start)?;
+            let part = bytes.get(from as usize..(range.end - start) as usize)?;
+            Some(bytes.slice_ref(part))
+        })
+    }
+
+    pub fn add(&mut self, start: u64, bytes: &[u8]) {
+        // A copy, which does not keep the rest of a receive buffer alive.
+        self.0.push((start, Bytes::copy_from_slice(bytes)));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    /// Whether a read that misses at `offset` should fetch the whole block.
+    pub fn call_for_the_whole(&self, offset: u64) -> bool {
+        let before = |offset: &u64| {
+            let reaches = |(start, bytes): &&(u64, Bytes)| {
+                (start + 1..=start + bytes.len() as u64).contains(offset)
+            };
+            self.0.iter().find(reaches).map(|(start, _)| *start)
+        };
+        let mut in_a_row = std::iter::successors(before(&offset), before);
+        self.0.len() >= MAX_PARTS || in_a_row.nth(PARTS_IN_A_ROW - 1).is_some()
+    }
+}
+
+impl Allowance {
+    /// Takes the unit for a part, if one is left.
+    pub fn take(&mut self) -> bool {
+        let is_left = self.parts < self.count.max(self.spent) / UNITS_FOR_A_PART;
+        self.parts += u64::from(is_left);
+        is_left
+    }
+}
+
+/// The part to fetch for `range`. It is in the same block.
+pub(crate) fn around(range: &Range<u64>) -> Range<u64> {
+    range.start / ALIGNMENT * ALIGNMENT..range.end.div_ceil(ALIGNMENT).saturating_mul(ALIGNMENT)
+}
