@@ -123,6 +123,21 @@ fn a_mirror_of_many_equal_files_with_their_own_times_is_waited_for() {
     assert_eq!(modified, UNIX_EPOCH + Duration::from_secs(1499));
 }
 
+#[test]
+fn a_mirrors_first_copy_of_100_000_files_takes_under_220_mib() {
+    let cluster = Cluster::with(1, 1);
+    (0..100_000).for_each(|n| write(cluster.path(format!("reel/{}/{n}", n / 1000)), n.to_string()));
+    cluster.share(&[]);
+    cluster.stop("peer-1");
+    // Syncs would only make the test long.
+    let quick = preloaded(&cluster, "fdatasync", "return 0;");
+    let peer = Process::start(cluster.device("peer-1").command("serve").env("LD_PRELOAD", quick));
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", peer.pid())).unwrap();
+    let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    assert!(peak.parse::<usize>().unwrap() * 1024 < 220 * MIB, "{peak} KiB");
+}
+
 fn get_with_sync(cluster: &Cluster, body: &str) -> Command {
     get_with(cluster, "fdatasync", body)
 }

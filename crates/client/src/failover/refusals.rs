@@ -5,7 +5,7 @@ use std::sync::Arc;
 use countdown_model::Refusal;
 use tokio::time::Instant;
 
-use super::Failover;
+use super::{Failover, Preference};
 use crate::peers::{Fault, Peer, Standing};
 use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
 
@@ -147,8 +147,10 @@ impl Failover<'_> {
     /// What to tell the caller. A peer that lacks only this file may serve the next, so a download
     /// must not take it for a lack of peers.
     pub(super) fn verdict(&self) -> Refusal {
+        let is_download = matches!(self.capability.preference, Preference::Lane(_));
+        let lacks_one_file = || self.refusals.iter().any(|it| it.refusal.concerns_one_file());
         match self.best_refusal() {
-            Refusal::NoPeer if self.refusals.iter().any(|it| it.refusal.concerns_one_file()) => {
+            Refusal::NoPeer if is_download && lacks_one_file() => {
                 Refusal::OtherCopiesStopped(self.path.clone(), Vec::new())
             }
             best => best,
