@@ -93,5 +93,5 @@ save about 20 more bytes a row, but every look-up borrows rows.
 ## Still open
 
 - A rename makes a mirror read the records of the whole share, to find the old name. `get --watch` also goes through its entries in memory.
-- A mirror's first copy holds the whole manifest: 762 MiB at its peak for 300,000 files.
+- A mirror's first copy held 762 MiB at its peak for 300,000 files. [That was cut later](busy-mirrors.md#memory).
 - A download of 7,708 files took 64 KiB more than their 305 MiB at the owner's. That was not traced. Folders that grew to hold working names are the likely cause.

@@ -22,3 +22,25 @@ that they have deleted their copies, so an idle peer still asks one question a r
 after the backup.
 
 The options were weighed by reasoning, and nothing here was timed.
+
+## The last copy
+
+An independent check of 727ece5 lost work in three ways. `unshare` took a mirror's copy when the publisher was gone. `prune --keep 1` kept only a version that nobody had.
+And after a restore, a mirror went back to the backup's version, so that a takeover shared old files and `prune` deleted the later ones.
+
+| Option for `prune` and `unshare` | Why not, or why |
+|---|---|
+| Always ask for `--last-copy` | Old bytes are always last copies, and deleting them is what `prune` is for. People would type the option by habit |
+| The ledger refuses | It knows that a publisher was removed, but not that its machine or its folder is gone |
+| Never prune a mirror's latest whole version | A mirror with no room for two versions could never catch up |
+| **The command looks for another copy: in its own folder, at a publisher that answers, or at a mirror that answers** | Kept |
+
+A publisher that answers is believed, though its folder may be gone. A program that sends the command through the client library gets no check. A mirror that was away
+carries out a request that was safe when it was made; its `newest` tree outlasts a `prune`, but not an `unshare`.
+
+A restored ledger cannot keep versions that it never heard of, so the mirror has to. When it meets a new group whose newest version is not its own, it records that.
+It cannot tell later work from being behind, since it stores no version numbers, and so assumes the worse. It waits until an owner shares again. If that version lacks any of its bytes, it
+hard-links its whole copy into a folder that no command deletes. Renaming the copy would have fetched the share again, and keeping the version in the library would have needed ledger state to ever release it.
+
+A full mirror freed nothing for two reasons. Pruning first made a lock file, which a full disk refuses. And the tree's hard links kept a pruned version's files until the next version
+was whole, for which there was no room. The tree now goes in that case, but only while the publisher answers.
