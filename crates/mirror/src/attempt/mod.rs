@@ -1,5 +1,7 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
+mod caps;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,21 +11,18 @@ use std::time::Duration;
 use countdown_client::{Capability, Inventory};
 use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress};
 use countdown_model::command::Version;
-use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
-use countdown_model::query::{CapState, CapView};
-use countdown_model::{CapId, Hash, Refusal, SharePath};
+use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use self::caps::HeldCap;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
 use crate::{Replicator, blocking, is_publisher_serving, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// The units that the largest manifest costs. A version does not say how large its own is.
-const MAX_MANIFEST_READS: u64 = 8 << 10;
 /// A download takes several times the memory of its list, so a long list is fetched in parts.
 const FILES_PER_DOWNLOAD: usize = 16_384;
 
@@ -38,12 +37,6 @@ pub(crate) struct Attempt<'a> {
     /// This device's capabilities for copying the share.
     caps: Mutex<Vec<HeldCap>>,
     seen: Mutex<Seen>,
-}
-
-#[derive(Clone, Copy)]
-struct HeldCap {
-    id: CapId,
-    root: Hash,
 }
 
 /// Where to look for files.
@@ -365,54 +358,6 @@ impl<'a> Attempt<'a> {
         let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
         self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });
         Ok(adopted)
-    }
-
-    /// Takes up the capabilities that earlier attempts left, and revokes those of no use.
-    async fn find_caps(&self) -> Result<(), Refusal> {
-        let (client, Appointment { share_id, scope, .. }) =
-            (&self.replicator.client, self.appointment);
-        let mut held = client.holdings().await?;
-        held.retain(|cap| cap.terms.for_mirror && cap.terms.share == *share_id);
-        held.retain(|cap| cap.terms.root != countdown_model::fetching::ANY_LIVE);
-        let is_usable = |cap: &CapView| {
-            cap.state == CapState::Live && cap.terms.scope.first_outside(scope).is_none()
-        };
-        for cap in held {
-            // The ledger limits how many a mirror holds, and the newest version may need one more.
-            if is_usable(&cap) && self.caps.lock().len() < OPEN_COPIES / 2 {
-                self.caps.lock().push(HeldCap { id: cap.id, root: cap.terms.root });
-            } else {
-                client.revoke(cap.id).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A capability for `root`, granted now if none is held. It pays for one whole copy.
-    async fn capability(
-        &self,
-        root: Hash,
-        version: Option<Version>,
-    ) -> Result<Capability, Refusal> {
-        let client = &self.replicator.client;
-        let held = self.caps.lock().iter().find(|cap| cap.root == root).copied();
-        if let Some(cap) = held {
-            return Ok(client.capability(cap.id));
-        }
-        let Version { files, bytes, .. } = version.ok_or(Refusal::Revoked)?;
-        let blocks = bytes / u64::from(OPERATION_BYTES);
-        let reads = COUNT.min(files.saturating_add(blocks + MAX_MANIFEST_READS));
-        let id = client.grant_copy(self.appointment.share.clone(), root, reads).await?;
-        self.caps.lock().push(HeldCap { id, root });
-        Ok(client.capability(id))
-    }
-
-    async fn revoke(&self, which: impl Fn(&HeldCap) -> bool) -> Result<(), Refusal> {
-        let chosen: Vec<_> = self.caps.lock().extract_if(.., |cap| which(cap)).collect();
-        for cap in chosen {
-            self.replicator.client.revoke(cap.id).await?;
-        }
-        Ok(())
     }
 
     fn set_missing(&self, root: Hash, missing: Missing) {
