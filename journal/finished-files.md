@@ -35,6 +35,9 @@ Once a second the watcher resolves the name again, and compares the inode and th
 A walk covers whatever else has no event. It keeps a digest for each folder, and rests 100 times as long as it works. Running a whole `share` on a timer would have been less code, but it asks the grantors
 and syncs the library each time, and an idle watch would then compete with another owner's versions. With the walk, running out of watches slows a watch and no longer ends it.
 
+On 100,000 files in 1,000 folders, an idle watch used 1.9 s of processor in its first 40 s and 0.5 s in the next 40, and made no version. That was one run of a debug build on a loaded machine.
+A file that was mapped for writing, with its descriptor closed, stayed unpublished until it was unmapped.
+
 A wrong guess: that the first version needed no care. A file changed in the last 0.1 s waits for the next version, so `touch a; share --watch` first published a version without `a`. The watch now lets that time pass before it starts.
 
 ## Losing a show a shot at a time
