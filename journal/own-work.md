@@ -33,6 +33,6 @@ Adoption is why the owner's own folder is refused outright: its originals would 
 
 ## Still open
 
-- A write that lands between the last `stat` and the rename, or later through a descriptor that was already open, goes to the replaced file.
+- A write that begins between the last check and the rename goes to the replaced file. A file that is already open for writing is left alone, but only where the kernel grants the read lease that shows this.
 - An edit that keeps a file's size and time is never overwritten, but a running watch does not report it until the share changes that file.
 - `grant` does not warn that a link in its paths leads outside them.

@@ -1,6 +1,7 @@
 //! `get` changes only what it wrote itself, and succeeds only when the copy is whole.
 
 use std::fs;
+use std::io::Write;
 
 use serde_json::json;
 
@@ -40,6 +41,20 @@ fn an_edit_made_while_its_replacement_is_on_the_way_stays() {
     let get = with_library(&cluster, edit, &format!("get {cap} out --delete"));
     assert!(get.code != 0 && get.stderr.contains("`movie` was changed"), "{get:?}");
     assert_eq!(text(&cluster, "out/movie"), "mine\n");
+}
+
+#[test]
+fn a_file_that_is_open_for_writing_is_neither_replaced_nor_deleted() {
+    let cluster = Cluster::new();
+    cluster.share(&[("redone", 0), ("cut", 0)]);
+    let cap = follower(&cluster, "--reads 99");
+    cluster.agent(1).ok(&format!("get {cap} out"));
+    let open = |path| fs::File::options().append(true).open(cluster.path(path)).unwrap();
+    let files = ["out/redone", "out/cut"].map(open);
+    publish(&cluster, "echo retake > redone; rm cut");
+    cluster.agent(1).refused(2, &format!("get {cap} out --delete"));
+    files.iter().for_each(|mut file| file.write_all(b"mine\n").unwrap());
+    assert_eq!(shell(&cluster, "cat out/redone out/cut"), "mine\nmine\n");
 }
 
 #[test]

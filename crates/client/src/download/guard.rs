@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use countdown_content::FileEntry;
 use countdown_host::durable;
+use countdown_host::writers::is_open_for_writing;
 use countdown_model::SharePath;
 use parking_lot::Mutex;
 use rustix::fs::{
@@ -120,7 +121,7 @@ impl Guard {
         Ok(is_all_own)
     }
 
-    /// `None` for what no copy makes, and for a file that cannot be read or changes meanwhile.
+    /// `None` for what no copy makes, and for a file that cannot be read or is being written.
     fn mark_of(&self, folder: &OwnedFd, name: &OsStr, found: &Stat) -> io::Result<Option<Mark>> {
         match FileType::from_raw_mode(found.st_mode) {
             FileType::Directory => return Ok(Some(Mark::FOLDER)),
@@ -130,11 +131,15 @@ impl Guard {
             FileType::RegularFile => {}
             _ => return Ok(None),
         }
+        let Ok(file) = open_in(folder, name, OFlags::RDONLY) else { return Ok(None) };
+        // Whatever that program saved later would go to a file that has no name.
+        if is_open_for_writing(&file) == Some(true) {
+            return Ok(None);
+        }
         if let Some(&mark) = self.hashed.lock().get(&stamp(found)) {
             return Ok(Some(mark));
         }
-        let file = open_in(folder, name, OFlags::RDONLY);
-        let hashed = file.and_then(|file| FileEntry::of_file(&file, found.st_size as u64));
+        let hashed = FileEntry::of_file(&file, found.st_size as u64);
         let is_unchanged = look(folder, name)?.is_some_and(|now| stamp(&now) == stamp(found));
         let mark = hashed.ok().filter(|_| is_unchanged).map(|entry| Mark::file(entry.hash));
         self.hashed.lock().extend(mark.map(|mark| (stamp(found), mark)));

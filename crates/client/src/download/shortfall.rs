@@ -40,8 +40,8 @@ impl Shortfall {
         };
         if let Some(path) = self.in_the_way.first() {
             return Err(Refusal::BadInput(format!(
-                "`{path}`{} was made or changed in the destination, and is left as it is; move it \
-                 away, or add --replace to overwrite files",
+                "`{path}`{} in the destination is not as the copy left it, or is open for writing, so it \
+                 stays; move it away, or add --replace to overwrite files",
                 others(self.in_the_way.len())
             )));
         }
