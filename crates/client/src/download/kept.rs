@@ -232,7 +232,11 @@ impl KeptCopy {
         existing: Existing,
         inventory: &mut Inventory,
     ) -> Result<Visit, Refusal> {
+        let is_new = !self.destination.exists();
         let mut visit = self.visit(version, existing, inventory).await?;
+        if is_new {
+            visit.guard.record.lock().add(&SharePath::root(), Mark::SEARCHED);
+        }
         self.record = Some(visit.guard.record.clone());
         let mut rest = std::mem::take(inventory);
         let begun = blocking(move || {
