@@ -170,6 +170,43 @@ fn devices_join_and_capabilities_are_made_beside_a_slow_server() {
 }
 
 #[test]
+fn on_demand_mirrors_start_empty_and_outlast_a_crash() {
+    let bench = Bench::new();
+    let scenario = bench.path("mirrors.toml");
+    // With `online_s`, the second group runs inside the lab.
+    let text = r#"
+        name = "mirrors"
+        duration_s = 7
+        sites = [{ name = "a" }]
+        grantors = { sites = ["a", "a", "a"] }
+        devices = [
+          { name = "servers", count = 3, site = "a", on_demand_gib = 0.1 },
+          { name = "inside", count = 2, site = "a", on_demand_gib = 0.1, online_s = 1e9, offline_s = 1 },
+          { name = "farm", count = 6, site = "a" },
+        ]
+        files = [{ name = "reel", shots = 30, size_kib = [[200, 1]], on = ["servers", "inside"], copies = 2 }]
+        caps = [{ name = "job", count = 6, budget_x = 2.0 }]
+        agents = [{ name = "jobs", count = 6, on = "farm", caps = "job", rate = [80, 80], read_kib = [[4, 1]] }]
+        events = [
+          { at_s = 3, for_s = 1, do = "crash", target = "servers", pick = 1 },
+          { at_s = 5, do = "revoke", target = "job", pick = 2 },
+        ]
+        phases = [{ name = "all" }]
+        [pass]
+        checks = ["leak_bound", "count_bound", "no_reuse", "bytes_match", "not_stranded"]
+        must_see = ["reads_after_revoke"]
+    "#;
+    fs::write(&scenario, text).unwrap();
+    for (options, fetches) in [(&[][..], true), (&["--no-on-demand"], false)] {
+        let report =
+            bench.sound_report(&bench.lab("run", &scenario).args(options).output().unwrap());
+        for figure in ["cache_miss_pct", "fetches_per_100_reads"] {
+            assert_eq!(report["phases"][0][figure].as_f64() > Some(0.0), fetches, "{figure}");
+        }
+    }
+}
+
+#[test]
 fn mergers_are_killed_and_paused_while_they_merge() {
     let bench = Bench::new();
     let scenario = bench.path("mergers.toml");

@@ -37,9 +37,11 @@ pub(crate) struct Tally {
 /// What some readers felt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Felt {
-    /// Of the reads up to [`SMALL_KIB`].
-    pub waits: Histogram,
+    /// Of the reads up to [`SMALL_KIB`] that no mirror lacked, and of the others.
+    pub hit_waits: Histogram,
+    pub cache_miss_waits: Histogram,
     pub reads: u64,
+    pub cache_misses: u64,
     /// Reads of any size that were late or missed.
     pub late: u64,
 }
@@ -82,24 +84,31 @@ impl Tally {
     /// Widens the histograms' buckets, to keep a summary small.
     pub fn coarsen(&mut self) {
         let plain = self.plain.values_mut().flat_map(BTreeMap::values_mut);
-        self.groups.values_mut().chain(plain).for_each(|felt| felt.waits = felt.waits.coarse());
+        for felt in self.groups.values_mut().chain(plain) {
+            felt.hit_waits = felt.hit_waits.coarse();
+            felt.cache_miss_waits = felt.cache_miss_waits.coarse();
+        }
     }
 }
 
 impl Felt {
     /// `wait` is `None` for a miss.
-    pub fn add(&mut self, length: u32, wait: Option<Micros>) {
+    pub fn add(&mut self, length: u32, wait: Option<Micros>, cache_miss: bool) {
         self.reads += 1;
         self.late += u64::from(wait.is_none_or(|wait| wait >= LATE));
+        self.cache_misses += u64::from(cache_miss);
+        let waits = if cache_miss { &mut self.cache_miss_waits } else { &mut self.hit_waits };
         match wait {
             _ if length > SMALL_KIB << 10 => {}
-            Some(wait) => self.waits.add(wait, 1),
-            None => self.waits.add_misses(1),
+            Some(wait) => waits.add(wait, 1),
+            None => waits.add_misses(1),
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.waits.merge(&other.waits);
+        self.hit_waits.merge(&other.hit_waits);
+        self.cache_miss_waits.merge(&other.cache_miss_waits);
+        self.cache_misses += other.cache_misses;
         self.reads += other.reads;
         self.late += other.late;
     }

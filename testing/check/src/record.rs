@@ -88,6 +88,8 @@ pub struct Read {
     pub reached: bool,
     /// The sender had been told of the acknowledgment of this capability's revocation.
     pub told: bool,
+    /// A mirror that was asked lacked the bytes: it fetched them, or sent the reader on.
+    pub cache_miss: bool,
     pub answer: Answer,
 }
 
@@ -106,6 +108,7 @@ pub enum Answer {
     /// The leaf's units were out on other peers.
     Starved,
     NoMajority,
+    Overloaded,
     Corrupt,
     /// Any other refusal.
     Refused,
@@ -258,6 +261,9 @@ pub struct Work {
     /// Of replies, proofs included.
     pub bytes: u64,
     pub cpu: Micros,
+    /// Its own requests to other peers, and the bytes that came.
+    pub fetches: u64,
+    pub bytes_fetched: u64,
 }
 
 /// Seconds of CPU time, by role.
@@ -332,7 +338,7 @@ impl ControlWaits {
             if self.timed.start <= start && end <= self.timed.end {
                 let groups = self.periods.entry(period).or_default().plain.entry(plain);
                 let group = plan.agents[agent as usize].group;
-                groups.or_default().entry(group).or_default().add(read.length, wait);
+                groups.or_default().entry(group).or_default().add(read.length, wait, false);
             }
         }
     }
@@ -403,6 +409,7 @@ impl From<&Refusal> for Answer {
             Refusal::Exhausted => Self::Exhausted,
             Refusal::WindowHeld(_) => Self::Starved,
             Refusal::NoMajority => Self::NoMajority,
+            Refusal::Overloaded => Self::Overloaded,
             Refusal::Corrupt(_) => Self::Corrupt,
             Refusal::NoPeer => Self::Unanswered,
             _ => Self::Refused,
@@ -462,6 +469,8 @@ impl std::ops::AddAssign for Work {
     fn add_assign(&mut self, other: Self) {
         self.reads += other.reads;
         self.bytes += other.bytes;
+        self.fetches += other.fetches;
+        self.bytes_fetched += other.bytes_fetched;
         self.cpu += other.cpu;
     }
 }

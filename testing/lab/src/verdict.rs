@@ -27,6 +27,9 @@ pub struct Story {
     /// In place of the file's own `fsync_ms`: milliseconds added to each of the grantors' syncs
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     fsync_ms: Option<f64>,
+    /// Leave out the file's `on_demand_gib`, so that each server has only its own copies
+    #[arg(long)]
+    no_on_demand: bool,
     /// Sets a key of the file's `[pass]`, such as `settle_s=0` or `targets.stall_ms=250`; may be repeated
     #[arg(long, value_name = "KEY=VALUE")]
     pass: Vec<String>,
@@ -70,6 +73,9 @@ impl Story {
             )?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);
             scenario.grantors.fsync_ms = self.fsync_ms.unwrap_or(scenario.grantors.fsync_ms);
+            for group in scenario.devices.iter_mut().filter(|_| self.no_on_demand) {
+                group.on_demand_gib = None;
+            }
             anyhow::Ok(Plan::draw(scenario)?)
         };
         draw().with_context(|| self.file.display().to_string())
@@ -88,6 +94,7 @@ impl Story {
         let fsync = self.fsync_ms.map(|ms| format!("--fsync-ms={ms}").into());
         seed.into_iter()
             .chain(fsync)
+            .chain(self.no_on_demand.then(|| "--no-on-demand".into()))
             .chain(self.scale.map(|scale| format!("--scale={scale}").into()))
             .chain(self.pass.iter().map(|setting| format!("--pass={setting}").into()))
             .chain([size.into(), "--".into(), self.file.clone().into()])

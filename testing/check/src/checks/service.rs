@@ -1,7 +1,7 @@
 //! The checks on what readers get: the right bytes, and soon enough.
 
 use super::{Finding, Run};
-use crate::report::{Figures, Ratios};
+use crate::report::{Figures, Quantiles, Ratios};
 use crate::summary::{Count, Gate, Wait, is_accountable};
 
 /// The bound on a refill's wait at p99.
@@ -117,14 +117,18 @@ impl Run<'_> {
         scenario.phases.iter().zip(&figures.phases).flat_map(|(phase, found)| {
             let (marks, waits) = (&phase.targets, found.readers.wait_ms);
             let plain = scenario.pass.plain.first().and_then(|first| found.plain.get(first));
-            let times = plain.map(|plain| waits.over(plain.wait_ms));
-            let times = |ratio: fn(Ratios) -> f64| times.map_or(f64::INFINITY, ratio);
+            // A plain server that missed as many reads is no measure.
+            let plain = plain.map(|plain| plain.wait_ms).filter(|plain| plain.p99.is_finite());
+            let times = |ours: Quantiles| plain.map(|plain| ours.over(plain));
+            let hits = times(found.readers.hit_wait_ms).map_or(f64::INFINITY, |it| it.p99);
+            let times = |ratio: fn(Ratios) -> f64| times(waits).map_or(f64::INFINITY, ratio);
             let busiest = found.server_mb_per_s.busiest_over_mean;
             let rows = [
                 ("ms at p99", marks.wait_p99_ms, waits.p99),
                 ("% late", marks.late_pct, found.readers.late_pct),
                 ("times the plain p50", marks.times_plain_p50, times(|it| it.p50)),
                 ("times the plain p99", marks.times_plain_p99, times(|it| it.p99)),
+                ("times the plain p99 for hits", marks.hits_times_plain_p99, hits),
                 ("% waited for units", marks.waited_for_units_pct, found.waited_for_units_pct),
                 ("refills a 100 reads", marks.refills_per_100_reads, found.refills_per_100_reads),
                 ("times the mean server's bytes", marks.busiest_over_mean, busiest),

@@ -280,6 +280,13 @@ impl Plan {
         &self.scenario.devices[self.devices[device as usize].group]
     }
 
+    /// The bytes of a device's cache, if it is an on-demand mirror.
+    pub fn cache_bytes(&self, device: DeviceIndex) -> Option<u64> {
+        let serves = !self.devices[device as usize].shots.is_empty();
+        let gib = self.device_group(device).on_demand_gib.filter(|_| serves);
+        gib.map(|gib| (gib * f64::from(1 << 30)) as u64)
+    }
+
     /// The agents that run on a machine.
     pub fn agents_on(&self, machine: u32) -> impl Iterator<Item = u32> {
         let here = move |agent: &Agent| self.devices[agent.device as usize].machine == machine;

@@ -33,6 +33,9 @@ pub struct PeriodFigures {
     pub refills_per_100_reads: f64,
     /// Reads that another peer served than the one that served the leaf's read before.
     pub moves_per_100_reads: f64,
+    /// The servers' own requests to other peers, and the mean server's bytes from them.
+    pub fetches_per_100_reads: f64,
+    pub fetched_mb_per_s: f64,
     pub server_mb_per_s: Spread,
     pub server_cores: Spread,
 }
@@ -45,6 +48,11 @@ pub struct Readers {
     pub wait_ms: Quantiles,
     /// Reads of any size that took 200 ms or more, or were missed.
     pub late_pct: f64,
+    /// Reads of any size that a mirror lacked. All others are hits.
+    pub cache_miss_pct: f64,
+    /// The two parts of `wait_ms`.
+    pub hit_wait_ms: Quantiles,
+    pub cache_miss_wait_ms: Quantiles,
 }
 
 /// One figure over the servers.
@@ -117,6 +125,11 @@ impl PeriodFigures {
             waited_for_units_pct: percent(tally.waited, tally.served),
             refills_per_100_reads: percent(tally.refills, tally.served),
             moves_per_100_reads: percent(tally.moves, tally.served),
+            fetches_per_100_reads: percent(
+                tally.servers.values().map(|it| it.fetches).sum(),
+                tally.served,
+            ),
+            fetched_mb_per_s: spread(|work| work.bytes_fetched).mean,
             server_mb_per_s: spread(|work| work.bytes),
             server_cores: spread(|work| work.cpu),
         }
@@ -125,8 +138,16 @@ impl PeriodFigures {
 
 impl Readers {
     fn of(felt: &Felt) -> Self {
-        let (reads, wait_ms) = (felt.reads, Quantiles::of(&felt.waits));
-        Self { reads, wait_ms, late_pct: percent(felt.late, reads) }
+        let mut waits = felt.hit_waits.clone();
+        waits.merge(&felt.cache_miss_waits);
+        Self {
+            reads: felt.reads,
+            wait_ms: Quantiles::of(&waits),
+            late_pct: percent(felt.late, felt.reads),
+            cache_miss_pct: percent(felt.cache_misses, felt.reads),
+            hit_wait_ms: Quantiles::of(&felt.hit_waits),
+            cache_miss_wait_ms: Quantiles::of(&felt.cache_miss_waits),
+        }
     }
 }
 
@@ -154,6 +175,18 @@ impl fmt::Display for PeriodFigures {
         for (name, group) in self.groups.iter().filter(|_| self.groups.len() > 1) {
             writeln!(f, "  {}: {group}", escape(name))?;
         }
+        if readers.cache_miss_pct > 0.0 {
+            let Readers { hit_wait_ms, cache_miss_pct, cache_miss_wait_ms, .. } = readers;
+            writeln!(
+                f,
+                "  hits: {hit_wait_ms}; {cache_miss_pct:.2}% cache misses: {cache_miss_wait_ms}"
+            )?;
+            let Self { fetches_per_100_reads: fetches, fetched_mb_per_s: rate, .. } = self;
+            writeln!(
+                f,
+                "  {fetches:.1} fetches for each 100 reads; {rate:.1} MB/s to the mean server"
+            )?;
+        }
         for (plain, theirs) in &self.plain {
             let times = readers.wait_ms.over(theirs.wait_ms);
             writeln!(f, "  plain, {plain}: {theirs}; ours {:.2}x, {:.2}x", times.p50, times.p99)?;
@@ -173,8 +206,13 @@ impl fmt::Display for PeriodFigures {
 
 impl fmt::Display for Readers {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { reads, wait_ms, late_pct } = self;
-        write!(f, "{wait_ms}, longest {:.0}; {late_pct:.3}% late of {reads}", wait_ms.longest)
+        let Self { reads, wait_ms, late_pct, cache_miss_pct, .. } = self;
+        write!(f, "{wait_ms}, longest {:.0}; {late_pct:.3}% late of {reads}", wait_ms.longest)?;
+        if *cache_miss_pct > 0.0 {
+            write!(f, "; {cache_miss_pct:.2}% cache misses")
+        } else {
+            Ok(())
+        }
     }
 }
 

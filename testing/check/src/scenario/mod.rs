@@ -101,6 +101,8 @@ pub struct DeviceGroup {
     pub down_mbit: Option<f64>,
     pub online_s: Option<f64>,
     pub offline_s: Option<f64>,
+    /// They are also on-demand mirrors of the whole share, each with a cache of this size.
+    pub on_demand_gib: Option<f64>,
     /// They all join at this time, and not before the load.
     pub join_s: Option<f64>,
     /// They are the group's relays.
@@ -237,6 +239,7 @@ pub struct PhaseMarks {
     /// As multiples of the first of [`Pass::plain`]. They need a control run.
     pub times_plain_p50: Option<f64>,
     pub times_plain_p99: Option<f64>,
+    pub hits_times_plain_p99: Option<f64>,
     pub waited_for_units_pct: Option<f64>,
     pub refills_per_100_reads: Option<f64>,
     /// For the servers' bytes.

@@ -108,6 +108,8 @@ impl Scenario {
             place.needs(spells, "online_s", "must be above 0, and goes with offline_s")?;
             let has_files = self.files.iter().any(|set| set.on.has(&group.name));
             place.needs(!(group.relay && has_files), "relay", "is not for devices with files")?;
+            let fits = group.on_demand_gib.is_none_or(|size| size > 0.0 && has_files);
+            place.needs(fits, "on_demand_gib", "must be above 0, for devices with files")?;
             let is_reached = !group.behind_router || self.devices.iter().any(|it| it.relay);
             place.needs(is_reached, "behind_router", "needs a group of relays")?;
         }

@@ -178,7 +178,8 @@ impl<'a> Reducer<'a> {
     fn note_next_faults(&self, leaf: &mut Leaf, read: &'a Read) {
         let span = self.span(read.sent, self.end(read));
         let reader = read.agent.map(|agent| self.plan.agents[agent as usize].device);
-        for peer in self.choices(read) {
+        // An on-demand mirror that answered need not hold the file.
+        for peer in self.choices(read).iter().chain(&read.peer) {
             let next =
                 self.world.on(*peer).find(|(_, f)| f.kind.forfeits() && f.applied >= span.from);
             // One event may crash many peers, so each of them is numbered.

@@ -173,6 +173,7 @@ pub(crate) enum Miss {
     StarvedBySilentPeers,
     ExhaustedEarly,
     NoMajority,
+    Overloaded,
     Refused,
     Failed,
 }

@@ -127,6 +127,7 @@ impl<'a> Reducer<'a> {
             Answer::Starved => Some(Miss::StarvedBySilentPeers),
             Answer::Exhausted => Some(Miss::ExhaustedEarly),
             Answer::NoMajority => Some(Miss::NoMajority),
+            Answer::Overloaded => Some(Miss::Overloaded),
             Answer::Revoked | Answer::Corrupt | Answer::Refused => Some(Miss::Refused),
         }
     }
@@ -148,7 +149,9 @@ impl<'a> Reducer<'a> {
             (self.plan.agents[agent as usize].device, self.plan.agents[agent as usize].group);
         add(&mut self.bin(read.scheduled).waits, read.scheduled);
         let wait = miss.is_none().then(|| read.ended.saturating_sub(read.scheduled));
-        self.tally(read.scheduled, |it| it.groups.entry(group).or_default().add(read.length, wait));
+        self.tally(read.scheduled, |it| {
+            it.groups.entry(group).or_default().add(read.length, wait, read.cache_miss)
+        });
         if first {
             let gate = self.gate(read.scheduled, &[&[reader], self.answerers(read)].concat(), span);
             add(self.totals.wait_mut(Wait::FirstRead(gate)), read.sent);

@@ -91,6 +91,7 @@ impl Run {
                 ended: read.at + 300 + read.offset % 700,
                 reached: true,
                 told: false,
+                cache_miss: false,
                 answer,
             });
         }

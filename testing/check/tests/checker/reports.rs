@@ -80,7 +80,7 @@ fn a_phase_has_the_figures_of_its_own_time_and_agents() {
                  targets = { late_pct = 0 } }]\n[pass]";
     let mut run = Run::of(&SCENARIO.replace("[pass]", phase), Size::Small);
     for (server, at, bytes) in [(0, 2, 4_000_000), (1, 3, 2_000_000), (2, 5, 9_000_000)] {
-        run.record.work.push((server, at * SECOND, Work { reads: 1, bytes, cpu: 0 }));
+        run.record.work.push((server, at * SECOND, Work { reads: 1, bytes, ..Work::default() }));
     }
     let delay = |run: &mut Run, cap, from| run.reads(cap, from).nth(5).unwrap().ended += 200_000;
     delay(&mut run, KEPT, 4 * SECOND);
@@ -100,6 +100,18 @@ fn a_phase_has_the_figures_of_its_own_time_and_agents() {
     assert!(phase.groups["vendor"].late_pct > 0.0 && figures.seconds[4].readers.late_pct > 0.0);
     delay(&mut run, KEPT, 3 * SECOND);
     run.fails(&[Check::Targets]);
+}
+
+#[test]
+fn the_waits_of_hits_leave_out_the_reads_that_a_mirror_lacked() {
+    let mut run = Run::perfect();
+    for read in run.reads(KEPT, 3 * SECOND + 1_000).take(40) {
+        (read.cache_miss, read.ended) = (true, read.ended + 50_000);
+    }
+    let second = run.report().figures.seconds[3].readers;
+    assert_eq!(second.cache_miss_pct, 100.0 * 40.0 / second.reads as f64);
+    assert!(second.hit_wait_ms.longest < 2.0 && second.cache_miss_wait_ms.p50 > 50.0);
+    assert!(second.wait_ms.p99 > 50.0);
 }
 
 #[test]

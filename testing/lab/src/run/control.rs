@@ -4,8 +4,10 @@
 //! machines and the network cause by themselves.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -20,8 +22,10 @@ use countdown_model::read::Operation;
 use countdown_wire::Network;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
 use super::layout::{Duty, listening_for};
@@ -62,6 +66,9 @@ pub async fn listen(part: &'static Part) -> Result<Servers> {
     part.stop_daemons().await;
     part.map.fabric.heal_everything();
     let folder = stock::common_folder(part);
+    if part.plan.scenario.pass.plain.contains(&Plain::Everywhere) {
+        spawn_blocking(move || warm(&stock::common_folder(part))).await??;
+    }
     let (files, mut processes) = (Arc::new(Files::new(folder.clone())), Vec::new());
     for &node in part.daemons.keys() {
         let Some(device) = part.layout.device_at(node) else { continue };
@@ -80,6 +87,16 @@ pub async fn listen(part: &'static Part) -> Result<Servers> {
     }
     try_join_all(processes.iter_mut().map(|(_, process)| process.expect("serving"))).await?;
     Ok(processes)
+}
+
+/// Brings the files into the page cache. The load has not read those that stand in for others, and
+/// a plain server waits for the disk with each read in turn.
+fn warm(folder: &Path) -> io::Result<()> {
+    let files = walkdir::WalkDir::new(folder).into_iter().flatten();
+    files.filter(|entry| entry.file_type().is_file()).par_bridge().try_for_each(|entry| {
+        io::copy(&mut BufReader::with_capacity(1 << 20, File::open(entry.path())?), &mut io::sink())
+            .map(drop)
+    })
 }
 
 /// Plays the part's agents, and slows its `servers` as it slowed the peers.

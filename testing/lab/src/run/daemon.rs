@@ -9,17 +9,19 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail};
 use countdown_check::record::{FaultKind, Work};
 use countdown_check::{Micros, SECOND};
-use countdown_content::{Source, Unserved, Wait};
+use countdown_client::Client;
+use countdown_content::{PieceCache, Source, Unserved, Wait};
 use countdown_host::OwnThread;
 use countdown_model::command::RunLocation;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Refusal};
+use countdown_on_demand::OnDemand;
 use countdown_peer::{Peer, PeerConfig};
 use countdown_wire::{Group, Standby};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::runtime::Handle;
@@ -305,6 +307,9 @@ impl Part {
                 let (lab, start) = (std::process::id(), state.stats.len());
                 let file = self.cast.folder(&format!("{name}.{lab}.{start}.stats"));
                 launch.arguments.extend(["--stats".into(), file.clone().into()]);
+                let cache =
+                    self.plan.cache_bytes(device).map(|size| format!("--cache-size={size}"));
+                launch.arguments.extend(cache.map(Into::into));
                 state.stats.push((file, now));
                 (launch, "serving", self.plan.device_group(device).cores)
             }
@@ -330,9 +335,19 @@ impl Part {
             self.plan.device_group(device).behind_router,
         );
         let ways = Ways { relayed, ..Ways::of(&place.address.to_string()) };
+        let own = self.daemons[&node].source.get().expect("its files are laid in").clone();
+        let mirror = self.plan.cache_bytes(device).map(|size| {
+            let cache =
+                PieceCache::open(self.cast.folder(&format!("fetched/{}", place.name)), Some(size))?;
+            anyhow::Ok(Arc::new(OnDemand::new(own.clone(), cache, Client::new(group.clone()))))
+        });
+        let mirror = match mirror.transpose() {
+            Ok(mirror) => mirror,
+            Err(error) => return self.fail(error),
+        };
         let config = PeerConfig {
             group: group.clone(),
-            source: self.daemons[&node].source.get().expect("its files are laid in").clone(),
+            source: mirror.clone().map_or(own as Arc<dyn Source>, |mirror| mirror),
             listen: listening_for(place.address).to_string(),
             advertise: Some(ways.to_string()),
             // The lab ends each run before it starts the next, as the machine-wide lock would.
@@ -349,6 +364,7 @@ impl Part {
         let _ = ready.send(());
         let standby = Standby::new(self.tls(node, node), peer.entrance());
         let mut standing_by = Box::pin(standby.run(&group));
+        let mut fetching = Box::pin(OptionFuture::from(mirror.as_ref().map(|it| it.run())));
         let (mut sampler, mut alive) = (Sampler::new(device, started), true);
         while alive {
             alive = tokio::select! {
@@ -360,6 +376,7 @@ impl Part {
                 }
                 () = tokio::time::sleep(2 * STATS_EVERY) => true,
                 () = &mut standing_by, if relayed => false,
+                _ = &mut fetching, if mirror.is_some() => false,
             };
             if let Some(sample) = sampler.step(self.now(), peer.stats()) {
                 self.record.lock().refills.push(sample);

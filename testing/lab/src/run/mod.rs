@@ -58,7 +58,7 @@ const LEAD_US: i64 = 300_000;
 /// After the last answer is due: time for the last probes, and for other hosts to finish too.
 const LINGER: u64 = 10 * SECOND;
 /// Time to put range servers in the peers' places.
-const CHANGE_OVER: u64 = 3 * SECOND;
+const CHANGE_OVER: u64 = 10 * SECOND;
 /// In a queued run: time to measure the clocks once all machines are set up.
 const CLOCKS_US: i64 = 2_000_000;
 

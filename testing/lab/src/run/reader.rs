@@ -60,6 +60,7 @@ struct Reply {
     ended: Micros,
     /// [`Answer::Discarded`] if bytes came.
     answer: Answer,
+    cache_miss: bool,
 }
 
 impl Reader {
@@ -147,8 +148,10 @@ impl Reader {
         join_all(planned.map(|Read { cap, file, offset, length, peer, .. }| async move {
             let (at, stray) = (self.part.now(), false);
             let read = PlannedRead { at, cap, file, offset, length, peer, stray };
-            while let Answer::Starved | Answer::NoMajority | Answer::Unanswered =
-                self.read(None, read, None).await
+            while let Answer::Starved
+            | Answer::NoMajority
+            | Answer::Overloaded
+            | Answer::Unanswered = self.read(None, read, None).await
             {
                 tokio::time::sleep(RETRY).await;
             }
@@ -181,6 +184,7 @@ impl Reader {
             ended: sent,
             reached: true,
             told,
+            cache_miss: false,
             answer: Answer::Unanswered,
         });
         reads.len() - 1
@@ -229,6 +233,7 @@ impl Reader {
                 sent: part.clock().at(exchange.sent_at.into_std()),
                 ended: part.now(),
                 answer: exchange.result.map_or_else(Answer::from, |_| Answer::Discarded),
+                cache_miss: exchange.fetched || exchange.result == Err(&Refusal::NotHere),
             };
             log.replies.push(reply);
         };
@@ -283,6 +288,7 @@ fn reconcile(mut reads: Vec<Read>, replies: &[Reply]) -> Vec<Read> {
     for reply in replies.iter().rev() {
         let read = &mut reads[reply.tag];
         read.reached = true;
+        read.cache_miss |= reply.cache_miss;
         let served = matches!(read.answer, Answer::Served { .. });
         let expected = if served { Answer::Discarded } else { read.answer };
         let whole = read.answer.units().max(1);
@@ -319,12 +325,13 @@ mod tests {
             ended: 50,
             reached: false,
             told: false,
+            cache_miss: false,
             answer,
         }
     }
 
     fn reply(peer: DeviceIndex, sent: Micros, ended: Micros, answer: Answer) -> Reply {
-        Reply { tag: 0, peer: Some(peer), sent, ended, answer }
+        Reply { tag: 0, peer: Some(peer), sent, ended, answer, cache_miss: false }
     }
 
     #[test]

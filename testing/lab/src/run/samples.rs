@@ -6,6 +6,7 @@ use anyhow::Result;
 use countdown_check::plan::DeviceIndex;
 use countdown_check::record::{RefillSample, Refilled, Work};
 use countdown_check::{Micros, Record};
+use countdown_on_demand::CacheStats;
 use countdown_peer::{Histogram, PeerStats};
 
 /// Follows one run of a peer.
@@ -21,15 +22,23 @@ pub fn samples_in(file: &Path, mut sampler: Sampler, origin: Micros) -> Result<R
     struct Line {
         unix_ms: u64,
         stats: PeerStats,
+        cache: CacheStats,
     }
     // A run that is killed early has no file, and one that is killed later may end in half a line.
     let text = std::fs::read_to_string(file).unwrap_or_default();
-    let mut record = Record::default();
+    let (mut record, mut last) = (Record::default(), CacheStats::default());
     for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
-        let Line { unix_ms, stats } = serde_json::from_str(line)?;
+        let Line { unix_ms, stats, cache } = serde_json::from_str(line)?;
         let (reads, bytes) =
             (stats.served - sampler.last.served, stats.bytes_sent - sampler.last.bytes_sent);
-        record.work.push((sampler.peer, sampler.at, Work { reads, bytes, ..Work::default() }));
+        let (fetches, bytes_fetched) =
+            (cache.fetches - last.fetches, cache.bytes_fetched - last.bytes_fetched);
+        record.work.push((
+            sampler.peer,
+            sampler.at,
+            Work { reads, bytes, cpu: 0, fetches, bytes_fetched },
+        ));
+        last = cache;
         record.refills.extend(sampler.step((unix_ms * 1_000).saturating_sub(origin), stats));
     }
     Ok(record)

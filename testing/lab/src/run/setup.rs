@@ -7,8 +7,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use countdown_check::plan::{Action, CapIndex, DeviceIndex};
 use countdown_client::Client;
-use countdown_model::Name;
 use countdown_model::command::Command;
+use countdown_model::{Name, Scope};
 use futures::future::try_join;
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
@@ -101,6 +101,7 @@ impl Part {
     }
 
     async fn enrol(&self, device: DeviceIndex, share: &Name) -> Result<()> {
+        let is_on_demand = self.plan.cache_bytes(device).is_some();
         let (group, device) = (self.plan.device_group(device), &self.plan.devices[device as usize]);
         if group.join_s.is_some() {
             return self.cast.invite(&self.admin, device.name.as_str(), group.relay).await;
@@ -109,6 +110,11 @@ impl Part {
         if !device.shots.is_empty() {
             let (share, peer) = (share.clone(), device.name.clone());
             let appoint = Command::Appoint { share, peer, scope: self.plan.scope(&device.shots)? };
+            patiently(|| self.admin.command(appoint.clone())).await?;
+        }
+        if is_on_demand {
+            let (share, peer) = (share.clone(), device.name.clone());
+            let appoint = Command::AppointOnDemand { share, peer, scope: Scope::everything() };
             patiently(|| self.admin.command(appoint.clone())).await?;
         }
         Ok(())
