@@ -208,7 +208,7 @@ impl<'a> Session<'a> {
                     self.refill();
                 }
                 frame = reader.frame(), if can_send && can_take => {
-                    if frame.is_err() {
+                    if frame.is_err() && !crate::trial::off("departures") {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
                     }
@@ -295,7 +295,9 @@ impl<'a> Session<'a> {
             }
             FromGrantor::Notice { notice, .. } if notice.answers.is_none() && notice.serial > 0 => {
                 // Units that come in mid-gap can be served, and reported, by the next batch.
-                let longest = notice.pace.gap() / 2 + self.replica.core.office.hold();
+                let longest = notice.pace.gap() / 2
+                    * u32::from(!crate::trial::off("gather") && !crate::trial::off("one"))
+                    + self.replica.core.office.hold();
                 self.hold.before_notice(notice, longest, writer);
             }
             _ => self.hold.release(),

@@ -49,6 +49,7 @@ mod state;
 mod stats;
 mod subscribers;
 mod tasks;
+mod trial;
 
 use std::io;
 use std::sync::Arc;

@@ -66,7 +66,10 @@ impl Queries {
             for (table, path, reply) in searches {
                 let _ = reply.send(Ok(Answer::Routes(table.routes(&path))));
             }
-            rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
+            rest += held * REST_AFTER_HOLDING
+                + started.elapsed()
+                    * REST_AFTER_SEARCHING
+                    * u32::from(!crate::trial::off("search"));
             if rest < MIN_REST {
                 yield_now().await;
                 continue;

@@ -43,17 +43,38 @@ pub struct Gap {
 impl Gap {
     /// While a queue stands, the gap is wider by enough to drain it.
     pub fn get(&self) -> Duration {
+        if crate::trial::off("one") {
+            return self.base.min(MAX_GAP);
+        }
+        if crate::trial::off("drain") {
+            return self.base;
+        }
+        if crate::trial::off("base") {
+            return self.queue.min(MAX_GAP);
+        }
         (self.base + self.queue / 2).min(MAX_GAP)
     }
 
     /// How much longer than usual a notice that answers nothing waits for the next answer's packet.
     /// In a backlog each batch brings notices for many runs, and those alone would keep up a queue.
     pub fn hold(&self) -> Duration {
+        if crate::trial::off("one") {
+            return self.base - self.get() / 2;
+        }
+        if crate::trial::off("hold") {
+            return Duration::ZERO;
+        }
         (2 * self.queue).min(MAX_HOLD)
     }
 
     /// Whether the leader has for some time had more batches than it can take.
     pub fn is_crowded(&self) -> bool {
+        if crate::trial::off("one") {
+            return self.base >= COSTLY;
+        }
+        if crate::trial::off("rounds") {
+            return self.base >= COSTLY;
+        }
         self.rounds_with_queue >= CROWDED_ROUNDS
     }
 
@@ -73,6 +94,9 @@ impl Gap {
             count => *delays.select_nth_unstable(count / 4).1,
         };
         self.queue = delay.min(self.last_delay).saturating_sub(HARMLESS);
+        if crate::trial::off("twice") || crate::trial::off("one") {
+            self.queue = delay.saturating_sub(HARMLESS);
+        }
         self.last_delay = delay;
         for _ in 0..std::mem::take(&mut self.ticks) {
             self.adjust();
@@ -85,8 +109,19 @@ impl Gap {
     /// The gap narrows slowly at first, so that it stays near the limit that it has found, and then
     /// ever faster.
     fn adjust(&mut self) {
+        if crate::trial::off("one") && !self.queue.is_zero() {
+            let number = |name, usual| crate::trial::number(name).unwrap_or(usual);
+            let most = self.base + Duration::from_micros(number("step", 250).into());
+            let wider = self.base + (self.queue / number("gain", 8)).min(most);
+            (self.rounds_without_queue, self.base) =
+                (0, wider.min(Duration::from_millis(number("most", 90).into())));
+            return;
+        }
         if self.queue.is_zero() {
             self.rounds_without_queue = (self.rounds_without_queue + 1).min(32);
+            if crate::trial::off("easing") {
+                self.rounds_without_queue = 8;
+            }
             self.base = self.base * (64 - self.rounds_without_queue) / 64;
         } else {
             (self.rounds_without_queue, self.base) = (0, (self.base + self.queue / 8).min(MAX_GAP));

@@ -94,13 +94,14 @@ impl Traffic {
     pub fn pace(&self, via: Via) -> Pace {
         match via {
             Via::Merger(_) => Pace::Merged,
+            _ if crate::trial::off("gap") => Pace::Direct { gap_us: 0 },
             _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
         }
     }
 
     /// Some batches have `waited` for the allocator.
     pub fn on_wait(&mut self, now: Instant, waited: Duration) {
-        if waited >= SWAMPED {
+        if waited >= SWAMPED && !crate::trial::off("swamped") {
             self.swamped_until = now + RESPITE;
         }
     }

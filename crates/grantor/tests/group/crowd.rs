@@ -37,8 +37,11 @@ struct Crowd {
     bed: Bed,
     card: Arc<Mutex<Card>>,
     reads: Arc<Mutex<Reads>>,
+    waits: Waits,
     _tasks: JoinSet<()>,
 }
+
+type Waits = Arc<Mutex<Vec<Duration>>>;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Reads {
@@ -66,12 +69,13 @@ enum Visit {
 impl Crowd {
     async fn new(merging: Merging) -> Self {
         let (card, reads) = (Arc::<Mutex<Card>>::default(), Arc::default());
+        let waits = Waits::default();
         let bed = Bed::with_card(merging, card.clone()).await;
         let (mut tasks, mut peers, mut leaves) = (JoinSet::new(), Vec::new(), Vec::new());
         for number in 0..PEERS {
             let (port, group) = bed.another_peer(DeviceId([100 + number; 32])).await;
             let (run, (peer, visits)) = (start_run(&group).await, unbounded_channel());
-            tasks.spawn(serve(group.refills(), run, visits, Arc::clone(&reads)));
+            tasks.spawn(serve(group.refills(), run, visits, Arc::clone(&reads), waits.clone()));
             tasks.spawn(take_members(port.listen("").await.unwrap(), group));
             peers.push(peer);
         }
@@ -85,7 +89,7 @@ impl Crowd {
             card.grantors = (0..3).map(|index| key(&bed, index)).collect();
         }
         sleep(SECOND).await;
-        Self { bed, card, reads, _tasks: tasks }
+        Self { bed, card, reads, waits, _tasks: tasks }
     }
 
     fn leader(&self) -> GrantorStats {
@@ -156,10 +160,12 @@ async fn serve(
     run: RunId,
     mut visits: UnboundedReceiver<Visit>,
     reads: Arc<Mutex<Reads>>,
+    waits: Waits,
 ) {
     let (start, mut budget) = (Instant::now(), Budget::new(run, 4 * MS));
     let mut timer = pin!(sleep_until(start));
-    let finish = |budget: &mut Budget<()>, taken: Taken| {
+    let finish = |budget: &mut Budget<Instant>, taken: Taken, asked: Instant| {
+        waits.lock().push(asked.elapsed());
         let mut reads = reads.lock();
         match taken {
             Ok(unit) => {
@@ -182,15 +188,15 @@ async fn serve(
             Some(visit) = visits.recv() => match (visit, start.elapsed()) {
                 (Visit::Ends(leaf), now) => budget.release(now, leaf),
                 (Visit::Begins(leaf), now) => for _ in 0..BURST {
-                    if let Some(taken) = budget.take(now, leaf, || ()) {
-                        finish(&mut budget, taken);
+                    if let Some(taken) = budget.take(now, leaf, Instant::now) {
+                        finish(&mut budget, taken, Instant::now());
                     }
                 },
             },
             () = &mut timer, if wake.is_some() => {}
         }
-        while let Some(((), taken)) = budget.poll_woken() {
-            finish(&mut budget, taken);
+        while let Some((asked, taken)) = budget.poll_woken() {
+            finish(&mut budget, taken, asked);
         }
         std::iter::from_fn(|| budget.poll_batch(start.elapsed())).for_each(|it| link.send(it));
     }
@@ -253,4 +259,43 @@ async fn a_crowded_leaders_successor_has_mergers_soon_and_works_off_the_backlog(
     assert!(reads.refused == 0 && reads.served >= reads.asked * 95 / 100, "{reads:?}");
     let mergers = crowd.bed.grantors[1..].iter().map(|(grantor, _)| grantor.stats().mergers);
     assert_eq!(mergers.max(), Some(4));
+}
+
+impl Crowd {
+    /// The mean and the p99 of the reads' waits in ms, over so many seconds.
+    async fn waits(&self, weight: u32, seconds: u32) -> String {
+        {
+            let mut card = self.card.lock();
+            (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, weight);
+        }
+        self.waits.lock().clear();
+        sleep(seconds * SECOND).await;
+        let mut waits = std::mem::take(&mut *self.waits.lock());
+        waits.sort();
+        let mean = waits.iter().sum::<Duration>().as_secs_f64() * 1e3 / waits.len().max(1) as f64;
+        let p99 = waits.get(waits.len() * 99 / 100).map_or(9_999, Duration::as_millis);
+        format!("{mean:.1}; {p99}")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement"]
+async fn what_a_rule_gains() {
+    let mut cells = Vec::new();
+    for merging in [Merging::Never, Merging::default()] {
+        for weight in [6, 12, 32] {
+            let crowd = Crowd::new(merging).await;
+            let onset = crowd.waits(weight, 2).await;
+            cells.push(format!("{onset} > {}", crowd.waits(weight, 2).await));
+            if merging == Merging::default() && weight >= 12 {
+                {
+                    let mut card = crowd.card.lock();
+                    card.owners = card.grantors.clone();
+                    card.stall(key(&crowd.bed, 0), 3 * SECOND);
+                }
+                cells.push(format!("falls {}", crowd.waits(weight, 2).await));
+            }
+        }
+    }
+    println!("ROW {} | {}", std::env::var("COUNTDOWN_OFF").unwrap_or_default(), cells.join(" | "));
 }
