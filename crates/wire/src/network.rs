@@ -64,7 +64,7 @@ pub enum Rank {
     Grantor,
     /// A serving peer that needs refills.
     Peer,
-    /// A device whose command waits. A listener takes it for any other, but it dials more keenly.
+    /// A device whose command waits, other than to join.
     Command,
     Device,
     /// A device that is waiting at another listener too.

@@ -4,8 +4,8 @@
 //! through [`Office::next_entry`].
 
 mod attached;
-mod gap;
 mod intake;
+mod interval;
 mod outbox;
 mod pace;
 mod relay;
@@ -302,7 +302,7 @@ impl Office {
         (tenure.traffic.mergers(), tenure.traffic.gap())
     }
 
-    /// How much longer than usual a notice that answers no batch waits for the next packet.
+    /// How long a notice that answers no batch waits for the next packet.
     pub fn hold(&self) -> Duration {
         Duration::from_micros(self.hold_us.load(Relaxed) as u64)
     }

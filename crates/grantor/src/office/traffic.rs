@@ -1,4 +1,4 @@
-//! The leader's control of its incoming batches: the gap, the mergers, and each run's way back.
+//! The leader's control of its incoming batches: the interval, the mergers, and each run's way back.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use tokio::time::Instant;
 
 use super::attached::Attached;
-use super::gap::{Gap, TICK};
+use super::interval::{Interval, TICK};
 use super::outbox::{Outbox, Wakeups};
 use super::seating::{Arrival, Merging, Order, Peer, Seating};
 
@@ -41,7 +41,7 @@ pub enum ForMerger {
 
 pub struct Traffic {
     network: Arc<dyn Network>,
-    gap: Gap,
+    interval: Interval,
     seating: Seating,
     reviewed: Instant,
     swamped_until: Instant,
@@ -55,10 +55,10 @@ struct Link(Arc<Outbox<ForMerger>>, DeviceId);
 
 impl Traffic {
     pub fn new(network: Arc<dyn Network>, merging: Merging) -> Self {
-        let (gap, ways, mergers) = Default::default();
+        let (interval, ways, mergers) = Default::default();
         Self {
             network,
-            gap,
+            interval,
             seating: Seating::new(merging),
             reviewed: Instant::now(),
             swamped_until: Instant::now(),
@@ -68,11 +68,11 @@ impl Traffic {
     }
 
     pub fn gap(&self) -> Duration {
-        self.gap.get()
+        self.interval.gap()
     }
 
     pub fn hold(&self) -> Duration {
-        self.gap.hold()
+        self.interval.hold()
     }
 
     pub fn mergers(&self) -> Vec<DeviceId> {
@@ -94,7 +94,6 @@ impl Traffic {
     pub fn pace(&self, via: Via) -> Pace {
         match via {
             Via::Merger(_) => Pace::Merged,
-            _ if crate::trial::off("gap") => Pace::Direct { gap_us: 0 },
             _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
         }
     }
@@ -122,16 +121,21 @@ impl Traffic {
         if matches!(via, Via::Follower(_)) || ledger.address_of(device, batch.run).is_none() {
             return;
         }
+        if batch.was_merged
+            && let Some(ms) = crate::trial::number("wide")
+        {
+            self.interval.widen(ms);
+        }
         let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
         let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
         let (is_near, was_merged) = (batch.near, batch.was_merged);
         let arrival = Arrival { from, is_near, is_merged, was_merged, delay, reports };
         if self.seating.on_batch(now, arrival) && !is_merged {
-            self.gap.sample(batch.run, delay);
+            self.interval.sample(batch.run, delay);
         }
     }
 
-    /// Once in each tick, adjusts the gap and rearranges the mergers.
+    /// Once in each tick, adjusts the interval and rearranges the mergers.
     pub fn review(
         &mut self,
         now: Instant,
@@ -143,11 +147,11 @@ impl Traffic {
             return;
         }
         self.reviewed = now;
-        self.gap.on_tick();
+        self.interval.on_tick();
         if now < self.swamped_until {
             return;
         }
-        for order in self.seating.review(now, self.gap.is_crowded()) {
+        for order in self.seating.review(now, self.interval.is_costly()) {
             tracing::debug!(?order, "arranging mergers");
             match order {
                 Order::Appoint(Peer { run, device }) => {

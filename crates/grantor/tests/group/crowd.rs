@@ -299,3 +299,46 @@ async fn what_a_rule_gains() {
     }
     println!("ROW {} | {}", std::env::var("COUNTDOWN_OFF").unwrap_or_default(), cells.join(" | "));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement"]
+async fn timeline() {
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+        .without_time()
+        .try_init();
+    let crowd = Crowd::new(Merging::default()).await;
+    let weight = std::env::var("W").unwrap().parse().unwrap();
+    crowd.waits(weight, 4).await;
+    {
+        let mut card = crowd.card.lock();
+        card.owners = card.grantors.clone();
+        card.stall(key(&crowd.bed, 0), 3 * SECOND);
+    }
+    for step in 1..=50 {
+        (*crowd.reads.lock(), crowd.card.lock().packets) = Default::default();
+        sleep(20 * MS).await;
+        let s: Vec<_> = crowd.bed.grantors[1..]
+            .iter()
+            .map(|it| {
+                let s = it.0.stats();
+                (
+                    s.status.role,
+                    s.status.term,
+                    s.attached_runs,
+                    s.refill_batches_total,
+                    s.advances_total,
+                    s.parked,
+                    s.batch_gap_us,
+                    s.mergers,
+                )
+            })
+            .collect();
+        println!(
+            "T {} served {} pk {} {s:?}",
+            step * 20,
+            crowd.reads.lock().served,
+            crowd.card.lock().packets
+        );
+    }
+}

@@ -39,7 +39,8 @@ const BUSY: &[u8] = b"\x15\x03\x03\x00\x02\x02\x5a";
 /// One listener's queues.
 pub struct HandshakeLimiter {
     members: Semaphore,
-    peers: Queue,
+    /// For serving peers, and for commands, any of which may be a revocation.
+    urgent: Queue,
     devices: Queue,
 }
 
@@ -82,7 +83,7 @@ impl HandshakeLimiter {
         };
         Arc::new(Self {
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
-            peers: queue(),
+            urgent: queue(),
             devices: queue(),
         })
     }
@@ -99,7 +100,7 @@ impl HandshakeLimiter {
         {
             return handshake(tcp, rank).await;
         }
-        let queue = if rank <= Rank::Peer { &self.peers } else { &self.devices };
+        let queue = if rank <= Rank::Command { &self.urgent } else { &self.devices };
         let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
         let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
@@ -118,7 +119,8 @@ pub fn alpn_name(rank: Rank) -> Option<&'static [u8]> {
     match rank {
         Rank::Grantor => Some(b"rank/member"),
         Rank::Peer => Some(b"rank/peer"),
-        Rank::Command | Rank::Device => None,
+        Rank::Command => Some(b"rank/command"),
+        Rank::Device => None,
         Rank::Spare => Some(b"rank/spare"),
     }
 }
@@ -169,8 +171,9 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
         _ => return Ok(Rank::Device),
     };
     let last = accepted.client_hello().alpn().and_then(Iterator::last);
-    let named =
-        [Rank::Grantor, Rank::Peer, Rank::Spare].into_iter().find(|r| alpn_name(*r) == last);
+    let named = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Spare]
+        .into_iter()
+        .find(|r| alpn_name(*r) == last);
     Ok(named.unwrap_or(Rank::Device))
 }
 
@@ -183,7 +186,7 @@ mod tests {
     use crate::{Identity, Network, Tls};
 
     /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
-    async fn let_in(queued: usize, ranks: [Rank; 4]) -> Vec<bool> {
+    async fn let_in(queued: usize, ranks: [Rank; 5]) -> Vec<bool> {
         let (limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
         let _crowd = limiter.devices.places.acquire_many(queued as u32).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -209,10 +212,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_crowd_of_devices_keeps_out_neither_members_nor_peers() {
-        let ranks = [Rank::Grantor, Rank::Peer, Rank::Device, Rank::Spare];
-        assert_eq!(let_in(CROWD - 1, ranks).await, [true, true, true, true]);
-        assert_eq!(let_in(CROWD, ranks).await, [true, true, true, false]);
-        assert_eq!(let_in(MAX_QUEUED, ranks).await, [true, true, false, false]);
+    async fn a_crowd_of_devices_keeps_out_no_member_peer_or_command() {
+        let ranks = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Device, Rank::Spare];
+        assert_eq!(let_in(CROWD - 1, ranks).await, [true; 5]);
+        assert_eq!(let_in(CROWD, ranks).await, [true, true, true, true, false]);
+        assert_eq!(let_in(MAX_QUEUED, ranks).await, [true, true, true, false, false]);
     }
 }
