@@ -189,7 +189,7 @@ impl<'a> Session<'a> {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
-                    RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.announced.borrow()))?,
+                    RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
                     RareEvent::StrangerCheck if self.is_known() => {}
                     RareEvent::StrangerCheck => return Err(io::ErrorKind::PermissionDenied.into()),
                     RareEvent::SilenceCheck => {
@@ -237,12 +237,12 @@ impl<'a> Session<'a> {
             Ok(ToGrantor::Ping) => {
                 (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
                 let (in_majority, in_step) = (replica.in_majority(), replica.is_in_step());
-                let leader = *replica.announced.borrow();
+                let leader = *replica.leader.borrow();
                 self.send(writer, &FromGrantor::Pong { in_majority, in_step, leader })?;
             }
             Ok(ToGrantor::WatchLeader) => {
                 if !std::mem::replace(&mut self.watches_leader, true) {
-                    self.rare.push(changes(replica.announced.subscribe(), RareEvent::NewLeader));
+                    self.rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
                 }
             }
             Ok(ToGrantor::Follow(cap)) => {
@@ -375,7 +375,7 @@ impl Drop for Session<'_> {
 }
 
 fn welcome(replica: &Replica) -> FromGrantor {
-    let (leader, state) = (*replica.announced.borrow(), replica.core.state.read());
+    let (leader, state) = (*replica.leader.borrow(), replica.core.state.read());
     FromGrantor::Welcome { roster: state.head.roster(), position: state.position(), leader }
 }
 

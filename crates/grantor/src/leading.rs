@@ -38,38 +38,6 @@ impl Replica {
         }
     }
 
-    /// Tells devices of each leader once its epoch has begun. Told sooner, every peer would send it
-    /// batches that it must drop, and the epoch's own packets would wait behind those.
-    pub async fn announce_leaders(&self) {
-        let mut leaders = self.leader.subscribe();
-        loop {
-            let leader = *leaders.borrow_and_update();
-            let announce = async {
-                if let Some(leader) = leader {
-                    let mut positions = self.core.position.subscribe();
-                    while self.term_of_epoch() < leader.term && !crate::trial::off("announce") {
-                        let _ = positions.changed().await;
-                    }
-                }
-                if leader.is_some() || !crate::trial::off("quiet") {
-                    self.announced.send_replace(leader);
-                }
-                std::future::pending().await
-            };
-            tokio::select! {
-                biased;
-                _ = leaders.changed() => {}
-                () = announce => {}
-            }
-        }
-    }
-
-    /// The term in which the latest applied epoch began, or a later one if the log has forgotten that.
-    fn term_of_epoch(&self) -> u64 {
-        let state = self.core.state.read();
-        self.log.id_at(state.ledger.epoch()).unwrap_or(state.head.applied).leader_id.term
-    }
-
     /// `None` if this replica is not the leader, or the command may not have committed.
     pub async fn execute_as_leader(
         &self,

@@ -45,8 +45,6 @@ pub struct Replica {
     /// See [`OPEN_COMMANDS`].
     pub open_commands: Semaphore,
     pub leader: watch::Sender<Option<Leader>>,
-    /// The leader as devices are told of it: see [`Self::announce_leaders`].
-    pub announced: watch::Sender<Option<Leader>>,
     pub detector: Arc<Mutex<Detector>>,
     /// The detector may now want a campaign sooner.
     pub alarm: Notify,
@@ -110,7 +108,6 @@ impl Replica {
             rounds: ReadRounds::default(),
             open_commands: Semaphore::new(OPEN_COMMANDS),
             leader: watch::Sender::new(None),
-            announced: watch::Sender::new(None),
             detector,
             handing_over: Mutex::default(),
             stalled: Mutex::default(),

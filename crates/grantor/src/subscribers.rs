@@ -86,7 +86,7 @@ impl Replica {
     }
 
     fn tell(&self, keys: &[Key]) {
-        let (mut wakeups, leader) = (Wakeups::default(), *self.announced.borrow());
+        let (mut wakeups, leader) = (Wakeups::default(), *self.leader.borrow());
         let mut all = self.subscribers.all.lock();
         let state = self.core.state.read();
         for key @ (_, cap) in keys {

@@ -33,7 +33,6 @@ impl Replica {
         }
         spawn!(|this| this.campaign_when_leaderless());
         spawn!(|this| this.hold_office_while_leading());
-        spawn!(|this| this.announce_leaders());
         spawn!(|this| this.send_relayed());
         spawn!(|this| this.run_read_rounds());
         let this = self.clone();

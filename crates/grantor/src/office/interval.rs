@@ -52,8 +52,9 @@ impl Interval {
         self.length >= COSTLY
     }
 
-    pub fn widen(&mut self, ms: u32) {
-        self.length = self.length.max(Duration::from_millis(ms.into()));
+    /// Starts from the wide end, for a crowd that is known to be coming.
+    pub fn widen(&mut self) {
+        self.length = MAX_INTERVAL;
     }
 
     pub fn sample(&mut self, run: RunId, delay: Duration) {

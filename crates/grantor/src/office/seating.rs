@@ -83,7 +83,7 @@ pub struct Seating {
     /// Since when batches have been counted, and how many. `None` while nobody merges.
     merging: Option<(Instant, u32)>,
     few_batches: f64,
-    /// Runs that came from the last leader's mergers, since merging last began for that reason.
+    /// Runs that came from the last leader's mergers, since they last counted as a crowd.
     inherited: usize,
     /// When merging last ended, and at how many batches a second.
     ended: Option<(Instant, f64)>,
@@ -177,6 +177,13 @@ impl Seating {
         is_busy
     }
 
+    /// Whether a merger's worth of runs have come from the last leader's mergers. True once for each.
+    pub fn inherits_crowd(&mut self) -> bool {
+        let is_crowd = self.inherited >= MEMBERS;
+        self.inherited %= MEMBERS;
+        is_crowd
+    }
+
     /// An appointed merger has connected. Returns `false` if `peer` is not awaited.
     pub fn on_linked(&mut self, peer: Peer) -> bool {
         let is_own = self.runs.get(&peer.run).is_some_and(|run| run.device == peer.device);
@@ -204,10 +211,8 @@ impl Seating {
     }
 
     fn decide_whether_to_merge(&mut self, now: Instant, is_crowded: bool) {
-        let inherits_crowd = self.inherited >= MEMBERS;
-        self.inherited %= MEMBERS;
         let is_needed = match self.mode {
-            Merging::WhenCrowded => is_crowded || inherits_crowd,
+            Merging::WhenCrowded => is_crowded,
             mode => mode == Merging::Always,
         };
         match self.merging {

@@ -121,17 +121,15 @@ impl Traffic {
         if matches!(via, Via::Follower(_)) || ledger.address_of(device, batch.run).is_none() {
             return;
         }
-        if batch.was_merged
-            && let Some(ms) = crate::trial::number("wide")
-        {
-            self.interval.widen(ms);
-        }
         let (delay, is_merged) = (Duration::from_micros(batch.delay_us.into()), via != Via::Direct);
         let (from, reports) = (Peer { run: batch.run, device }, batch.reports.len());
         let (is_near, was_merged) = (batch.near, batch.was_merged);
         let arrival = Arrival { from, is_near, is_merged, was_merged, delay, reports };
         if self.seating.on_batch(now, arrival) && !is_merged {
             self.interval.sample(batch.run, delay);
+        }
+        if self.seating.inherits_crowd() {
+            self.interval.widen();
         }
     }
 

@@ -115,16 +115,35 @@ impl Crowd {
 
     /// Plays two seconds at `weight`, in which reads must be served, and returns the second one.
     async fn surge(&self, weight: u32) -> Counts {
-        {
-            let mut card = self.card.lock();
-            (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, weight);
-        }
+        self.weigh(weight);
         let [onset, settled] = [self.count().await, self.count().await];
         for counts @ Counts { reads, elections, .. } in [&onset, &settled] {
             assert_eq!((reads.refused, *elections), (0, 0), "weight {weight}: {counts:?}");
             assert!(reads.served >= reads.asked * 8 / 10, "weight {weight}: {counts:?}");
         }
         settled
+    }
+
+    /// Plays two seconds at `weight`, and returns the mean and the p99 of the reads' waits.
+    async fn waits(&self, weight: u32) -> [Duration; 2] {
+        self.weigh(weight);
+        self.waits.lock().clear();
+        sleep(2 * SECOND).await;
+        let mut waits = std::mem::take(&mut *self.waits.lock());
+        waits.sort();
+        [waits.iter().sum::<Duration>() / waits.len() as u32, waits[waits.len() * 99 / 100]]
+    }
+
+    fn weigh(&self, weight: u32) {
+        let mut card = self.card.lock();
+        (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, weight);
+    }
+
+    /// From now on the followers' cards have a limit too.
+    fn pause_leader(&self, time: Duration) {
+        let mut card = self.card.lock();
+        card.owners = card.grantors.clone();
+        card.stall(key(&self.bed, 0), time);
     }
 
     /// The packets that a second of the load takes while nothing holds it back, unweighted.
@@ -232,10 +251,7 @@ async fn mergers_come_by_themselves_and_save_a_crowded_leader_most_packets() {
 #[tokio::test(start_paused = true)]
 async fn mergers_come_even_if_a_sudden_surge_leaves_each_peer_few_answers() {
     let crowd = Crowd::new(Merging::default()).await;
-    {
-        let mut card = crowd.card.lock();
-        (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, 32);
-    }
+    crowd.weigh(32);
     // The load is over ten times the card's.
     let onset = crowd.count().await;
     assert_eq!((onset.reads.refused, onset.elections), (0, 0), "{onset:?}");
@@ -248,11 +264,7 @@ async fn mergers_come_even_if_a_sudden_surge_leaves_each_peer_few_answers() {
 async fn a_crowded_leaders_successor_has_mergers_soon_and_works_off_the_backlog() {
     let crowd = Crowd::new(Merging::default()).await;
     crowd.surge(WEIGHTS[1]).await;
-    {
-        let mut card = crowd.card.lock();
-        card.owners = card.grantors.clone();
-        card.stall(key(&crowd.bed, 0), 2 * SECOND);
-    }
+    crowd.pause_leader(2 * SECOND);
     *crowd.reads.lock() = Reads::default();
     sleep(SECOND / 2).await;
     let reads = *crowd.reads.lock();
@@ -261,84 +273,20 @@ async fn a_crowded_leaders_successor_has_mergers_soon_and_works_off_the_backlog(
     assert_eq!(mergers.max(), Some(4));
 }
 
-impl Crowd {
-    /// The mean and the p99 of the reads' waits in ms, over so many seconds.
-    async fn waits(&self, weight: u32, seconds: u32) -> String {
-        {
-            let mut card = self.card.lock();
-            (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, weight);
-        }
-        self.waits.lock().clear();
-        sleep(seconds * SECOND).await;
-        let mut waits = std::mem::take(&mut *self.waits.lock());
-        waits.sort();
-        let mean = waits.iter().sum::<Duration>().as_secs_f64() * 1e3 / waits.len().max(1) as f64;
-        let p99 = waits.get(waits.len() * 99 / 100).map_or(9_999, Duration::as_millis);
-        format!("{mean:.1}; {p99}")
-    }
-}
-
 #[tokio::test(start_paused = true)]
-#[ignore = "a measurement"]
-async fn what_a_rule_gains() {
-    let mut cells = Vec::new();
-    for merging in [Merging::Never, Merging::default()] {
-        for weight in [6, 12, 32] {
-            let crowd = Crowd::new(merging).await;
-            let onset = crowd.waits(weight, 2).await;
-            cells.push(format!("{onset} > {}", crowd.waits(weight, 2).await));
-            if merging == Merging::default() && weight >= 12 {
-                {
-                    let mut card = crowd.card.lock();
-                    card.owners = card.grantors.clone();
-                    card.stall(key(&crowd.bed, 0), 3 * SECOND);
-                }
-                cells.push(format!("falls {}", crowd.waits(weight, 2).await));
-            }
-        }
-    }
-    println!("ROW {} | {}", std::env::var("COUNTDOWN_OFF").unwrap_or_default(), cells.join(" | "));
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "a measurement"]
-async fn timeline() {
-    let _ = tracing_subscriber::fmt()
-        .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
-        .without_time()
-        .try_init();
+async fn a_crowded_leaders_successor_paces_the_crowd_from_its_first_batches() {
     let crowd = Crowd::new(Merging::default()).await;
-    let weight = std::env::var("W").unwrap().parse().unwrap();
-    crowd.waits(weight, 4).await;
-    {
-        let mut card = crowd.card.lock();
-        card.owners = card.grantors.clone();
-        card.stall(key(&crowd.bed, 0), 3 * SECOND);
-    }
-    for step in 1..=50 {
-        (*crowd.reads.lock(), crowd.card.lock().packets) = Default::default();
-        sleep(20 * MS).await;
-        let s: Vec<_> = crowd.bed.grantors[1..]
-            .iter()
-            .map(|it| {
-                let s = it.0.stats();
-                (
-                    s.status.role,
-                    s.status.term,
-                    s.attached_runs,
-                    s.refill_batches_total,
-                    s.advances_total,
-                    s.parked,
-                    s.batch_gap_us,
-                    s.mergers,
-                )
-            })
-            .collect();
-        println!(
-            "T {} served {} pk {} {s:?}",
-            step * 20,
-            crowd.reads.lock().served,
-            crowd.card.lock().packets
-        );
-    }
+    crowd.surge(WEIGHTS[1]).await;
+    crowd.pause_leader(3 * SECOND);
+    // An interval that has to grow from nothing gives 40 and 320 ms.
+    let [mean, p99] = crowd.waits(WEIGHTS[1]).await;
+    assert!(mean <= 35 * MS && p99 <= 300 * MS, "{mean:?}, {p99:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn notices_that_wait_for_an_answers_packet_keep_a_backlog_from_growing() {
+    let crowd = Crowd::new(Merging::Never).await;
+    crowd.waits(32).await;
+    let [_, p99] = crowd.waits(32).await;
+    assert!(p99 <= 200 * MS, "{p99:?}");
 }

@@ -101,7 +101,8 @@ impl Fleet {
             };
             self.seating.on_batch(self.now, arrival);
         }
-        for order in self.seating.review(self.now, self.is_crowded) {
+        let is_crowded = self.seating.inherits_crowd() || self.is_crowded;
+        for order in self.seating.review(self.now, is_crowded) {
             self.orders.push(order);
             match order {
                 Order::Appoint(peer) => self.appointed.push(peer),
