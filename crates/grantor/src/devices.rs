@@ -208,7 +208,7 @@ impl<'a> Session<'a> {
                     self.refill();
                 }
                 frame = reader.frame(), if can_send && can_take => {
-                    if frame.is_err() && !crate::trial::off("departures") {
+                    if frame.is_err() {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
                     }

@@ -49,7 +49,6 @@ mod state;
 mod stats;
 mod subscribers;
 mod tasks;
-mod trial;
 
 use std::io;
 use std::sync::Arc;

@@ -120,11 +120,7 @@ impl Session<'_> {
             }
             ForMerger::Notice(position, notice) => {
                 let Some((_, cipher)) = self.members.get_mut(&notice.run) else { return Ok(()) };
-                self.hold.before_notice(
-                    &notice,
-                    HOLD * u32::from(!crate::trial::off("merger-hold")) + self.office.hold(),
-                    writer,
-                );
+                self.hold.before_notice(&notice, HOLD + self.office.hold(), writer);
                 cipher.push(writer, &ToMerger::Notice(notice.run), &(position, &notice))
             }
         }

@@ -66,10 +66,7 @@ impl Queries {
             for (table, path, reply) in searches {
                 let _ = reply.send(Ok(Answer::Routes(table.routes(&path))));
             }
-            rest += held * REST_AFTER_HOLDING
-                + started.elapsed()
-                    * REST_AFTER_SEARCHING
-                    * u32::from(!crate::trial::off("search"));
+            rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
             if rest < MIN_REST {
                 yield_now().await;
                 continue;

@@ -410,7 +410,7 @@ impl Tenure {
             _ if self.batch_bytes() > UNCOMMITTED_BYTES / 8 => Waiting::Backlog,
             _ => Waiting::Refills,
         };
-        let is_crowded = self.traffic.has_mergers() && !crate::trial::off("crowded");
+        let is_crowded = self.traffic.has_mergers();
         self.allocator.has_entry().then(|| self.pace.next_at(now, waiting, is_crowded))?
     }
 

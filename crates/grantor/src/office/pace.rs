@@ -103,12 +103,6 @@ impl EntryPacer {
 
     fn gap(&self) -> Duration {
         let commit = self.commit.smoothed();
-        if crate::trial::off("spread") {
-            return Duration::ZERO;
-        }
-        if crate::trial::off("close") {
-            return commit / SLOTS as u32;
-        }
         (commit / SLOTS as u32).max(CLOSE.min(commit / 4))
     }
 }

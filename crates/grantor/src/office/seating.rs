@@ -151,8 +151,7 @@ impl Seating {
     /// Returns whether the run is busy.
     pub fn on_batch(&mut self, now: Instant, arrival: Arrival) -> bool {
         let Arrival { from, is_near, is_merged, was_merged, delay, reports } = arrival;
-        let inherits =
-            !crate::trial::off("inherit") && was_merged && !self.runs.contains_key(&from.run);
+        let inherits = was_merged && !self.runs.contains_key(&from.run);
         self.inherited += usize::from(inherits);
         let run = self.runs.entry(from.run).or_insert_with(|| Run::new(from.device, now));
         let follows = now < run.heard + IDLE + 2 * delay;

@@ -100,7 +100,7 @@ impl Traffic {
 
     /// Some batches have `waited` for the allocator.
     pub fn on_wait(&mut self, now: Instant, waited: Duration) {
-        if waited >= SWAMPED && !crate::trial::off("swamped") {
+        if waited >= SWAMPED {
             self.swamped_until = now + RESPITE;
         }
     }

@@ -26,8 +26,7 @@ pub struct Burden {
 impl Burden {
     /// Whether a leader that has this much uncommitted may take on `command`.
     pub fn has_room_for(self, command: &Command, costs: Costs) -> bool {
-        let has_time =
-            crate::trial::off("turns") || self.work < MIN_WORK.max(costs.sync + costs.round_trip);
+        let has_time = self.work < MIN_WORK.max(costs.sync + costs.round_trip);
         self.bytes < UNCOMMITTED_BYTES && (has_time || command.ends_access())
     }
 }

@@ -192,8 +192,7 @@ where
 {
     stream::unfold(appends.fuse(), |mut appends| async {
         let (mut append, until) = (appends.next().await?, Instant::now() + HOLD);
-        while !crate::trial::off("thin")
-            && append.entries.is_empty()
+        while append.entries.is_empty()
             && append.prev_log_id > append.leader_commit
             && let Ok(Some(next)) = timeout_at(until, appends.next()).await
         {
