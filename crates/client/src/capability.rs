@@ -326,7 +326,7 @@ impl Capability {
         deadline: Instant,
     ) -> Result<Arc<Route>, Refusal> {
         let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
-        let table = table.map_err(|_| Refusal::NoMajority)??;
+        let table = table.map_err(|_| self.shared.group.why_late())??;
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.follower()) {
             (Some(named), Some(follower)) => follower.versions.learn(named),
             (Some(named), None) => {
@@ -400,7 +400,7 @@ impl Capability {
     ) -> Refusal {
         let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
         let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
-        match timeout_at(deadline, stopped).await.unwrap_or(Err(Refusal::NoMajority)) {
+        match timeout_at(deadline, stopped).await.unwrap_or(Err(self.shared.group.why_late())) {
             Ok(peers) if peers.is_empty() => refusal,
             Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),
             Err(refusal) => refusal,

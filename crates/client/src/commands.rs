@@ -1,5 +1,5 @@
 //! A typed method for each change to the ledger. Each takes effect at most once, and returns when
-//! it is durable. After [`Refusal::NoMajority`] it may yet take effect.
+//! it is durable. After a refusal that [is undecided](Refusal::is_undecided) it may yet take effect.
 
 use std::time::Duration;
 

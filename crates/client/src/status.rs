@@ -49,7 +49,7 @@ impl StatusCache {
         let (cap, group, shared) = (self.cap, self.group.clone(), self.state.clone());
         let flight = launch(async move {
             let status = timeout(SECOND_OPINION, queries::show(&group, cap)).await;
-            let status = status.unwrap_or(Err(Refusal::NoMajority));
+            let status = status.unwrap_or(Err(group.why_late()));
             let mut state = shared.lock();
             state.asking = false;
             state.revoked |= says_revoked(&status);

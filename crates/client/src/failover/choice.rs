@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::Refusal;
 use tokio::time::Instant;
 
 use super::Failover;
@@ -124,7 +123,7 @@ impl Failover<'_> {
     /// Considers one more peer for each sign that the fault is with these peers and not with the
     /// grantors: the client was served another read, or the group answered.
     pub(super) fn widen_if_grantors_work(&mut self, now: Instant) {
-        let doubted = self.refusals.iter().any(|refused| refused.refusal == Refusal::NoMajority);
+        let doubted = self.refusals.iter().any(|refused| refused.refusal.is_undecided());
         let seen_at = doubted.then(|| self.capability.status_cache().majority_seen_at(now));
         let signs = (self.capability.pool().served(), seen_at.flatten());
         if self.signs_of_life.replace(signs).is_some_and(|before| before != signs) {

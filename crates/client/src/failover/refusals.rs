@@ -88,6 +88,7 @@ impl Failover<'_> {
                 refusal
             }
             Refusal::NoMajority
+            | Refusal::Overloaded
             | Refusal::NoPeer
             | Refusal::Unavailable(_)
             | Refusal::Superseded => {
@@ -114,7 +115,7 @@ impl Failover<'_> {
         }
         self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
         // A peer rejoins the grantors, and one that is stopping starts again.
-        let is_final = !matches!(refusal, Refusal::NoMajority | Refusal::NoPeer);
+        let is_final = !refusal.is_undecided() && refusal != Refusal::NoPeer;
         let served = peer.served();
         self.refusals.push_mut(Refused { peer: peer.clone(), refusal, is_final, at, served })
     }
@@ -125,7 +126,7 @@ impl Failover<'_> {
         let hopeful = match best {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
-            Refusal::NoMajority => {
+            Refusal::NoMajority | Refusal::Overloaded => {
                 let seen_at = self.capability.status_cache().majority_seen_at(now);
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
@@ -163,7 +164,7 @@ impl Failover<'_> {
         let heard = self.refusals.iter().map(|refused| &refused.refusal);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
             Refusal::NoSuchPath(_) => 0,
-            Refusal::NoMajority => 1,
+            Refusal::NoMajority | Refusal::Overloaded => 1,
             Refusal::NoPeer => 3,
             Refusal::Corrupt(_) => 4,
             Refusal::Replaced(_) => 5,

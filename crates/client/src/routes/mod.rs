@@ -107,7 +107,7 @@ impl RouteCache {
                 Ok(Ok(Answer::Routes(routes))) => Ok(routes),
                 Ok(Ok(_)) => Err(unexpected()),
                 Ok(Err(refusal)) => Err(refusal),
-                Err(_) => Err(Refusal::NoMajority),
+                Err(_) => Err(cache.group.why_late()),
             };
             cache.store(&path, routes)
         })

@@ -8,11 +8,12 @@ use countdown_grantor::GrantorConfig;
 use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, FromGrantor, ToGrantor};
 use countdown_model::{DeviceId, Hash, Refusal};
+use countdown_wire::Group;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
-use crate::link::key;
+use crate::link::{bed, key};
 use crate::paused::Bed;
 
 const ID: RequestId = RequestId { floor: 0, nonce: 0 };
@@ -20,6 +21,16 @@ const ID: RequestId = RequestId { floor: 0, nonce: 0 };
 fn invite(number: usize) -> Command {
     let secret_hash = Hash(blake3::hash(&number.to_le_bytes()).into());
     Command::Invite { name: name(&format!("guest-{number}")), secret_hash, admin: false }
+}
+
+/// Loses each frame from the leader with the first invitation, if its receiver `is_chosen`.
+fn lose_entries(bed: &Bed, is_chosen: impl Fn(DeviceId) -> bool + Send + Sync + 'static) {
+    let Command::Invite { secret_hash, .. } = invite(0) else { unreachable!() };
+    let leader = key(bed, 0);
+    let is_lost = move |[from, to]: [DeviceId; 2], frame: &[u8]| {
+        from == leader && is_chosen(to) && frame.windows(32).any(|bytes| bytes == secret_hash.0)
+    };
+    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_lost)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -66,14 +77,9 @@ async fn a_leader_is_heard_while_a_command_holds_its_ledger() {
 #[tokio::test(start_paused = true)]
 async fn a_call_that_runs_out_of_time_beside_a_majority_is_not_refused_as_no_majority() {
     let bed = Bed::new().await;
-    let Command::Invite { secret_hash, .. } = invite(0) else { unreachable!() };
+    let (follower, mut device) = (key(&bed, 1), bed.connect_from(&bed.own_port(), 1).await);
     // The entry commits, but never reaches the follower that has to answer.
-    let follower = key(&bed, 1);
-    let is_lost = move |[_, to]: [DeviceId; 2], frame: &[u8]| {
-        to == follower && frame.windows(32).any(|bytes| bytes == secret_hash.0)
-    };
-    let mut device = bed.connect_from(&bed.own_port(), 1).await;
-    bed.admin.conditions.send_modify(|now| now.lost = Some(Arc::new(is_lost)));
+    lose_entries(&bed, move |to| to == follower);
     device
         .writer
         .send(&ToGrantor::Call { id: 1, call: Call::Command(ID, invite(0)) })
@@ -86,6 +92,18 @@ async fn a_call_that_runs_out_of_time_beside_a_majority_is_not_refused_as_no_maj
     );
     let stats = bed.grantors[1].0.stats();
     assert_eq!((stats.overloaded_total, stats.no_majority_total), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_tells_slow_grantors_from_a_lost_majority() {
+    let (bed, port) = bed().await;
+    let group = Group::new(Arc::new(port), bed.group.roster());
+    lose_entries(&bed, |_| true);
+    assert!(timeout(Duration::from_secs(2), group.command(invite(0))).await.is_err());
+    assert_eq!(group.why_late(), Refusal::Overloaded);
+
+    bed.admin.conditions.send_modify(|now| now.held = [key(&bed, 0), key(&bed, 1)].into());
+    assert_eq!(group.command(invite(1)).await, Err(Refusal::NoMajority));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -296,11 +297,7 @@ impl Driver {
         if std::mem::take(&mut self.memory.roster_is_new) {
             self.grantors.set(&roster.lock().members, network.random());
         }
-        self.calls.expire(now, || {
-            let cause =
-                if self.grantors.any_works() { Refusal::Overloaded } else { Refusal::NoMajority };
-            self.turned_away.clone().unwrap_or(cause)
-        });
+        self.calls.expire(now, || self.turned_away.clone().unwrap_or(self.shared.why_late()));
         if self.calls.is_empty() && self.unanswered.is_none() {
             self.progress.on_idle();
         }
@@ -312,6 +309,8 @@ impl Driver {
         *cut_off.lock() = (!works).then_some(since);
 
         self.choose(now);
+        let has_majority = self.grantors.open(self.current).is_some_and(|it| it.health.works());
+        self.shared.has_majority.store(has_majority, Relaxed);
         if self.detour.silent_at().is_some_and(|at| at <= now) {
             self.change_detour(Detour::default());
         }

@@ -15,6 +15,7 @@ mod memory;
 mod merger;
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -87,11 +88,19 @@ struct Shared {
     store: Option<Box<dyn GroupStore>>,
     /// Since when no grantor with a majority has answered.
     cut_off: Mutex<Option<Instant>>,
+    /// Whether the grantor that gets the work answers, and has a majority.
+    has_majority: AtomicBool,
     /// The quickest round trip to the grantor that gets the work.
     path: Mutex<Option<Duration>>,
     /// This device's work for the present leader, if it was appointed.
     merger: Mutex<Option<Merger>>,
     followed: Followed,
+}
+
+impl Shared {
+    fn why_late(&self) -> Refusal {
+        if self.has_majority.load(Relaxed) { Refusal::Overloaded } else { Refusal::NoMajority }
+    }
 }
 
 impl Group {
@@ -131,6 +140,11 @@ impl Group {
     /// The group's members, as last heard.
     pub fn roster(&self) -> Roster {
         self.0.shared.roster.lock().clone()
+    }
+
+    /// The refusal for work that has waited too long for the grantors.
+    pub fn why_late(&self) -> Refusal {
+        self.0.shared.why_late()
     }
 
     /// Whether no grantor with a majority has answered for as long as [`Self::status_of`] waits.
@@ -208,6 +222,7 @@ impl Group {
             seen_at_start,
             store,
             cut_off,
+            has_majority: AtomicBool::new(false),
             path,
             merger,
             followed,
