@@ -31,6 +31,24 @@ Adoption is why the owner's own folder is refused outright: its originals would 
 - **A link that leads outside the grant** cannot be served as its target, which would let a link widen a capability. It is not made, and `get` fails and names the target.
 - **A file that has gone from the copy** is found by a `stat` of every name at each version. One `stat` for each folder would be cheaper, and would miss an edit in place. Events can be lost, and NFS has none.
 
+## What it costs
+
+`scripts/time-versions.py --copy` with 300,000 tiny files in memory, eight versions a run. The 32 cores had a load of 50 to 75, so the times are rough.
+
+| | `share --path`, ms | Until the copy has the file, ms |
+|---|---|---|
+| 727ece5 | 47 to 162 | 115 to 303 |
+| With the record and the `stat` of every name, at 5eef90d | 39 to 57 | 106 to 248 |
+
+The difference is within that noise. The `stat` runs on all cores, and was not timed on two, on a cold disk or over NFS, where it will cost more.
+The first build took 1,554 and 1,757 ms for a new watch's second version: it searched the cached listings for a copy that it had just made itself.
+
+## The random show
+
+`tests/cli/random_show` plays edits, slow writes, renames, kills and prunes against a watch, a mirror and a copy. Against 727ece5 its two default seeds fail within 13 s, with half-written
+frames in the copy and a user's file deleted. Seeds 0 to 69 passed once each, on builds between 49bb8a1 and 5eef90d, so it found nothing that the tests of single cases had missed.
+It has one owner and one full mirror, and plays no restore, change of excludes or mount.
+
 ## Still open
 
 - A write that begins between the last check and the rename goes to the replaced file. A file that is already open for writing is left alone, but only where the kernel grants the read lease that shows this.
