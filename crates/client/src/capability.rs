@@ -40,7 +40,8 @@ pub struct Capability {
     view: Arc<View>,
     pub(crate) preference: Preference,
     /// Shared by clones, except that each lane of a download has its own.
-    trail: Arc<Mutex<Trail>>,
+    /// The second is for reads that go aside.
+    trails: Arc<Mutex<[Trail; 2]>>,
     tag: u64,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
@@ -128,7 +129,7 @@ impl Capability {
             shared,
             view,
             preference: Preference::Best,
-            trail: Arc::default(),
+            trails: Arc::default(),
             tag: 0,
             began: None,
         }
@@ -186,10 +187,17 @@ impl Capability {
     pub(crate) fn fetch<T>(
         &self,
         path: &SharePath,
-        Known { route, carried_to, .. }: Known,
+        Known { route, entry, carried_to, .. }: Known,
         operation: Operation,
         verify: &impl Fn(&Terms, Bytes) -> Option<T>,
     ) -> impl Future<Output = Result<T, Refusal>> {
+        // Until the file's size is known, a read that asks for much may bring little.
+        let bytes = match (&operation, entry) {
+            (Operation::Read { offset, length, .. }, Some(file)) => {
+                file.size.saturating_sub(*offset).min((*length).into()) as u32
+            }
+            _ => 0,
+        };
         let mut request = self.request(operation);
         if let Operation::Read { known_entry: true, .. } = request.operation {
             request.version = carried_to.or(request.version);
@@ -202,13 +210,14 @@ impl Capability {
                 None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
             };
             self.require_fixed()?;
-            let refusal = match Failover::new(self, path, request, route, started + PROGRESS_LIMIT)
-                .run(verify)
-                .await
-            {
-                Ok(verified) => return Ok(verified),
-                Err(refusal) => refusal,
-            };
+            let refusal =
+                match Failover::new(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
+                    .run(verify)
+                    .await
+                {
+                    Ok(verified) => return Ok(verified),
+                    Err(refusal) => refusal,
+                };
             Err(match refusal {
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
                     Box::pin(self.explain(refusal)).await
@@ -232,14 +241,14 @@ impl Capability {
     }
 
     pub(crate) fn preferring(&self, preference: Preference) -> Self {
-        Self { preference, trail: Arc::default(), ..self.clone() }
+        Self { preference, trails: Arc::default(), ..self.clone() }
     }
 
     /// Records that a read goes to `peer`, and releases the peers that this handle has left. A
     /// mirror has a leaf for each peer, and so leaves none.
-    pub(crate) fn on_read(&self, peer: &Arc<Peer>) {
+    pub(crate) fn on_read(&self, peer: &Arc<Peer>, is_aside: bool) {
         if self.shared.leaves.is_none() {
-            self.trail.lock().on_read(peer, &self.shared.visits);
+            self.trails.lock()[usize::from(is_aside)].on_read(peer, &self.shared.visits);
         }
     }
 

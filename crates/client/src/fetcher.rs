@@ -76,9 +76,14 @@ impl Fetcher {
             capability.route_cache().refresh(&route.table, true, started);
             return Err(Refusal::NoPeer);
         }
+        let bytes = if let Operation::Read { length, known_entry: true, .. } = operation {
+            length
+        } else {
+            0
+        };
         let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
         let deadline = Instant::now() + FETCH_LIMIT;
-        let mut failover = Failover::new(&capability, &path, request, route, deadline);
+        let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);
         let fetched = failover.run(&|_, body| verify(body)).await;
         if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted)) {
             self.leaves.renew();

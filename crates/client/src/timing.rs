@@ -29,6 +29,8 @@ pub const PING_AFTER: Duration = Duration::from_millis(20);
 pub const MAX_STALL: Duration = Duration::from_secs(1);
 /// How often a busy connection's round trip is measured, and a reader's peers are scored.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A long read leaves its peer for a full copy only to gain this much, as it waits for a unit there.
+pub const SPILL_GAIN: Duration = Duration::from_millis(8);
 /// A peer whose round trip is longer than a mirror's by more than this comes after that mirror.
 pub const TOLERATED_DISTANCE: Duration = Duration::from_millis(50);
 /// A relay counts as this much further, so that any direct copy spares it the bytes.

@@ -8,12 +8,14 @@ use tokio::time::Instant;
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::{RELAYED_DISTANCE, TOLERATED_DISTANCE};
+use crate::timing::{RELAYED_DISTANCE, SPILL_GAIN, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them. Those that
 /// are known to fail while others serve do not count.
 pub const FIRST_CANDIDATES: usize = 3;
+/// Shorter reads stay where the units are.
+const MAX_UNSPILLED_BYTES: u32 = 64 << 10;
 /// More peers would split a leaf's window too finely.
 const MAX_LANE_PEERS: usize = 4;
 
@@ -87,6 +89,29 @@ impl Failover<'_> {
             }
         }
         all.into_iter().next()
+    }
+
+    /// A full copy that would deliver a long read clearly sooner than `first`. One path may be too
+    /// slow for all of a reader's bytes, and short reads wait behind long ones.
+    pub(super) fn spill(&self, first: &Candidate, now: Instant) -> Option<Candidate> {
+        let is_ordinary = matches!(self.capability.preference, Preference::Best);
+        (is_ordinary && self.bytes > MAX_UNSPILLED_BYTES && self.refusals.is_empty())
+            .then_some(())?;
+        let arrival = |peer: &Peer| {
+            let mib = (peer.owed() + u64::from(self.bytes)) as f64 / f64::from(1 << 20);
+            Some(peer.per_mib()?.mul_f64(mib))
+        };
+        let limit = arrival(&first.peer)?.checked_sub(SPILL_GAIN)?;
+        // A copy that has yet to be timed gets one read at a time.
+        let untimed = |peer: &Peer| (peer.owed() == 0).then_some(Duration::ZERO);
+        let expected = |peer: &Peer| {
+            Some(arrival(peer).or_else(|| untimed(peer))? + peer.distance().unwrap_or_default())
+        };
+        let is_ready =
+            |peer: &&Arc<Peer>| self.capability.pool().standing(peer, now) == Standing::Ready;
+        let mut copies = self.route.copies().take(FIRST_CANDIDATES).filter(is_ready);
+        let peer = copies.find(|peer| expected(peer).is_some_and(|it| it < limit))?.clone();
+        Some(Candidate { peer, standing: Standing::Ready, has_refused: false, distance: None })
     }
 
     /// The best candidate that has answered a message which was sent after `since`, when the

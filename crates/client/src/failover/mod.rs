@@ -19,7 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Capability;
-use crate::peers::{Event, Fault, Lateness, Peer, Phase, Request, Standing, Ticket};
+use crate::peers::{Event, Fault, Lateness, Owed, Peer, Phase, Request, Standing, Ticket};
 use crate::routes::Route;
 use crate::timing::{OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
@@ -35,6 +35,10 @@ pub(crate) struct Failover<'a> {
     capability: &'a Capability,
     path: &'a SharePath,
     request: Request,
+    /// About how long the reply will be.
+    bytes: u32,
+    /// The read is not at the peer that its reader keeps to, which should keep its units.
+    is_aside: bool,
     route: Arc<Route>,
     current: Option<Attempt>,
     /// Cancelled, but a reply that was already paid for is still welcome.
@@ -58,6 +62,7 @@ pub(crate) struct Failover<'a> {
 /// The request at one peer.
 struct Attempt {
     ticket: Ticket,
+    _owed: Owed,
     peer: Arc<Peer>,
     chosen_as: Standing,
     /// How long the read had left when it came to this peer.
@@ -73,7 +78,7 @@ impl<'a> Failover<'a> {
     pub fn new(
         capability: &'a Capability,
         path: &'a SharePath,
-        request: Request,
+        (request, bytes): (Request, u32),
         route: Arc<Route>,
         deadline: Instant,
     ) -> Self {
@@ -81,6 +86,8 @@ impl<'a> Failover<'a> {
             capability,
             path,
             request,
+            bytes,
+            is_aside: false,
             route,
             current: None,
             earlier: Vec::new(),
@@ -160,7 +167,10 @@ impl<'a> Failover<'a> {
                 if next.as_ref().is_none_or(|next| next.has_refused) {
                     self.give_up_if_hopeless(now)?;
                 }
-                next
+                let spilled =
+                    next.as_ref().filter(|_| self.losses == 0).and_then(|it| self.spill(it, now));
+                self.is_aside |= spilled.is_some();
+                spilled.or(next)
             }
             Some((Phase::Silent { since }, _)) => self.choose_answering(since, now),
             Some((Phase::Doubtful, _) | (_, Some(Lateness::Overdue))) => self.choose(now),
@@ -183,14 +193,12 @@ impl<'a> Failover<'a> {
         if to.has_refused {
             to.peer.on_checked(now);
         }
-        // The reader's next read is for its mirror again, which should keep its units.
-        if self.unfetched_by.is_none() {
-            self.capability.on_read(&to.peer);
-        }
+        self.capability.on_read(&to.peer, self.is_aside);
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
         let time_left = self.deadline - now;
         let attempt = Attempt {
             ticket,
+            _owed: to.peer.owe(self.bytes),
             peer,
             chosen_as,
             time_left,

@@ -60,7 +60,7 @@ impl Failover<'_> {
         let is_about_the_file = matches!(refusal, Refusal::NotHere | Refusal::NoSuchPath(_))
             || refusal.concerns_one_file();
         if is_about_the_file && self.route.is_on_demand(peer) {
-            self.unfetched_by = Some(peer.clone());
+            (self.unfetched_by, self.is_aside) = (Some(peer.clone()), true);
             self.leave_out_on_demand();
             // Its word counts only if it has a full copy too.
             if !self.route.peers.iter().any(|it| Arc::ptr_eq(it, peer)) {

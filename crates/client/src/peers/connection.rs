@@ -29,8 +29,13 @@ pub struct Context {
     pub changes: Changes,
 }
 
-/// Runs `link` until it fails or is of no more use. What its pings show is told to `blamed`.
-pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, context: Arc<Context>) {
+/// Runs `link` until it fails or is of no more use. Only the pings of a peer's main link tell of that peer.
+pub async fn run(
+    link: Arc<Link>,
+    endpoint: Endpoint,
+    (record, is_main): (Weak<Peer>, bool),
+    context: Arc<Context>,
+) {
     let started = Instant::now();
     let (error, failed) = match dial(&link, &*context.network, &endpoint).await {
         Err(error) => (error, true),
@@ -39,7 +44,9 @@ pub async fn run(link: Arc<Link>, endpoint: Endpoint, blamed: Weak<Peer>, contex
             let mut driver = Driver {
                 link: &link,
                 peer: endpoint.device,
-                blamed,
+                blamed: if is_main { record.clone() } else { Weak::new() },
+                record,
+                partial: None,
                 context: &context,
                 received: connection.reader.received(),
                 connection,
@@ -95,7 +102,11 @@ async fn arrival(reader: &mut FrameReader, received: u64) -> io::Result<Option<B
 struct Driver<'a> {
     link: &'a Link,
     peer: DeviceId,
+    record: Weak<Peer>,
+    /// The same, if this is its main link.
     blamed: Weak<Peer>,
+    /// When part of the next frame was first seen, and the count of bytes then.
+    partial: Option<(Instant, u64)>,
     context: &'a Context,
     connection: Connection,
     /// A direct connection. It takes over once the relayed one is owed nothing.
@@ -197,7 +208,13 @@ impl Driver<'_> {
         if next.is_some() {
             self.answered = true;
             self.liveness.on_frame(now);
+            if let Some((since, before)) = self.partial.take()
+                && let Some(peer) = self.record.upgrade()
+            {
+                peer.state.lock().pace.sample(self.received.saturating_sub(before), now - since);
+            }
         } else {
+            self.partial.get_or_insert((now, self.received));
             self.liveness.on_bytes(now);
             self.link.note_progress(now);
         }

@@ -7,11 +7,12 @@ mod changes;
 mod connection;
 mod link;
 mod liveness;
+mod pace;
 mod peer;
 mod pool;
 
 pub use link::{Event, Lateness, Phase, Request, Ticket};
-pub use peer::{Fault, Figures, Peer, Standing};
+pub use peer::{Fault, Figures, Owed, Peer, Standing};
 pub use pool::Pool;
 
 #[cfg(doc)]

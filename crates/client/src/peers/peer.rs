@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::link::Link;
+use super::pace::Pace;
 use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID, REVIEW_INTERVAL};
 
 /// One serving peer.
@@ -18,7 +19,12 @@ pub struct Peer {
     pub(super) state: Mutex<State>,
     served: AtomicU64,
     bytes_served: AtomicU64,
+    /// About how many bytes its unanswered requests will bring.
+    owed: AtomicU64,
 }
+
+/// Counts a request's bytes as owed by its peer, until it is dropped.
+pub struct Owed(Arc<Peer>, u64);
 
 /// What a peer's pongs have shown.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +76,7 @@ pub(super) struct State {
     checked_at: Option<Instant>,
     figures: Option<Figures>,
     last_queue: Duration,
+    pub pace: Pace,
     /// This client's load on it, and the start of that estimate's time.
     own_load: (Load, Instant),
 }
@@ -86,10 +93,17 @@ impl Peer {
             unable_after: 0,
             checked_at: None,
             figures: None,
+            pace: Pace::default(),
             last_queue: Duration::ZERO,
             own_load: (Load::default(), Instant::now()),
         };
-        Self { endpoint, state: Mutex::new(state), served: 0.into(), bytes_served: 0.into() }
+        Self {
+            endpoint,
+            state: Mutex::new(state),
+            served: 0.into(),
+            bytes_served: 0.into(),
+            owed: 0.into(),
+        }
     }
 
     /// Puts the peer behind its mirrors. For one that is unable, the time doubles while that recurs.
@@ -118,6 +132,20 @@ impl Peer {
         let own = own_load.observe(now - *since, self.served(), self.bytes_served.load(Relaxed));
         let queue = queue.min(std::mem::replace(&mut state.last_queue, queue));
         state.figures = Some(Figures { at: now, others: load.saturating_sub(own), own, queue });
+    }
+
+    /// The time that a MiB takes from it, once it has sent enough.
+    pub fn per_mib(&self) -> Option<Duration> {
+        self.state.lock().pace.per_mib()
+    }
+
+    pub fn owe(self: &Arc<Self>, bytes: u32) -> Owed {
+        self.owed.fetch_add(bytes.into(), Relaxed);
+        Owed(self.clone(), bytes.into())
+    }
+
+    pub fn owed(&self) -> u64 {
+        self.owed.load(Relaxed)
     }
 
     pub fn figures(&self) -> Option<Figures> {
@@ -173,6 +201,12 @@ impl Standing {
     /// Whether nothing suggests that the peer would fail a read.
     pub fn is_serving(self) -> bool {
         self == Self::Ready
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        self.0.owed.fetch_sub(self.1, Relaxed);
     }
 }
 

@@ -163,11 +163,11 @@ impl Pool {
     }
 
     /// The connection for long reads beside `link`, if that is worth having and is up.
-    fn bulk_link(&self, peer: &Peer, link: &Link, now: Instant) -> Option<Arc<Link>> {
+    fn bulk_link(&self, peer: &Arc<Peer>, link: &Link, now: Instant) -> Option<Arc<Link>> {
         let mut state = peer.state.lock();
         if state.bulk.as_ref().is_none_or(|bulk| bulk.phase().has_ended()) && link.is_mixed() {
             // Its pings queue behind its own replies, and say nothing of the peer's load.
-            state.bulk = self.dial(&peer.endpoint, None, Phase::Doubtful, now).ok();
+            state.bulk = self.dial(peer, false, Phase::Doubtful, now).ok();
         }
         state.bulk.clone().filter(|bulk| bulk.phase() == Phase::Up)
     }
@@ -179,18 +179,18 @@ impl Pool {
         phase: Phase,
         now: Instant,
     ) -> Result<Arc<Link>, Refusal> {
-        let link = self.dial(&peer.endpoint, Some(peer), phase, now)?;
+        let link = self.dial(peer, true, phase, now)?;
         // The old connections live on for the replies that they are still owed.
         let old = [state.link.replace(link.clone()), state.bulk.take()];
         old.into_iter().flatten().for_each(|old| old.retire());
         Ok(link)
     }
 
-    /// Opens a connection, whose pings tell of `blamed`.
+    /// Opens a peer's main connection, or its second.
     fn dial(
         &self,
-        endpoint: &Endpoint,
-        blamed: Option<&Arc<Peer>>,
+        peer: &Arc<Peer>,
+        is_main: bool,
         phase: Phase,
         now: Instant,
     ) -> Result<Arc<Link>, Refusal> {
@@ -206,8 +206,8 @@ impl Pool {
         }
         let link = Arc::new(Link::new(phase, now));
         links.push(link.clone());
-        let blamed = blamed.map(Arc::downgrade).unwrap_or_default();
-        tokio::spawn(connection::run(link.clone(), endpoint.clone(), blamed, self.context.clone()));
+        let (endpoint, record) = (peer.endpoint.clone(), (Arc::downgrade(peer), is_main));
+        tokio::spawn(connection::run(link.clone(), endpoint, record, self.context.clone()));
         Ok(link)
     }
 }

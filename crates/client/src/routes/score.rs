@@ -1,6 +1,6 @@
 //! The one score by which a reader ranks its peers, and when it moves. Pure: figures and dice go in.
 //!
-//! A score is a cost, on a scale where 1 stands for e times the load, or 20 ms in a queue. A reader
+//! A score is a cost, on a scale where 1 stands for e times the load, or 20 ms in a queue or for a MiB. A reader
 //! keeps to one peer, its *home*, which therefore has its units and its bytes. It leaves by chance,
 //! with odds that grow with what it would gain, so that a busy peer's readers do not all go at once.
 
@@ -34,6 +34,8 @@ pub struct Known {
     /// From [`leaning`].
     pub leaning: f64,
     pub figures: Option<Figures>,
+    /// The time that a MiB takes from it.
+    pub per_mib: Option<Duration>,
 }
 
 /// Where a reader stays. `P` names a peer.
@@ -62,12 +64,14 @@ pub fn costs(peers: &[Known], own: u32, now: Instant) -> Vec<f64> {
         let (sum, weights) = &mut totals[usize::from(rank)];
         (*sum, *weights) = (*sum + weight(&figures) * load(&figures), *weights + weight(&figures));
     }
-    // A peer that has not been heard counts as the mean of its rank, with no queue.
+    // A peer that has not been heard counts as the mean of its rank, with no queue and the best path.
+    let best_path = peers.iter().filter_map(|it| it.per_mib).min().unwrap_or_default();
     let cost = |peer: &Known| {
         let (sum, weights) = totals[usize::from(peer.rank)];
         let heard =
             |it| weight(&it) * (load(&it) - sum / weights + it.queue.div_duration_f64(QUEUE_UNIT));
-        RANK_STEP * f64::from(peer.rank) + peer.figures.map_or(0.0, heard)
+        let path = peer.per_mib.unwrap_or(best_path).div_duration_f64(QUEUE_UNIT);
+        RANK_STEP * f64::from(peer.rank) + path + peer.figures.map_or(0.0, heard)
     };
     peers.iter().map(cost).collect()
 }
@@ -117,7 +121,7 @@ mod tests {
 
     fn peer(rank: u8, others: u32, queue: Duration, at: Instant) -> Known {
         let figures = Some(Figures { at, others, own: 0, queue });
-        Known { rank, leaning: 0.0, figures }
+        Known { rank, leaning: 0.0, figures, per_mib: None }
     }
 
     /// How many of 1,000 readers, each with a load of 10,000, leave the first peer for the second.
@@ -145,6 +149,14 @@ mod tests {
         assert_eq!(leavers([peer(0, 0, 300 * MS, now), peer(0, 0, 300 * MS, now)], now), 0);
         let unheard = Known { figures: None, ..peer(0, 0, MS, now) };
         assert_eq!(leavers([peer(0, 0, 300 * MS, now), unheard], now), 0);
+    }
+
+    #[test]
+    fn a_reader_leaves_an_idle_peer_at_the_end_of_a_slower_path_than_it_has_seen() {
+        let now = Instant::now();
+        let path = |ms: u32| Known { per_mib: Some(ms * MS), ..peer(0, 0, MS, now) };
+        assert_eq!(leavers([path(45), path(5)], now), 1_000);
+        assert_eq!(leavers([path(45), peer(0, 0, MS, now)], now), 0);
     }
 
     #[test]

@@ -183,6 +183,7 @@ impl Table {
             rank: self.reader.rank(self.routes.mirrors[position].role),
             leaning: self.leanings[position],
             figures: peer.figures(),
+            per_mib: peer.per_mib(),
         };
         let known = Vec::from_iter(self.peers.iter().enumerate().map(know));
         let device = |at: usize| self.peers[at].endpoint.device;
@@ -259,6 +260,13 @@ impl Route {
 
     pub fn role(&self, index: usize) -> Role {
         self.table.routes.mirrors[self.places[index].position].role
+    }
+
+    /// The full copies that hold the path, best first. The publisher is not among them.
+    pub fn copies(&self) -> impl Iterator<Item = &Arc<Peer>> {
+        let is_copy =
+            |index: &usize| self.places[*index].fit == 0 && self.role(*index) == Role::Copy;
+        self.ranked().filter(is_copy).map(|index| &self.peers[index])
     }
 
     /// Whether `peer` is on this route only as an on-demand mirror.
