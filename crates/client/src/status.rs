@@ -14,7 +14,8 @@ use crate::cache::{Flight, launch};
 use crate::queries;
 use crate::timing::SECOND_OPINION;
 
-/// Asks the group one question at a time, however many reads want the answer.
+/// Asks the group one question at a time, however many reads want the answer. A question outlasts
+/// the reads that wait for it, so a slow group is asked less often.
 pub(crate) struct StatusCache {
     cap: CapId,
     group: Group,
@@ -37,9 +38,14 @@ impl StatusCache {
         Self { cap, group, state: Arc::default(), places }
     }
 
-    /// A recent status, or one that ends within [`SECOND_OPINION`]. It is fetched even if nobody
-    /// awaits it.
-    pub fn recent(&self, now: Instant) -> Flight<CapView> {
+    /// A recent status, if the group gives one within [`SECOND_OPINION`].
+    pub async fn recent(&self, now: Instant) -> Result<CapView, Refusal> {
+        let status = timeout(SECOND_OPINION, self.question(now)).await;
+        status.unwrap_or_else(|_| Err(self.group.why_late()))
+    }
+
+    /// The latest question, or a new one if that is due. It is asked even if nobody awaits it.
+    fn question(&self, now: Instant) -> Flight<CapView> {
         let mut state = self.state.lock();
         if let Some((asked_at, flight)) = &state.latest
             && (state.asking || now < *asked_at + SECOND_OPINION / 2)
@@ -48,8 +54,7 @@ impl StatusCache {
         }
         let (cap, group, shared) = (self.cap, self.group.clone(), self.state.clone());
         let flight = launch(async move {
-            let status = timeout(SECOND_OPINION, queries::show(&group, cap)).await;
-            let status = status.unwrap_or(Err(group.why_late()));
+            let status = queries::show(&group, cap).await;
             let mut state = shared.lock();
             state.asking = false;
             state.revoked |= says_revoked(&status);
@@ -75,7 +80,7 @@ impl StatusCache {
 
     /// When the group last answered, which it does only with a majority. Asks again if that is due.
     pub fn majority_seen_at(&self, now: Instant) -> Option<Instant> {
-        drop(self.recent(now));
+        drop(self.question(now));
         self.state.lock().answered_at
     }
 }

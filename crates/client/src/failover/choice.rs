@@ -157,7 +157,8 @@ impl Failover<'_> {
     }
 
     /// Offers candidates in the route's order while `wants_more`. Refreshes the routes in the
-    /// background if they are old or name peers that do not answer.
+    /// background if they are old, or if some peer does not answer and no other serves. A silent
+    /// peer alone is no reason: all its readers would ask together, and hear nothing new.
     fn for_each_candidate(&self, now: Instant, mut wants_more: impl FnMut(Candidate) -> bool) {
         let peers = &self.route.peers;
         let first = match self.capability.preference {
@@ -171,8 +172,8 @@ impl Failover<'_> {
             }
         };
         let order = first.into_iter().chain(self.route.ranked().filter(|it| Some(*it) != first));
-        let mut stale = peers.is_empty() || self.route.table.is_old(now);
         let (mut answering, mut found) = (0, false);
+        let (mut any_missing, mut any_serving) = (peers.is_empty(), false);
         for peer in order.map(|index| &peers[index]) {
             let retry = self.may_retry(peer, now);
             if retry == Retry::Never {
@@ -181,9 +182,10 @@ impl Failover<'_> {
             // Judged even if it has the request already, since that is what redials it.
             let standing = self.capability.pool().standing(peer, now);
             if standing >= Standing::Silent {
-                stale = true;
+                any_missing = true;
                 continue;
             }
+            any_serving |= standing.is_serving();
             answering += usize::from(!self.capability.pool().fails_alone(peer, standing));
             if answering > self.max_candidates {
                 break;
@@ -202,7 +204,7 @@ impl Failover<'_> {
                 break;
             }
         }
-        if stale {
+        if any_missing && !any_serving || self.route.table.is_old(now) {
             self.capability.route_cache().refresh(&self.route.table, !found, now);
         }
     }

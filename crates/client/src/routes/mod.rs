@@ -15,7 +15,7 @@ use countdown_wire::Group;
 use parking_lot::Mutex;
 use score::Home;
 pub(crate) use table::{Reader, Route, Table};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::peers::Pool;
@@ -103,11 +103,10 @@ impl RouteCache {
         let cache = self.clone();
         launch(async move {
             let query = Query::Routes { cap: cache.cap, path: path.clone() };
-            let routes = match timeout(PROGRESS_LIMIT, cache.group.query(query)).await {
-                Ok(Ok(Answer::Routes(routes))) => Ok(routes),
-                Ok(Ok(_)) => Err(unexpected()),
-                Ok(Err(refusal)) => Err(refusal),
-                Err(_) => Err(cache.group.why_late()),
+            let routes = match cache.group.query(query).await {
+                Ok(Answer::Routes(routes)) => Ok(routes),
+                Ok(_) => Err(unexpected()),
+                Err(refusal) => Err(refusal),
             };
             cache.store(&path, routes)
         })

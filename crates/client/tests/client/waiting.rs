@@ -153,3 +153,26 @@ async fn a_far_peer_serves_only_while_no_near_one_does() {
 fn requests(world: &World) -> usize {
     world.state().peers.iter().map(|peer| peer.requests.len()).sum()
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_peer_causes_no_query_for_routes_while_a_mirror_serves() {
+    for mood in [Mood::Paused, Mood::Dead] {
+        let (world, capability, first, _) = warm().await;
+        let before = world.state().route_queries;
+        world.set(first, mood);
+        for _ in 0..200 {
+            read(&capability).await.unwrap();
+            sleep(50 * MS).await;
+        }
+        assert_eq!(world.state().route_queries, before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_leaves_a_peer_that_finds_the_grantors_overloaded_and_else_says_so() {
+    let (world, capability, first, second) = warm().await;
+    world.set(first, Mood::Refusing(Refusal::Overloaded));
+    read(&capability).await.unwrap();
+    world.set(second, Mood::Refusing(Refusal::Overloaded));
+    assert_eq!(read(&capability).await, Err(Refusal::Overloaded));
+}

@@ -13,7 +13,7 @@ use countdown_model::ways::Ways;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::meeting::Meeting;
 use super::race;
@@ -53,16 +53,34 @@ impl Dialer {
                 sleep(HANDSHAKE_START).await;
             }
         };
-        let (mut direct, called) = (pin!(direct), self.call_relays(tls, relays, to.device));
-        tokio::select! {
-            biased;
-            dialled = &mut direct => return match dialled {
-                Err(error) if error.kind() != io::ErrorKind::ResourceBusy => called.await,
-                dialled => dialled,
-            },
-            () = head_start => {}
+        let call = || self.call_relays(tls, relays.clone(), to.device);
+        let (mut direct, started) = (pin!(direct), Instant::now());
+        let (mut pause, mut error) = (head_start.boxed(), None);
+        // A router drops a dial without a word, so the relays are called for as long as that waits.
+        loop {
+            tokio::select! {
+                biased;
+                dialled = &mut direct => return match (dialled, error) {
+                    (Err(_), Some(error)) => Err(error),
+                    (Err(error), None) if error.kind() != io::ErrorKind::ResourceBusy => call().await,
+                    (dialled, _) => dialled,
+                },
+                () = pause => {}
+            }
+            let mut called = pin!(call());
+            tokio::select! {
+                biased;
+                called = &mut called => match called {
+                    Err(failed) => error = Some(failed),
+                    connection => return connection,
+                },
+                dialled = &mut direct => return match dialled {
+                    Err(_) => called.await,
+                    connection => connection,
+                },
+            }
+            pause = sleep(started.elapsed() / 2).boxed();
         }
-        race(vec![called.boxed(), direct.boxed()], Duration::ZERO).await
     }
 
     async fn call_relays(
