@@ -4,7 +4,7 @@
     scripts/time-tools.py tiles|streams FOLDER BINARY...
 
 `tiles` reads 16 KiB at random places, and checks each. `streams` reads one file of 1 GiB whole,
-and then gets 1 GiB in files of 32 KiB.
+and then 1 GiB in files of 32 KiB.
 Each binary gets a cluster of its own in FOLDER, and they take turns. It needs `ss` and `curl`.
 """
 
@@ -34,9 +34,11 @@ TILE_RUNS = [
     ("texture", 10_000, "--passes=2"),
     ("texture", 1_000, "--passes=2"),
 ]
-STREAMS = [(tool, "movie") for tool in ["cat", "get", "gateway", "mount"]] + [
-    ("get", "frames")
-]
+STREAMS = {"movie": ["cat", "get", "gateway", "mount"], "frames": ["get", "mount"]}
+READERS = {
+    "mount": 'find "$0" -type f | xargs -P8 -n256 cat',
+    "gateway": 'curl -qfsS --noproxy "*" "$0"',
+}
 
 
 class Cluster:
@@ -52,9 +54,7 @@ class Cluster:
         return subprocess.check_output(self.command(device, *words), text=True).strip()
 
     def grant(self, name: str, count: str) -> str:
-        return self.run(
-            "admin", "grant", "reel", "--to=agent-1", f"--path={name}", count
-        )
+        return self.run("admin", "grant", "reel", "--to=agent-1", f"--path={name}", count)
 
     @contextmanager
     def tool(self, tool: str, cap: str) -> Iterator[tuple[int, str]]:
@@ -67,9 +67,7 @@ class Cluster:
 @contextmanager
 def started(command: list[str]) -> Iterator[tuple[int, str]]:
     quiet = {**os.environ, "COUNTDOWN_LOG": "off", "COUNTDOWN_END_WITH_PARENT": "1"}
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, text=True, env=quiet
-    ) as child:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=quiet) as child:
         try:
             assert child.stdout is not None
             yield child.pid, child.stdout.readline().strip()
@@ -109,14 +107,10 @@ def received(pid: int) -> int:
 def used(pid: int) -> tuple[float, int]:
     """Seconds of processor time, and page faults."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(
-        fields[7]
-    )
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(fields[7])
 
 
-def tiles(
-    cluster: Cluster, source: Path, tool: str, name: str, count: int, grant: str
-) -> str:
+def tiles(cluster: Cluster, source: Path, tool: str, name: str, count: int, grant: str) -> str:
     cap, done = cluster.grant(name, grant), 0
     offsets = random.Random(1).sample(range(0, FILES[name], TILE), count)
     with cluster.tool(tool, cap) as (pid, place), open(source / name, "rb") as original:
@@ -139,9 +133,7 @@ def stream(cluster: Cluster, tool: str, name: str) -> tuple[float, int]:
     cap = cluster.grant(name, "--passes=1")
     if tool in ("cat", "get"):
         with tempfile.TemporaryDirectory(dir=cluster.top) as copy:
-            command = cluster.command(
-                "agent-1", tool, cap, name if tool == "cat" else copy
-            )
+            command = cluster.command("agent-1", tool, cap, name if tool == "cat" else copy)
             before = resource.getrusage(resource.RUSAGE_CHILDREN)
             subprocess.run(
                 command,
@@ -152,22 +144,20 @@ def stream(cluster: Cluster, tool: str, name: str) -> tuple[float, int]:
             after = resource.getrusage(resource.RUSAGE_CHILDREN)
         return sum(after[:2]) - sum(before[:2]), after.ru_minflt - before.ru_minflt
     with cluster.tool(tool, cap) as (pid, place):
-        reader = ["cat"] if tool == "mount" else ["curl", "-qfsS", "--noproxy", "*"]
+        reader = ["sh", "-c", READERS[tool]]
         subprocess.run([*reader, place + name], check=True, stdout=subprocess.DEVNULL)
         return used(pid)
 
 
 def time_streams(clusters: list[Cluster], rounds: int) -> None:
-    for tool, name in STREAMS:
+    for tool, name in [(tool, name) for name, tools in STREAMS.items() for tool in tools]:
         runs = defaultdict(list)
         for cluster in clusters * rounds:
             runs[cluster.binary].append(stream(cluster, tool, name))
         for binary, costs in runs.items():
             micros = sorted(1e6 * seconds / 1024 for seconds, _ in costs)
             faults = statistics.median(faults / 1024 for _, faults in costs)
-            spread = (
-                f"{statistics.median(micros):.0f} ({micros[0]:.0f} to {micros[-1]:.0f})"
-            )
+            spread = f"{statistics.median(micros):.0f} ({micros[0]:.0f} to {micros[-1]:.0f})"
             print(
                 f"{tool} {name}, {binary}: {spread} µs and {faults:.0f} page faults a MiB",
                 flush=True,
@@ -182,9 +172,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     args = parser.parse_args()
     with ExitStack() as stack:
-        top = Path(
-            stack.enter_context(tempfile.TemporaryDirectory(dir=args.folder))
-        ).resolve()
+        top = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.folder))).resolve()
         source = top / "reel"
         (source / "frames").mkdir(parents=True)
         for number in range(32 << 10):
@@ -192,10 +180,7 @@ def main() -> None:
         for name, size in FILES.items():
             with open(source / name, "wb") as file:
                 file.writelines(os.urandom(MIB) for _ in range(size // MIB))
-        clusters = [
-            Cluster(it, top / str(n), source, stack)
-            for n, it in enumerate(args.binaries)
-        ]
+        clusters = [Cluster(it, top / str(n), source, stack) for n, it in enumerate(args.binaries)]
         if args.suite == "streams":
             time_streams(clusters, args.rounds)
             return

@@ -73,6 +73,9 @@ fn parse_and_run() -> u8 {
 
 fn run(cli: Cli, out: Output) -> Result<()> {
     daemon::prepare_process()?;
+    if cli.command.reads_blocks() {
+        countdown_host::heap::keep_freed_memory();
+    }
     start_logging(cli.command.is_server());
     let home = cli.home.or_else(|| Some(dirs::data_dir()?.join("countdown")));
     let home = home.ok_or(Refusal::BadInput("this user has no data folder; pass --home".into()))?;

@@ -168,6 +168,11 @@ impl Command {
         }
     }
 
+    /// Whether it allocates and frees a block for each MiB that it reads.
+    pub fn reads_blocks(&self) -> bool {
+        matches!(self, Self::Cat(_) | Self::Get(_) | Self::Gateway(_) | Self::Mount(_))
+    }
+
     /// Whether it runs unattended, and so keeps a log.
     pub fn is_server(&self) -> bool {
         matches!(

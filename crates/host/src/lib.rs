@@ -1,8 +1,10 @@
 //! What Countdown needs from the machine that it runs on: durable small files, the machine's and the
-//! boot's identity, locks in the runtime folder, dedicated threads, and who is writing to a file.
+//! boot's identity, locks in the runtime folder, dedicated threads, the allocator's setting, and who is
+//! writing to a file.
 
 pub mod durable;
 pub mod files;
+pub mod heap;
 pub mod machine;
 pub mod stalls;
 pub mod writers;
