@@ -2,7 +2,8 @@
 //!
 //! With `--size`, the load mirrors the nginx baseline: 256 connections, random aligned ranges of 512
 //! files, and as many requests in flight as h2load keeps. With `--rate` it is the design's typical
-//! traffic. Every answer is verified against the share's root hash.
+//! traffic. With `--cache-mib` the peer is an on-demand mirror of a second one. Every answer is verified
+//! against the share's root hash.
 
 mod eviction;
 mod reader;
@@ -14,16 +15,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use countdown_content::Library;
 use countdown_model::command::Command;
+use countdown_model::group::Endpoint;
 use countdown_model::query::{Answer, Query};
-use countdown_model::{CapId, SharePath, limits};
+use countdown_model::{CapId, Scope, SharePath, limits};
 use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
 
-use self::reader::{Load, Reader};
+use self::reader::{Load, Reader, Sizes, Totals};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
+use crate::host::process::Process;
 
 const CONNECTIONS: usize = 256;
 const FILES: usize = 512;
@@ -36,14 +39,29 @@ const DRAIN: Duration = Duration::from_secs(20);
 
 /// Counted, verified reads a second from one serving peer, over 256 connections
 #[derive(Debug, clap::Args)]
+#[command(group(clap::ArgGroup::new("load").required(true)))]
 pub struct Args {
     /// Saturate the peer with reads of this many bytes
-    #[arg(long, value_name = "BYTES", required_unless_present = "rate", conflicts_with = "rate")]
+    #[arg(long, value_name = "BYTES", group = "load")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::OPERATION_BYTES)))]
     size: Option<u32>,
+    /// Start those reads at any byte, not at multiples of 4096
+    #[arg(long, requires = "size")]
+    unaligned: bool,
+    /// Saturate the peer with unaligned reads of typical sizes
+    #[arg(long, group = "load")]
+    typical: bool,
+    /// Keep this many saturating reads in flight on each connection
+    #[arg(long, value_name = "READS", conflicts_with = "rate")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=32))]
+    depth: Option<u8>,
     /// Offer this many reads a second, of typical sizes and in bursts of 4
-    #[arg(long, value_name = "READS", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "READS", group = "load")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Read through an on-demand mirror with a cache of this size. The files take 1024
+    #[arg(long, value_name = "MIB", conflicts_with = "cold")]
+    cache_mib: Option<u32>,
     /// Add this many connections that read without pause, and are not in the figures
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     bulk: u8,
@@ -57,7 +75,7 @@ pub struct Args {
     /// Cores for the serving peer
     #[arg(long, value_name = "LIST")]
     server_cores: Cores,
-    /// Cores for the load and the three grantors
+    /// Cores for the load, the three grantors and a mirror's source
     #[arg(long, value_name = "LIST")]
     cores: Cores,
     #[command(flatten)]
@@ -66,13 +84,17 @@ pub struct Args {
 
 impl Args {
     fn load(&self, connection: usize) -> Load {
-        match self.size {
-            _ if connection >= CONNECTIONS => Load::pipelined(self.bulk_size),
-            // As many in flight as wrk keeps, which loads nginx in the same case.
-            Some(size) if self.cold => Load::Saturate { size, depth: 1 },
-            Some(size) => Load::pipelined(size),
-            None => Load::Bursts { rate: f64::from(self.rate.unwrap_or(1)) / CONNECTIONS as f64 },
-        }
+        let sizes = match (self.size, self.rate) {
+            _ if connection >= CONNECTIONS => {
+                return Load::saturating(Sizes::Aligned(self.bulk_size), None);
+            }
+            (_, Some(rate)) => return Load::Bursts { rate: f64::from(rate) / CONNECTIONS as f64 },
+            (Some(size), _) if self.unaligned => Sizes::Unaligned(size),
+            (Some(size), _) => Sizes::Aligned(size),
+            (None, None) => Sizes::Typical,
+        };
+        // wrk, which loads nginx with cold files, keeps one read in flight.
+        Load::saturating(sizes, self.depth.or(self.cold.then_some(1)))
     }
 }
 
@@ -97,13 +119,8 @@ async fn measure(args: &Args) -> Result<()> {
     let each = issue(holders.clone(), PLENTY, 1);
     let caps = issued(&bed.admin, Command::Grant { share, issue: each, for_mirror: false }).await?;
 
-    let address = bed.loopback.block().address(GRANTORS);
-    let mut launch = bed.cast.server(name, address, address);
-    launch.cores = Some(args.server_cores.clone());
-    let mut server = launch.start()?;
-    server.expect("serving").await?;
-    let endpoint = bed.cast.endpoint(name, address);
-    let readers =
+    let (server, endpoint, _source) = start_servers(args, &bed, name).await?;
+    let mut readers =
         in_bulk(holders.iter().zip(&caps).enumerate().map(async |(index, (holder, &cap))| {
             let paths = if index < CONNECTIONS { &paths } else { &bulk_paths };
             let connection = Tls::new(&bed.cast.identity(holder.as_str())).dial(&endpoint).await?;
@@ -113,6 +130,11 @@ async fn measure(args: &Args) -> Result<()> {
         }))
         .await?;
 
+    if args.cache_mib.is_some() {
+        readers[0].read_every_file().await?;
+        // Otherwise the cache would be written back during the run.
+        rustix::fs::syncfs(std::fs::File::open(&folder)?)?;
+    }
     if args.cold {
         eviction::evict_all(&folder.join(COLD))?;
         eviction::evict_all(&home.library_dir())?;
@@ -124,11 +146,13 @@ async fn measure(args: &Args) -> Result<()> {
     let processes: Vec<_> = bed.grantors.iter().chain([&server]).collect();
     let busy = span.busy_cores(&processes).await;
     let (mut tally, mut bulk, mut served) = (Tally::new(), Tally::new(), 0);
+    let mut totals = Totals::default();
     for (index, task) in tasks.into_iter().enumerate() {
         let reader = tokio::time::timeout_at((span.until + DRAIN).into(), task).await;
         let reader = reader.context("the peer stopped answering")???;
         if index < CONNECTIONS { &mut tally } else { &mut bulk }.absorb(&reader.tally);
         served += reader.sent;
+        totals.absorb(&reader.totals);
     }
     if let Some(disk_bytes) = disk_bytes {
         let reads = if args.bulk > 0 { &bulk } else { &tally }.count() as f64;
@@ -142,6 +166,11 @@ async fn measure(args: &Args) -> Result<()> {
 
     let (grantors, server, load) = (&busy[..GRANTORS], busy[GRANTORS], busy[GRANTORS + 1]);
     println!("cores busy: server {server:.2}, grantors {grantors:.2?}, load {load:.2}");
+    let padding = totals.reply_bytes as f64 / totals.useful_bytes as f64;
+    let missed = 100.0 * totals.fetched as f64 / (tally.count() + bulk.count()) as f64;
+    println!(
+        "reply bytes for each useful one: {padding:.3}; reads that were fetched: {missed:.1}%"
+    );
     let rate = tally.count() as f64 / span.seconds();
     if args.bulk > 0 {
         let reads = bulk.count() as f64 / span.seconds();
@@ -155,6 +184,35 @@ async fn measure(args: &Args) -> Result<()> {
     let size = args.size.map_or("typical".into(), |size| size.to_string());
     println!("{rate:.0} reads/s {} size={size}", tally.percentiles());
     Ok(())
+}
+
+/// Returns the peer to measure and its endpoint. If it is a mirror, also its source, the `publisher`.
+async fn start_servers(
+    args: &Args,
+    bed: &Bed,
+    publisher: &str,
+) -> Result<(Process, Endpoint, Option<Process>)> {
+    let start = async |name: &str, index, cores: &Cores, options: &[String]| {
+        let address = bed.loopback.block().address(GRANTORS + index);
+        let mut launch = bed.cast.server(name, address, address);
+        launch.arguments.extend(options.iter().map(Into::into));
+        launch.cores = Some(cores.clone());
+        let mut server = launch.start()?;
+        server.expect("serving").await?;
+        anyhow::Ok((server, bed.cast.endpoint(name, address)))
+    };
+    let Some(mib) = args.cache_mib else {
+        let (server, endpoint) = start(publisher, 0, &args.server_cores, &[]).await?;
+        return Ok((server, endpoint, None));
+    };
+    let (source, _) = start(publisher, 0, &args.cores, &[]).await?;
+    let name = bed.admit("mirror", 1).await?.remove(0);
+    bed.cast.furnish(name.as_str(), Some(&bed.roster))?;
+    let (share, peer, scope) = (SHARE.parse()?, name.clone(), Scope::everything());
+    bed.admin.command(Command::AppointOnDemand { share, peer, scope }).await?;
+    let options = [format!("--cache-size={mib}MiB")];
+    let (mirror, endpoint) = start(name.as_str(), 1, &args.server_cores, &options).await?;
+    Ok((mirror, endpoint, Some(source)))
 }
 
 /// Fills `folder` in `top`, and gives the paths from `top`.

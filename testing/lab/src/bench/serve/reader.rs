@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use countdown_content::{FileEntry, verify_read};
+use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::{CapId, Hash, SharePath};
 use countdown_wire::{Connection, decode};
@@ -24,27 +25,64 @@ const BURST: u32 = 4;
 /// When a connection reads, and how much.
 #[derive(Clone, Copy)]
 pub enum Load {
-    /// Keeps `depth` aligned reads in flight.
-    Saturate { size: u32, depth: usize },
+    /// Keeps `depth` reads in flight.
+    Saturate { sizes: Sizes, depth: usize },
     /// Sends unaligned reads of mixed sizes, `rate` a second, whether or not they are answered.
     Bursts { rate: f64 },
 }
 
+#[derive(Clone, Copy)]
+pub enum Sizes {
+    Aligned(u32),
+    Unaligned(u32),
+    Typical,
+}
+
+/// Of the reads in the tally.
+#[derive(Default)]
+pub struct Totals {
+    pub useful_bytes: u64,
+    pub reply_bytes: u64,
+    /// Those for which a mirror had to fetch.
+    pub fetched: u64,
+}
+
 impl Load {
-    /// As many reads in flight as h2load keeps.
-    pub fn pipelined(size: u32) -> Self {
-        let depth = match size {
-            ..=4096 => 32,
-            4097..=65536 => 8,
+    /// With no `depth`, as many reads are in flight as h2load keeps.
+    pub fn saturating(sizes: Sizes, depth: Option<u8>) -> Self {
+        let usual = match sizes {
+            Sizes::Aligned(..=4096) | Sizes::Unaligned(..=4096) => 32,
+            Sizes::Aligned(..=65536) | Sizes::Unaligned(..=65536) | Sizes::Typical => 8,
             _ => 2,
         };
-        Self::Saturate { size, depth }
+        Self::Saturate { sizes, depth: depth.unwrap_or(usual).into() }
+    }
+}
+
+impl Sizes {
+    /// An offset and a length.
+    fn draw(self, random: &mut SmallRng) -> (u32, u32) {
+        let (length, step) = match self {
+            Self::Aligned(length) => (length, ALIGNMENT),
+            Self::Unaligned(length) => (length, 1),
+            Self::Typical => (typical_length(random), 1),
+        };
+        (random.random_range(0..=(FILE_BYTES - length) / step) * step, length)
+    }
+}
+
+impl Totals {
+    pub fn absorb(&mut self, other: &Self) {
+        self.useful_bytes += other.useful_bytes;
+        self.reply_bytes += other.reply_bytes;
+        self.fetched += other.fetched;
     }
 }
 
 pub struct Reader {
     pub sent: u64,
     pub(in crate::bench) tally: Tally,
+    pub totals: Totals,
     connection: Connection,
     cap: CapId,
     root: Hash,
@@ -76,6 +114,7 @@ impl Reader {
         Self {
             sent: 0,
             tally: Tally::new(),
+            totals: Totals::default(),
             connection,
             cap,
             root,
@@ -90,7 +129,7 @@ impl Reader {
     /// Reads until the end of `span`, and then takes the last answers.
     pub(super) async fn work(mut self, load: Load, span: Span) -> Result<Self> {
         match load {
-            Load::Saturate { size, depth } => self.saturate(size, depth, span).await?,
+            Load::Saturate { sizes, depth } => self.saturate(sizes, depth, span).await?,
             Load::Bursts { rate } => self.burst(rate, span).await?,
         }
         while !self.in_flight.is_empty() {
@@ -99,14 +138,29 @@ impl Reader {
         Ok(self)
     }
 
-    async fn saturate(&mut self, size: u32, depth: usize, span: Span) -> Result<()> {
+    /// Fills a mirror's cache. None of it is tallied.
+    pub async fn read_every_file(&mut self) -> Result<()> {
+        let now = Instant::now();
+        for file in 0..self.paths.len() {
+            for offset in (0..FILE_BYTES).step_by(OPERATION_BYTES as usize) {
+                self.ask(file, offset, OPERATION_BYTES, now)?;
+            }
+            self.connection.writer.flush().await?;
+            while !self.in_flight.is_empty() {
+                self.receive(Span { from: now, until: now }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn saturate(&mut self, sizes: Sizes, depth: usize, span: Span) -> Result<()> {
         while let now = Instant::now()
             && now < span.until
         {
             while self.in_flight.len() < depth {
                 let file = self.random.random_range(0..self.paths.len());
-                let block = self.random.random_range(0..=(FILE_BYTES - size) / ALIGNMENT);
-                self.ask(file, block * ALIGNMENT, size, now)?;
+                let (offset, length) = sizes.draw(&mut self.random);
+                self.ask(file, offset, length, now)?;
             }
             self.connection.writer.flush().await?;
             self.receive(span).await?;
@@ -132,8 +186,7 @@ impl Reader {
             // Close to Zipf's law with an exponent of 1.
             let file = (self.paths.len() as f64).powf(self.random.random()) as usize - 1;
             for _ in 0..BURST {
-                let length = typical_length(&mut self.random);
-                let offset = self.random.random_range(0..=FILE_BYTES - length);
+                let (offset, length) = Sizes::Typical.draw(&mut self.random);
                 self.ask(file, offset, length, due)?;
             }
             self.connection.writer.flush().await?;
@@ -161,8 +214,10 @@ impl Reader {
     }
 
     fn check(&mut self, frame: &Bytes, span: Span) -> Result<()> {
-        let (FromPeer::Served { id }, body) = decode(frame)? else {
-            bail!("a read was not served: {:?}", decode::<FromPeer>(frame)?.0);
+        let (id, fetched, body) = match decode(frame)? {
+            (FromPeer::Served { id }, body) => (id, false, body),
+            (FromPeer::Fetched { id }, body) => (id, true, body),
+            (other, _) => bail!("a read was not served: {other:?}"),
         };
         let Asked { file, offset, length, known_entry, at } =
             self.in_flight.remove(&id).context("an answer matches no request")?;
@@ -177,6 +232,8 @@ impl Reader {
         let now = Instant::now();
         if span.contains(now) {
             self.tally.record(now - at);
+            let (useful_bytes, reply_bytes) = (length.into(), frame.len() as u64);
+            self.totals.absorb(&Totals { useful_bytes, reply_bytes, fetched: fetched.into() });
         }
         Ok(())
     }
