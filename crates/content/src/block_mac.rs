@@ -11,7 +11,7 @@ static MAC: LazyLock<Aegis128X4Mac<16>> = LazyLock::new(|| {
     Aegis128X4Mac::new(&key)
 });
 
-/// The AEGIS-MAC of a block or a leaf, under a secret key. Like BLAKE3 it has 128 bits of security,
+/// The AEGIS-MAC of a sector or a leaf, under a secret key. Like BLAKE3 it has 128 bits of security,
 /// so nobody can change the bytes and keep their MAC, even on purpose.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct BlockMac([u8; 16]);

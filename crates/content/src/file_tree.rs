@@ -7,13 +7,13 @@
 
 use countdown_model::Hash;
 
-use crate::BLOCK_BYTES;
-use crate::range::{LEAF_BLOCKS, merge, subtree};
+use crate::lanes::{self, subtree};
 use crate::shape::{Span, VALUE_BYTES, Value};
 use crate::source::Fault;
 use crate::verified_tree::ReadAt;
 
-const LEAF_BYTES: u64 = LEAF_BLOCKS * BLOCK_BYTES;
+/// The fewest bytes that fill BLAKE3's widest SIMD.
+pub(crate) const LEAF_BYTES: u64 = 16 << 10;
 pub(crate) const TILE_LEAVES: u64 = 64;
 const TILE_PLACES: u64 = 2 * TILE_LEAVES;
 /// The file bytes below one tile of the lowest tier.
@@ -154,24 +154,19 @@ impl Tile {
         if leaves > 1 {
             read(self.start * VALUE_BYTES, places.as_flattened_mut())?;
         }
-        if fill_tile(&mut places, leaves, self.tier.leaves) != top {
+        if lanes::fill(&mut places, leaves == self.tier.leaves) != top {
             return Err(Fault::damaged("the hashes stored for it have changed"));
         }
         Ok(places)
     }
 }
 
-/// Computes the parents in a tile of `leaves`, from a tier of `tier_leaves`, and returns its top.
-fn fill_tile(places: &mut [Value], leaves: u64, tier_leaves: u64) -> Value {
-    let file = Span::top(tier_leaves);
-    Span::top(leaves).fill(places, &|node, left, right| merge(left, right, node == file))
-}
-
 /// Appends two places for each of `leaves`, from a tier of `tier_leaves`, and returns the tiles' tops.
 fn write_tiles(leaves: &[Value], tier_leaves: u64, tree: &mut Vec<u8>) -> Vec<Value> {
     let write_tile = |leaves: &[Value]| {
         let mut places: Vec<Value> = leaves.iter().flat_map(|leaf| [*leaf, [0; 32]]).collect();
-        let top = fill_tile(&mut places, leaves.len() as u64, tier_leaves);
+        let top =
+            lanes::fill(&mut places[..2 * leaves.len() - 1], leaves.len() as u64 == tier_leaves);
         tree.extend_from_slice(places.as_flattened());
         top
     };

@@ -74,7 +74,7 @@ impl Source for MemorySource {
         let stored = versions.get(&(terms.share, terms.root)).ok_or(Refusal::NotHere)?;
         let answered = source::answer(&*stored.manifest.top, &admitted, out, |wanted, out| {
             let file = &stored.files[wanted.path];
-            wanted.blocks.write(&file.checked, copy_from(&file.bytes), copy_from(&file.tree), out)
+            file.checked.write(&wanted.blocks, copy_from(&file.bytes), copy_from(&file.tree), out)
         });
         answered.map_err(|fault| fault.told(operation))
     }

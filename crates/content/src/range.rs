@@ -5,21 +5,19 @@
 
 use std::ops::Range;
 
-use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
-
 use crate::codec::Reader;
+use crate::lanes::{self, LANES};
+use crate::sectors::{SECTOR_BLOCKS, SECTOR_BYTES};
 use crate::shape::{Span, Value};
-use crate::source::Fault;
-use crate::verified_tree::{ReadAt, VerifiedTree};
 use crate::{BadProof, FileEntry};
 
-/// The unit in which file bytes are proven. A reply is widened to whole blocks.
-pub const BLOCK_BYTES: u64 = 4096;
+/// The unit in which file bytes are proven, which is BLAKE3's chunk. A reply is widened to whole blocks.
+pub const BLOCK_BYTES: u64 = blake3::CHUNK_LEN as u64;
 
-/// The blocks in a leaf of a stored tree: the fewest that fill BLAKE3's widest SIMD.
-pub(crate) const LEAF_BLOCKS: u64 = 4;
-
-const USUAL_SIBLINGS: usize = 32;
+/// A file has under 2^54 blocks, and a range has at most one sibling on each side at each level.
+const MAX_SIBLINGS: usize = 2 * 54;
+/// Room for the siblings of nearly any range.
+const USUAL_PROOF_BYTES: usize = 32 * size_of::<Value>();
 
 /// The whole blocks that a read needs.
 pub(crate) struct Blocks {
@@ -45,170 +43,153 @@ impl Blocks {
         (self.span.start * BLOCK_BYTES + self.wanted.start as u64, self.wanted.len() as u32)
     }
 
-    pub fn span(&self) -> Span {
-        self.span
+    /// The sectors that the blocks touch.
+    pub fn sectors(&self) -> Span {
+        self.span.in_units_of(SECTOR_BLOCKS)
     }
 
-    /// Visits the subtrees whose values follow the blocks in a reply.
-    pub fn for_each_sibling(&self, mut visit: impl FnMut(Span)) {
-        let visited = self.each_sibling(self.top(), &mut |node| {
-            visit(node);
-            Ok(())
-        });
-        visited.expect("no visit fails");
-    }
-
-    /// Appends the blocks and their proof, having checked both against the file's hash.
+    /// Appends the blocks and their proof.
     ///
-    /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the
-    /// range is read whole the first time.
-    pub fn write(
+    /// `load` fills a buffer with the sectors `loaded`, which include [`Self::sectors`], and checks them.
+    /// `value` gives the checked value of a subtree beside those, counted in sectors.
+    pub fn write<'a, E>(
         &self,
-        checked: &VerifiedTree,
-        read: impl ReadAt,
-        stored: impl ReadAt,
+        loaded: Span,
+        load: impl FnOnce(&mut [u8]) -> Result<(), E>,
+        value: impl Fn(Span) -> Result<&'a Value, E>,
         out: &mut Vec<u8>,
-    ) -> Result<(), Fault> {
-        let leaves = self.span.in_units_of(LEAF_BLOCKS);
-        let (edges, mut loaded) = ([leaves.start, leaves.end - 1], self.span);
-        edges.into_iter().for_each(|edge| checked.prefetch(edge));
-        for edge in edges {
-            if self.cuts(self.blocks_of(edge)) && !checked.can_cut(edge, &stored)? {
-                loaded = loaded.hull(self.blocks_of(edge));
-            }
-        }
-
-        let (start, length) = (out.len(), self.within(loaded, loaded).end);
-        out.reserve(length + USUAL_SIBLINGS * size_of::<Value>());
+    ) -> Result<(), E> {
+        let (start, length) =
+            (out.len(), loaded.bytes_of(loaded, SECTOR_BYTES, self.file.size).end);
+        out.reserve(length + USUAL_PROOF_BYTES);
         out.resize(start + length, 0);
-        self.load(loaded, checked, read, &stored, &mut out[start..])?;
+        load(&mut out[start..])?;
+
+        let (first, end) = (loaded.start * SECTOR_BLOCKS, loaded.end * SECTOR_BLOCKS);
+        let loaded = Span { start: first, end };
+        let edges = Edges::hash(self, loaded, &out[start..]);
         let sent = self.within(loaded, self.span);
         out.truncate(start + sent.end);
         out.drain(start..start + sent.start);
-        self.prove(checked, &stored, out)
-    }
 
-    /// Fills `bytes` with the `loaded` blocks, and checks them.
-    fn load(
-        &self,
-        loaded: Span,
-        checked: &VerifiedTree,
-        read: impl ReadAt,
-        stored: &impl ReadAt,
-        bytes: &mut [u8],
-    ) -> Result<(), Fault> {
-        read(loaded.start * BLOCK_BYTES, bytes)?;
-        let leaves = loaded.in_units_of(LEAF_BLOCKS);
-        (leaves.start..leaves.end).try_for_each(|leaf| {
-            let all = self.blocks_of(leaf);
-            let part = Span { start: all.start.max(loaded.start), end: all.end.min(loaded.end) };
-            let bytes = &bytes[self.within(loaded, part)];
-            if part != all {
-                checked.check_part(part.start, bytes, stored)
-            } else if self.cuts(all) {
-                checked.check_to_cut(leaf, bytes, stored)
-            } else {
-                checked.check_leaf(leaf, bytes, stored)
-            }
-        })
-    }
-
-    fn prove(
-        &self,
-        checked: &VerifiedTree,
-        stored: &impl ReadAt,
-        out: &mut Vec<u8>,
-    ) -> Result<(), Fault> {
         // Finding all the values before copying any lets their cache misses overlap.
-        let mut siblings = Vec::with_capacity(USUAL_SIBLINGS);
-        let mut find = |node| checked.value(node, stored).map(|value| siblings.push(value));
-        self.each_sibling(self.top(), &mut find)?;
-        siblings.into_iter().for_each(|value| out.extend_from_slice(value));
+        let (mut siblings, mut count) = ([&self.file.hash.0; MAX_SIBLINGS], 0);
+        for node in self.span.siblings(self.file_blocks()) {
+            siblings[count] = match edges.value(node) {
+                Some(value) => value,
+                None => value(node.in_units_of(SECTOR_BLOCKS))?,
+            };
+            count += 1;
+        }
+        siblings[..count].iter().for_each(|value| out.extend_from_slice(*value));
         Ok(())
     }
 
     /// Checks what [`Self::write`] appended.
     pub fn check(&self, body: &mut Reader) -> Result<(), BadProof> {
         let bytes = body.take(self.within(self.span, self.span).end)?;
-        if self.fold(self.top(), bytes, &mut |_| body.array())? != self.file.hash.0 {
-            return Err(BadProof("its bytes do not match the file's hash"));
+        if self.file_blocks() == 1 {
+            return require_hash(&self.file, blake3::hash(bytes).into());
         }
-        Ok(())
+        let hash = |values: &mut [Value]| lanes::blocks(self.span.start, bytes, values);
+        let top = climb(self.span, self.file_blocks(), hash, body, |_, _, _| {})?;
+        require_hash(&self.file, top)
     }
 
     /// Where the bytes of `part` lie among those of `whole`.
     fn within(&self, whole: Span, part: Span) -> Range<usize> {
-        let offset = |block: u64| block.saturating_mul(BLOCK_BYTES).min(self.file.size);
-        let at = |block| (offset(block) - offset(whole.start)) as usize;
-        at(part.start)..at(part.end)
+        whole.bytes_of(part, BLOCK_BYTES, self.file.size)
     }
 
-    fn top(&self) -> Span {
-        Span::top(self.file.size.div_ceil(BLOCK_BYTES))
-    }
-
-    fn blocks_of(&self, leaf: u64) -> Span {
-        Span { start: leaf * LEAF_BLOCKS, end: self.top().end.min((leaf + 1) * LEAF_BLOCKS) }
-    }
-
-    /// Whether some of `node` lies outside the range.
-    fn cuts(&self, node: Span) -> bool {
-        node.start < self.span.start || self.span.end < node.end
-    }
-
-    fn misses(&self, node: Span) -> bool {
-        node.end <= self.span.start || self.span.end <= node.start
-    }
-
-    /// Visits the subtrees beside the range, in the order in which [`Self::fold`] takes them.
-    fn each_sibling(
-        &self,
-        node: Span,
-        visit: &mut impl FnMut(Span) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
-        match node.children() {
-            _ if self.misses(node) => visit(node),
-            Some((left, right)) if self.cuts(node) => {
-                self.each_sibling(left, visit)?;
-                self.each_sibling(right, visit)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// The value of `node`. A subtree inside the range is hashed in one call, which lets BLAKE3
-    /// fill its SIMD lanes.
-    fn fold<E>(
-        &self,
-        node: Span,
-        bytes: &[u8],
-        sibling: &mut impl FnMut(Span) -> Result<Value, E>,
-    ) -> Result<Value, E> {
-        if self.misses(node) {
-            return sibling(node);
-        }
-        let is_top = node == self.top();
-        match node.children() {
-            Some((left, right)) if self.cuts(node) => {
-                let left = self.fold(left, bytes, sibling)?;
-                Ok(merge(&left, &self.fold(right, bytes, sibling)?, is_top))
-            }
-            _ if is_top => Ok(blake3::hash(bytes).into()),
-            _ => Ok(subtree(node.start * BLOCK_BYTES, &bytes[self.within(self.span, node)])),
-        }
+    fn file_blocks(&self) -> u64 {
+        self.file.size.div_ceil(BLOCK_BYTES)
     }
 }
 
-/// The value of the subtree that starts at `offset` and is not the whole file.
-pub(crate) fn subtree(offset: u64, bytes: &[u8]) -> Value {
-    blake3::Hasher::new().set_input_offset(offset).update(bytes).finalize_non_root()
+/// The siblings of a range that lie inside its two outermost sectors. No peer remembers those.
+struct Edges {
+    /// On each side, a single block and a pair.
+    nodes: [Option<(Span, Value)>; 4],
 }
 
-/// The parent of two subtrees, which at the top is the file's hash.
-pub(crate) fn merge(left: &Value, right: &Value, is_top: bool) -> Value {
-    if is_top {
-        merge_subtrees_root(left, right, Mode::Hash).into()
-    } else {
-        merge_subtrees_non_root(left, right, Mode::Hash)
+impl Edges {
+    /// `bytes` are those of the blocks `loaded`.
+    fn hash(range: &Blocks, loaded: Span, bytes: &[u8]) -> Self {
+        let (Span { start, end }, sectors) = (range.span, range.sectors());
+        let first = sectors.start * SECTOR_BLOCKS;
+        let last = (sectors.end * SECTOR_BLOCKS).min(range.file_blocks());
+        let hash = |start, end, values: &mut [Value]| {
+            lanes::blocks(start, &bytes[range.within(loaded, Span { start, end })], values);
+        };
+        let mut values = [Value::default(); LANES];
+        // The blocks of one pass must be consecutive, so only a short range has both edges in one.
+        let right_at = if first < start && end < last && last - first <= LANES as u64 {
+            hash(first, last, &mut values);
+            (end - first) as usize
+        } else {
+            hash(first, start, &mut values);
+            hash(end, last, &mut values[LANES / 2..]);
+            LANES / 2
+        };
+        let mut nodes = [None; 4];
+        let inside = |node: &Span| first <= node.start && node.end <= last;
+        for (slot, node) in nodes.iter_mut().zip(range.span.siblings(last).filter(inside)) {
+            let at = match node.start.checked_sub(end) {
+                Some(past) => right_at + past as usize,
+                None => (node.start - first) as usize,
+            };
+            *slot = Some(match node.end - node.start {
+                1 => (node, values[at]),
+                _ => (node, lanes::merge(&values[at], &values[at + 1], false)),
+            });
+        }
+        Self { nodes }
     }
+
+    fn value(&self, node: Span) -> Option<&Value> {
+        self.nodes.iter().flatten().find(|(own, _)| *own == node).map(|(_, value)| value)
+    }
+}
+
+/// Computes a file's hash from a `run` of the `width` nodes of one level, and the `siblings` of that run.
+///
+/// `fill` puts the run's values at the front of a buffer. `visit` sees each level below the top: its
+/// height above the run, the number of its first known node, and the known nodes. A level of one
+/// node is the top already.
+pub(crate) fn climb(
+    run: Span,
+    mut width: u64,
+    fill: impl FnOnce(&mut [Value]),
+    siblings: &mut Reader,
+    mut visit: impl FnMut(u32, u64, &[Value]),
+) -> Result<Value, BadProof> {
+    let (mut start, mut count) = (run.start, (run.end - run.start) as usize);
+    let mut on_left = siblings.take(start.count_ones() as usize * size_of::<Value>())?;
+    // A level's nodes start at 1, which leaves room for a sibling on each side.
+    let mut room = vec![Value::default(); count + 2 + count / 2 + 4];
+    let (mut level, mut above) = room.split_at_mut(count + 2);
+    fill(&mut level[1..]);
+    for height in 0..width.next_power_of_two().ilog2() {
+        let (mut known, end) = (1..1 + count, start + count as u64);
+        if start % 2 == 1 {
+            let (rest, sibling) =
+                on_left.split_last_chunk().expect("there is one for each set bit");
+            (on_left, level[0], known.start) = (rest, *sibling, 0);
+        }
+        if end % 2 == 1 && end < width {
+            level[known.end] = siblings.array()?;
+            known.end += 1;
+        }
+        visit(height, start & !1, &level[known.clone()]);
+        count = lanes::parents(&level[known], width == 2, &mut above[1..]);
+        (start, width, level, above) = (start / 2, width.div_ceil(2), above, level);
+    }
+    Ok(level[1])
+}
+
+pub(crate) fn require_hash(file: &FileEntry, found: Value) -> Result<(), BadProof> {
+    if found != file.hash.0 {
+        return Err(BadProof("its bytes do not match the file's hash"));
+    }
+    Ok(())
 }

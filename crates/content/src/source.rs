@@ -114,6 +114,11 @@ impl Fault {
         Self::Damaged(reason.to_string())
     }
 
+    /// Fails if bytes that were checked before no longer match.
+    pub fn unless_unchanged(matches: bool) -> Result<(), Self> {
+        if matches { Ok(()) } else { Err(Self::damaged("its bytes have changed")) }
+    }
+
     /// What the holder who asked for `operation` is told.
     pub fn told(self, operation: &Operation) -> Unserved {
         self.refusal(operation.path().unwrap_or(&SharePath::root()))
@@ -147,7 +152,7 @@ impl From<BadProof> for Fault {
     }
 }
 
-/// The bytes that a read needs, for its source to append with [`Blocks::write`].
+/// The bytes that a read needs, for its source to append with their proof.
 pub(crate) struct Wanted<'a> {
     pub path: &'a SharePath,
     pub file: FileEntry,

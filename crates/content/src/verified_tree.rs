@@ -8,14 +8,15 @@ use std::hint::black_box;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::FileEntry;
 use crate::block_mac::BlockMac;
-use crate::file_tree::{FileTree, TILE_LEAVES, Tile};
-use crate::range::{LEAF_BLOCKS, merge, subtree};
+use crate::file_tree::{FileTree, LEAF_BYTES, TILE_LEAVES, Tile};
+use crate::range::Blocks;
+use crate::sectors::{SECTOR_BYTES, Sectors};
 use crate::shape::{Span, Value};
 use crate::source::Fault;
-use crate::{BLOCK_BYTES, FileEntry};
 
-const BLOCKS: usize = LEAF_BLOCKS as usize;
+const LEAF_SECTORS: u64 = LEAF_BYTES / SECTOR_BYTES;
 
 static MEMORY_USED: AtomicUsize = AtomicUsize::new(0);
 
@@ -38,12 +39,8 @@ struct VerifiedTile {
     cuts: OnceLock<Counted<OnceLock<CutLeaf>>>,
 }
 
-/// What it takes to check and prove some blocks of a leaf without the rest.
-struct CutLeaf {
-    macs: [BlockMac; BLOCKS],
-    /// The tree from the leaf down to its blocks, which is not stored.
-    places: [Value; 2 * BLOCKS - 1],
-}
+/// What it takes to check and prove some sectors of a leaf without the rest.
+type CutLeaf = Sectors<{ LEAF_SECTORS as usize }, { 2 * LEAF_SECTORS as usize - 1 }>;
 
 /// Items that count towards [`VerifiedTree::memory_used`].
 struct Counted<T>(Box<[T]>);
@@ -65,14 +62,48 @@ impl VerifiedTree {
         self.file
     }
 
-    /// Whether some blocks of `leaf` can be checked and proven without reading the rest.
-    pub fn can_cut(&self, leaf: u64, stored: &impl ReadAt) -> Result<bool, Fault> {
-        Ok(self.cut(leaf, stored)?.is_some())
+    /// Appends `blocks` and their proof, having checked both against the file's hash.
+    ///
+    /// `read` reads the file and `stored` its tree. That ends at leaves, so a leaf at the edge of the
+    /// range is read whole the first time.
+    pub fn write(
+        &self,
+        blocks: &Blocks,
+        read: impl ReadAt,
+        stored: impl ReadAt,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
+        let wanted = blocks.sectors();
+        let leaves = wanted.in_units_of(LEAF_SECTORS);
+        let (edges, mut loaded) = ([leaves.start, leaves.end - 1], wanted);
+        let is_cut = |leaf| wanted.part_in(leaf, LEAF_SECTORS) != self.sectors_of(leaf);
+        edges.into_iter().for_each(|edge| self.prefetch(edge));
+        for edge in edges {
+            if is_cut(edge) && self.cut(edge, &stored)?.is_none() {
+                loaded = loaded.hull(self.sectors_of(edge));
+            }
+        }
+        let load = |bytes: &mut [u8]| {
+            read(loaded.start * SECTOR_BYTES, bytes)?;
+            (leaves.start..leaves.end).try_for_each(|leaf| {
+                let part = loaded.part_in(leaf, LEAF_SECTORS);
+                let bytes = &bytes[loaded.bytes_of(part, SECTOR_BYTES, self.file.size)];
+                match is_cut(leaf) {
+                    true => self.check_cut(part.start, bytes, &stored),
+                    false => self.check_whole(leaf, bytes, &stored),
+                }
+            })
+        };
+        blocks.write(loaded, load, |node| self.value(node, &stored), out)
+    }
+
+    fn sectors_of(&self, leaf: u64) -> Span {
+        Span::top(self.file.size.div_ceil(SECTOR_BYTES)).part_in(leaf, LEAF_SECTORS)
     }
 
     /// Touches what a range that starts or ends in `leaf` will need, so that the cache misses
     /// overlap. One by one they take an eighth of a short read's time.
-    pub fn prefetch(&self, leaf: u64) {
+    fn prefetch(&self, leaf: u64) {
         let tile = self.tree.tile_of_leaf(leaf);
         let Some(checked) = self.tiles.0[tile.number].get() else { return };
         let index = (leaf - tile.below.start) as usize;
@@ -80,52 +111,48 @@ impl VerifiedTree {
             let sibling = ((index >> level ^ 1) << (level + 1)) + (1 << level) - 1;
             black_box(checked.places.0.get(sibling).map(|value| value[0] ^ value[31]));
         }
-        if let Some(cut) = checked.cuts.get().and_then(|cuts| cuts.0[index].get()) {
-            black_box((cut.macs[0], cut.places.each_ref().map(|value| value[0])));
+        if let Some(cut) = checked.cut(index) {
+            cut.prefetch();
         }
     }
 
     /// Checks `bytes`, which are all of `leaf`.
-    pub fn check_leaf(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
+    fn check_whole(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
         let (tile, index) = self.tile_of(leaf, stored)?;
         let slot = &tile.macs.0[index];
         if let Some(known) = slot.get() {
-            return unchanged(*known == BlockMac::of(bytes));
+            return Fault::unless_unchanged(*known == BlockMac::of(bytes));
         }
-        let offset = leaf * LEAF_BLOCKS * BLOCK_BYTES;
-        unchanged(self.tree.hash_leaves(offset, bytes).eq([tile.places.0[2 * index]]))?;
+        if let Some(cut) = tile.cut(index) {
+            cut.check(leaf * LEAF_SECTORS, bytes)?;
+        } else {
+            let hashed = self.tree.hash_leaves(leaf * LEAF_BYTES, bytes);
+            Fault::unless_unchanged(hashed.eq([tile.places.0[2 * index]]))?;
+        }
         slot.get_or_init(|| BlockMac::of(bytes));
         Ok(())
     }
 
-    /// Like [`Self::check_leaf`], for a leaf of several blocks. Then [`Self::can_cut`] holds.
-    pub fn check_to_cut(&self, leaf: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
-        let (tile, index) = self.tile_of(leaf, stored)?;
-        let (cut, value) = CutLeaf::new(leaf, bytes, self.tree.top() == Span::top(1));
-        unchanged(value == tile.places.0[2 * index])?;
+    /// Checks `bytes`, which start at sector `first` and lie in one leaf. Unless that was cut before,
+    /// they must be all of it.
+    fn check_cut(&self, first: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
+        let (tile, index) = self.tile_of(first / LEAF_SECTORS, stored)?;
+        if let Some(cut) = tile.cut(index) {
+            return cut.check(first, bytes);
+        }
+        let (cut, value) = CutLeaf::hash(first * SECTOR_BYTES, bytes, self.file.size);
+        Fault::unless_unchanged(value == tile.places.0[2 * index])?;
         tile.cuts.get_or_init(|| Counted::unset(tile.macs.0.len())).0[index].get_or_init(|| cut);
         Ok(())
     }
 
-    /// Checks `bytes`, which start at block `first` and lie in one leaf. Needs [`Self::can_cut`].
-    pub fn check_part(&self, first: u64, bytes: &[u8], stored: &impl ReadAt) -> Result<(), Fault> {
-        let cut = self.cut(first / LEAF_BLOCKS, stored)?.expect("a cut leaf was checked first");
-        let mut known = cut.macs[(first % LEAF_BLOCKS) as usize..].iter();
-        let mut macs = bytes.chunks(BLOCK_BYTES as usize).map(BlockMac::of);
-        unchanged(macs.all(|mac| known.next() == Some(&mac)))
-    }
-
-    /// The value of `node`, counted in blocks. One inside a leaf needs [`Self::can_cut`].
-    pub fn value(&self, node: Span, stored: &impl ReadAt) -> Result<&Value, Fault> {
-        let leaves = node.in_units_of(LEAF_BLOCKS);
-        let first = leaves.start * LEAF_BLOCKS;
-        let last = (leaves.end * LEAF_BLOCKS).min(self.file.size.div_ceil(BLOCK_BYTES));
-        if node == (Span { start: first, end: last }) {
+    /// The value of `node`, counted in sectors. If it lies inside a leaf, that must have been cut.
+    fn value(&self, node: Span, stored: &impl ReadAt) -> Result<&Value, Fault> {
+        let leaves = node.in_units_of(LEAF_SECTORS);
+        if node == self.sectors_of(leaves.start).hull(self.sectors_of(leaves.end - 1)) {
             return self.stored_value(leaves, stored);
         }
-        let cut = self.cut(leaves.start, stored)?.expect("a cut leaf was checked first");
-        let place = Span { start: node.start - first, end: node.end - first }.place();
-        Ok(&cut.places[place as usize])
+        Ok(self.cut(leaves.start, stored)?.expect("a cut leaf was checked first").value(node))
     }
 
     fn stored_value(&self, leaves: Span, stored: &impl ReadAt) -> Result<&Value, Fault> {
@@ -138,7 +165,7 @@ impl VerifiedTree {
 
     fn cut(&self, leaf: u64, stored: &impl ReadAt) -> Result<Option<&CutLeaf>, Fault> {
         let (tile, index) = self.tile_of(leaf, stored)?;
-        Ok(tile.cuts.get().and_then(|cuts| cuts.0[index].get()))
+        Ok(tile.cut(index))
     }
 
     /// The tile that holds `leaf`, and which of its leaves that is.
@@ -162,20 +189,9 @@ impl VerifiedTree {
     }
 }
 
-impl CutLeaf {
-    /// Hashes `bytes`, the two or more blocks of `leaf`. Also returns the leaf's value.
-    fn new(leaf: u64, bytes: &[u8], is_whole_file: bool) -> (Self, Value) {
-        let mut cut = Self { macs: Default::default(), places: Default::default() };
-        let blocks = bytes.chunks(BLOCK_BYTES as usize);
-        let top = Span::top(blocks.len() as u64);
-        for (index, block) in blocks.enumerate() {
-            let offset = (leaf * LEAF_BLOCKS + index as u64) * BLOCK_BYTES;
-            (cut.macs[index], cut.places[2 * index]) =
-                (BlockMac::of(block), subtree(offset, block));
-        }
-        let parent = |node, left: &_, right: &_| merge(left, right, is_whole_file && node == top);
-        let value = top.fill(&mut cut.places, &parent);
-        (cut, value)
+impl VerifiedTile {
+    fn cut(&self, index: usize) -> Option<&CutLeaf> {
+        self.cuts.get()?.0[index].get()
     }
 }
 
@@ -196,8 +212,4 @@ impl<T> Drop for Counted<T> {
     fn drop(&mut self) {
         MEMORY_USED.fetch_sub(size_of_val(&*self.0), Relaxed);
     }
-}
-
-fn unchanged(matches: bool) -> Result<(), Fault> {
-    if matches { Ok(()) } else { Err(Fault::damaged("its bytes have changed")) }
 }

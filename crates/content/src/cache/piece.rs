@@ -8,25 +8,23 @@ use std::ops::Range;
 use bytes::Bytes;
 use countdown_model::{Hash, SharePath};
 
-use crate::block_mac::BlockMac;
 use crate::codec::Reader;
-use crate::range::{Blocks, merge, subtree};
+use crate::range::{Blocks, climb, require_hash};
+use crate::sectors::{SECTOR_BYTES, Sectors};
 use crate::shape::{Span, Value};
 use crate::source::Fault;
-use crate::{BLOCK_BYTES, BadProof, FileEntry};
+use crate::{BadProof, FileEntry};
 
 /// Every piece but a file's last has this size.
 pub const PIECE_BYTES: u64 = 64 << 10;
-const PIECE_BLOCKS: u64 = PIECE_BYTES / BLOCK_BYTES;
+const PIECE_SECTORS: u64 = PIECE_BYTES / SECTOR_BYTES;
 
 /// What is known of a piece that has matched its file's hash. It holds none of the file's bytes.
 pub struct Piece {
-    blocks: Span,
-    /// The piece's own tree, down to its blocks.
-    places: Box<[Value]>,
-    macs: Box<[BlockMac]>,
-    /// The subtrees beside it, from left to right, each with its first block.
-    beside: Box<[(u64, Value)]>,
+    number: u64,
+    sectors: Sectors<{ PIECE_SECTORS as usize }, { 2 * PIECE_SECTORS as usize - 1 }>,
+    /// The subtrees beside it, from left to right, each with its first piece.
+    beside: Vec<(u64, Value)>,
 }
 
 /// The numbers of the pieces that a read touches.
@@ -55,25 +53,32 @@ pub fn verify_pieces(
     pieces: Range<u64>,
     body: &[u8],
 ) -> Result<Vec<(Piece, Range<usize>)>, BadProof> {
-    let (mut reader, first) = (Reader(body), pieces.start.saturating_mul(PIECE_BYTES));
-    let end = pieces.end.saturating_mul(PIECE_BYTES).min(file.size);
-    if first >= end {
+    let (mut reader, width) = (Reader(body), file.size.div_ceil(PIECE_BYTES));
+    let run = Span { start: pieces.start, end: pieces.end.min(width) };
+    if run.start >= run.end {
         return reader.finish().map(|()| Vec::new());
     }
-    let bytes = reader.take((end - first) as usize)?;
-    let top = Span::top(file.size.div_ceil(BLOCK_BYTES));
-    let read = Span { start: first / BLOCK_BYTES, end: end.div_ceil(BLOCK_BYTES) };
-    let mut splitter = Splitter { top, read, bytes, proof: reader, pieces: Vec::new() };
-    if splitter.fold(top)? != file.hash.0 {
-        return Err(BadProof("its bytes do not match the file's hash"));
-    }
-    splitter.proof.finish()?;
-    let finish = |(mut piece, mut beside, at): Unfinished| {
-        beside.sort_unstable_by_key(|(start, _)| *start);
-        piece.beside = beside.into();
-        (piece, at)
+    let bytes_of = |part| run.bytes_of(part, PIECE_BYTES, file.size);
+    let bytes = reader.take(bytes_of(run).end)?;
+    let hash = |number| {
+        let at = bytes_of(Span { start: number, end: number + 1 });
+        let (sectors, value) = Sectors::hash(number * PIECE_BYTES, &bytes[at.clone()], file.size);
+        let beside = Vec::with_capacity(width.next_power_of_two().ilog2() as usize);
+        ((Piece { number, sectors, beside }, at), value)
     };
-    Ok(splitter.pieces.into_iter().map(finish).collect())
+    let (mut pieces, values): (Vec<_>, Vec<_>) = (run.start..run.end).map(hash).unzip();
+    let fill = |level: &mut [Value]| level[..values.len()].copy_from_slice(&values);
+    let keep_siblings = |height: u32, first: u64, level: &[Value]| {
+        for (piece, _) in &mut pieces {
+            let sibling = (piece.number >> height) ^ 1;
+            let value = level.get((sibling - first) as usize);
+            piece.beside.extend(value.map(|value| (sibling << height, *value)));
+        }
+    };
+    require_hash(file, climb(run, width, fill, &mut reader, keep_siblings)?)?;
+    reader.finish()?;
+    pieces.iter_mut().for_each(|(piece, _)| piece.beside.sort_unstable_by_key(|(start, _)| *start));
+    Ok(pieces)
 }
 
 /// Appends the bytes and proof for a read, from the `pieces` that it [touches](pieces_touched).
@@ -86,29 +91,27 @@ pub fn write_from_pieces(
     mut read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), Fault>,
     out: &mut Vec<u8>,
 ) -> Result<(), (usize, Fault)> {
-    let Some(wanted) = Blocks::touched_by(*file, offset, length) else { return Ok(()) };
-    let span = wanted.span();
-    for (index, piece) in pieces.iter().enumerate() {
-        let (first, end) = (span.start.max(piece.blocks.start), span.end.min(piece.blocks.end));
-        let (start, skipped) = (out.len(), first - piece.blocks.start);
-        out.resize(start + ((end * BLOCK_BYTES).min(file.size) - first * BLOCK_BYTES) as usize, 0);
-        read(index, skipped * BLOCK_BYTES, &mut out[start..]).map_err(|fault| (index, fault))?;
-        let macs = out[start..].chunks(BLOCK_BYTES as usize).map(BlockMac::of);
-        if !macs.zip(&piece.macs[skipped as usize..]).all(|(mac, known)| mac == *known) {
-            return Err((index, Fault::damaged("its bytes have changed")));
-        }
-    }
-    let (first, last) = (pieces[0], pieces[pieces.len() - 1]);
-    wanted.for_each_sibling(|node| {
-        out.extend(if node.start < span.start { first.value(node) } else { last.value(node) })
-    });
-    Ok(())
+    let Some(blocks) = Blocks::touched_by(*file, offset, length) else { return Ok(()) };
+    let sectors = blocks.sectors();
+    let load = |bytes: &mut [u8]| {
+        pieces.iter().enumerate().try_for_each(|(index, piece)| {
+            let part = sectors.part_in(piece.number, PIECE_SECTORS);
+            let bytes = &mut bytes[sectors.bytes_of(part, SECTOR_BYTES, file.size)];
+            read(index, part.start % PIECE_SECTORS * SECTOR_BYTES, bytes)
+                .and_then(|()| piece.sectors.check(part.start, bytes))
+                .map_err(|fault| (index, fault))
+        })
+    };
+    let value = |node: Span| {
+        Ok(pieces[if node.start < sectors.start { 0 } else { pieces.len() - 1 }].value(node))
+    };
+    blocks.write(sectors, load, value, out)
 }
 
 impl Piece {
     /// Its place in the file, counted in pieces.
     pub fn number(&self) -> u64 {
-        self.blocks.start / PIECE_BLOCKS
+        self.number
     }
 
     /// The stored form of the piece, whose bytes are `bytes`.
@@ -119,67 +122,14 @@ impl Piece {
         record
     }
 
-    /// The value of a subtree inside the piece or beside it.
+    /// The value of a subtree inside the piece or beside it, counted in sectors.
     fn value(&self, node: Span) -> &Value {
-        match node.start.checked_sub(self.blocks.start).filter(|_| node.end <= self.blocks.end) {
-            Some(start) => {
-                &self.places[Span { start, end: node.end - self.blocks.start }.place() as usize]
-            }
-            None => {
-                let found = self.beside.binary_search_by_key(&node.start, |(start, _)| *start);
+        match node.start / PIECE_SECTORS {
+            first if first == self.number => self.sectors.value(node),
+            first => {
+                let found = self.beside.binary_search_by_key(&first, |(start, _)| *start);
                 &self.beside[found.expect("a range's siblings are those of its edges")].1
             }
         }
-    }
-}
-
-/// A piece, the subtrees that have been found beside it so far, and where its bytes are.
-type Unfinished = (Piece, Vec<(u64, Value)>, Range<usize>);
-
-/// Hashes a reply once, and keeps what each of its pieces needs.
-struct Splitter<'a> {
-    top: Span,
-    read: Span,
-    bytes: &'a [u8],
-    proof: Reader<'a>,
-    pieces: Vec<Unfinished>,
-}
-
-impl Splitter<'_> {
-    fn fold(&mut self, node: Span) -> Result<Value, BadProof> {
-        if node.end <= self.read.start || self.read.end <= node.start {
-            return Ok(self.proof.array()?);
-        }
-        let Some((left, right)) = node.children().filter(|_| node.end - node.start > PIECE_BLOCKS)
-        else {
-            return Ok(self.hash_piece(node));
-        };
-        let before = self.pieces.len();
-        let left_value = self.fold(left)?;
-        let middle = self.pieces.len();
-        let right_value = self.fold(right)?;
-        let (on_left, on_right) = self.pieces[before..].split_at_mut(middle - before);
-        on_left.iter_mut().for_each(|(_, beside, _)| beside.push((right.start, right_value)));
-        on_right.iter_mut().for_each(|(_, beside, _)| beside.push((left.start, left_value)));
-        Ok(merge(&left_value, &right_value, node == self.top))
-    }
-
-    fn hash_piece(&mut self, blocks: Span) -> Value {
-        let at = |block: u64| ((block - self.read.start) * BLOCK_BYTES) as usize;
-        let within = at(blocks.start)..at(blocks.end).min(self.bytes.len());
-        let (bytes, own) = (&self.bytes[within.clone()], Span::top(blocks.end - blocks.start));
-        let mut places = vec![Value::default(); 2 * own.end as usize - 1];
-        for (index, block) in bytes.chunks(BLOCK_BYTES as usize).enumerate() {
-            places[2 * index] = match self.top.end {
-                1 => blake3::hash(block).into(),
-                _ => subtree((blocks.start + index as u64) * BLOCK_BYTES, block),
-            };
-        }
-        let is_file = blocks == self.top;
-        let value = own.fill(&mut places, &|node, l, r| merge(l, r, is_file && node == own));
-        let macs = bytes.chunks(BLOCK_BYTES as usize).map(BlockMac::of).collect();
-        let piece = Piece { blocks, places: places.into(), macs, beside: Box::default() };
-        self.pieces.push((piece, Vec::new(), within));
-        value
     }
 }

@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxAttrib
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::source::Fault;
-use crate::{Attributes, BLOCK_BYTES, Modified, Unserved, Wait};
+use crate::{Attributes, Modified, Unserved, Wait};
 
 /// A shared folder. The kernel keeps every lookup inside it, so there is no check to race with.
 pub(super) struct Tree(OwnedFd);
@@ -83,9 +83,10 @@ impl Status {
 
     pub fn attributes(&self) -> Attributes {
         let Self { executable, hard_linked, .. } = *self;
-        // Less than a block is no hole: some file systems keep a small file in its inode.
+        /// Less is no hole: some file systems keep a small file in its inode.
+        const MIN_HOLE_BYTES: u64 = 4096;
         let holes = self.size.saturating_sub(self.disk_bytes);
-        let holes = if holes < BLOCK_BYTES { 0 } else { holes };
+        let holes = if holes < MIN_HOLE_BYTES { 0 } else { holes };
         Attributes { modified: Some(self.modified), executable, hard_linked, holes }
     }
 }

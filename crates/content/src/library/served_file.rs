@@ -58,7 +58,7 @@ impl ServedFile {
         self.require_live()?;
         scratch.clear();
         let data = |offset, blocks: &mut [u8]| Ok(self.data.read_from_disk(offset, blocks)?);
-        blocks.write(&self.checked, data, self.tree(Wait::Yes), scratch)
+        self.checked.write(blocks, data, self.tree(Wait::Yes), scratch)
     }
 
     /// Whether it was read since this was last asked, give or take [`RECHECK_LIVE_MS`].
@@ -86,7 +86,7 @@ impl ServedFile {
         }
         let start = out.len();
         let data = |offset, blocks: &mut [u8]| self.data.read(offset, blocks, wait);
-        blocks.write(&self.checked, data, self.tree(wait), out).inspect_err(|_| out.truncate(start))
+        self.checked.write(blocks, data, self.tree(wait), out).inspect_err(|_| out.truncate(start))
     }
 
     fn tree(&self, wait: Wait) -> impl ReadAt {

@@ -17,6 +17,20 @@ fn files_of_awkward_sizes_are_read_across_every_edge() {
 }
 
 #[test]
+fn every_run_of_blocks_is_proven_in_every_small_file() {
+    let block = BLOCK_BYTES as usize;
+    for blocks in 1..=37 {
+        let bytes = noise(blocks, blocks * block - blocks % 3);
+        let holder = Holder::of_memory([("f", bytes.clone())]);
+        for (first, end) in (1..=blocks).flat_map(|end| (0..end).map(move |first| (first, end))) {
+            let got = holder.read("f", first * block, (end - first) * block).unwrap();
+            assert!(got.bytes == bytes[first * block..bytes.len().min(end * block)]);
+            assert_eq!(got.entry.hash.0, *blake3::hash(&bytes).as_bytes());
+        }
+    }
+}
+
+#[test]
 fn reads_that_make_no_sense_are_bad_input() {
     let holder = Holder::of_names(["a/b"]);
     let far = Operation::Read { path: path("a/b"), offset: u64::MAX, length: 9, known_entry: true };

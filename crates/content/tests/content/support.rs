@@ -13,23 +13,26 @@ use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId, SharePath};
 pub const SHARE: ShareId = 7;
 pub const MIB: usize = 1 << 20;
 const BLOCK: usize = BLOCK_BYTES as usize;
+const SECTOR: usize = 4 * BLOCK;
 
-/// Nothing, and a byte either side of a chunk, a block, a stored leaf, a hashing buffer, a tile (and
+/// Nothing, and a byte either side of a block, a sector, a stored leaf, a hashing buffer, a tile (and
 /// an operation), a hashing task and a tile of the second tier; also trees ragged at each tier.
 pub fn awkward_sizes() -> Vec<usize> {
     let edges = [
         1,
-        1024,
         BLOCK,
+        2 * BLOCK,
         3 * BLOCK,
-        4 * BLOCK,
-        9 * BLOCK,
+        SECTOR,
+        3 * SECTOR,
+        4 * SECTOR,
+        9 * SECTOR,
         128 << 10,
         MIB,
-        MIB + 9 * BLOCK,
+        MIB + 9 * SECTOR,
         4 * MIB,
         64 * MIB,
-        65 * MIB + 9 * BLOCK,
+        65 * MIB + 9 * SECTOR,
     ];
     edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]).collect()
 }
@@ -155,7 +158,7 @@ impl Holder {
         let size = bytes.len();
         let offsets = awkward_sizes().into_iter().chain([size / 2, size.saturating_sub(1), size]);
         for offset in offsets.filter(|offset| *offset <= size) {
-            for length in [0, 1, BLOCK, 5 * BLOCK + 3, MIB] {
+            for length in [0, 1, BLOCK, SECTOR, 5 * SECTOR + 3, MIB] {
                 let verified = self.read(text, offset, length).unwrap();
                 assert!(
                     verified.bytes == bytes[offset..size.min(offset + length)],
