@@ -78,7 +78,12 @@ impl Account {
 
     /// Gives up every free unit for good.
     pub fn give_back(&mut self) {
-        self.totals.returned += self.free();
+        self.keep_only(0);
+    }
+
+    /// Gives up for good the free units beyond `kept`.
+    pub fn keep_only(&mut self, kept: u64) {
+        self.totals.returned += self.free().saturating_sub(kept);
     }
 }
 

@@ -100,11 +100,33 @@ impl<W> Budget<W> {
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes
     /// out of [`Self::poll_woken`] exactly once.
     pub fn take(&mut self, now: Time, leaf: Leaf, waiter: impl FnOnce() -> W) -> Option<Taken> {
+        self.take_for(now, leaf, waiter, true)
+    }
+
+    /// The same, for a read that has had a unit and put it back. It says nothing new of the reader.
+    pub fn take_again(
+        &mut self,
+        now: Time,
+        leaf: Leaf,
+        waiter: impl FnOnce() -> W,
+    ) -> Option<Taken> {
+        self.take_for(now, leaf, waiter, false)
+    }
+
+    fn take_for(
+        &mut self,
+        now: Time,
+        leaf: Leaf,
+        waiter: impl FnOnce() -> W,
+        is_new: bool,
+    ) -> Option<Taken> {
         let (id, line) = match self.line_for(leaf) {
             Ok(found) => found,
             Err(refusal) => return Some(Err(refusal)),
         };
-        line.demand.on_read(now);
+        if is_new {
+            line.demand.on_read(now);
+        }
         let taken = match line.take() {
             Some(terms) => Some(Ok(Unit { line: id, terms })),
             None => line.standing_refusal().map(Err),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::refill::{Report, Terms, Update, Verdict};
 use countdown_model::{Backoff, LineId, Refusal, limits};
 
@@ -23,8 +24,8 @@ const AFTER_REFUSAL: Backoff = Backoff::new(Duration::from_millis(10), Duration:
 /// A settled line is kept this long for its terms.
 const KEEP_TERMS: Duration = Duration::from_secs(20);
 /// A line that has settled this many units reports them with any batch that leaves. A report costs
-/// the leader far less than a packet.
-const MIN_REPORT: u64 = 8;
+/// the leader far less than a packet. Twice as many are worth a batch at once.
+const MIN_REPORT: u64 = 12;
 /// A parked line asks again only when its need has grown by this factor. Otherwise a backlog would
 /// cost the leader a report for every burst, just when it is behind.
 const PARKED_GROWTH: u64 = 4;
@@ -122,6 +123,7 @@ impl<W> Line<W> {
     /// Takes in a verdict. Returns the refusal, if any, for reads that it leaves waiting.
     pub fn on_update(&mut self, now: Time, update: Update) -> Option<Refusal> {
         self.terms = self.terms.take().or(update.terms);
+        self.demand.fetches = self.terms.as_ref().is_some_and(|terms| terms.root == ANY_LIVE);
         let refusal = match update.verdict {
             Verdict::Open => return None,
             Verdict::Parked => {
@@ -172,8 +174,10 @@ impl<W> Line<W> {
     /// Gives back what the line should not keep.
     pub fn shed(&mut self, now: Time, path: Path) {
         self.demand.pass_time(now, path, !self.waiters.is_empty());
-        if self.barred || (self.waiters.is_empty() && self.demand.pause_at(path).is_none()) {
+        if self.barred {
             self.account.give_back();
+        } else if self.waiters.is_empty() && !self.demand.is_reading() {
+            self.account.keep_only(self.demand.stock(path));
         }
     }
 
@@ -198,7 +202,7 @@ impl<W> Line<W> {
         // The window may have kept the leader from granting what the line last wanted. Then only
         // settled units make it worth asking again.
         let expected = if unreported < MIN_REPORT { self.told.want } else { 0 };
-        let low_mark = need + (want - need).div_ceil(2);
+        let low_mark = need + ((want - need) * 3).div_ceil(4);
         let is_waiting_turn = self.parked && asked && unreported == 0;
         let runs_low =
             self.refused.is_none() && !is_waiting_turn && low_mark > expected.max(totals.granted);
@@ -206,11 +210,16 @@ impl<W> Line<W> {
             true => need >= totals.granted + PARKED_GROWTH * (self.told.need - totals.granted),
             false => need > self.told.need.max(totals.granted),
         };
+        let is_done = self.account.free() == 0 || !self.demand.is_reading();
         if may_ask && !repeats && is_news {
             Urgency::Now
-        } else if self.told.in_doubt || withdraws || (runs_low && unreported == 0) {
+        } else if self.told.in_doubt
+            || withdraws
+            || unreported >= 2 * MIN_REPORT
+            || (runs_low && unreported == 0)
+        {
             Urgency::Soon
-        } else if runs_low || (unreported > 0 && self.account.free() == 0) {
+        } else if runs_low || (unreported > 0 && is_done) {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
@@ -238,7 +247,7 @@ impl<W> Line<W> {
     pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
         let Some(overdue) = self.overdue_at(pacer) else {
             let forget = Some(self.forget_at()).filter(|at| *at > now);
-            return self.demand.pause_at(pacer.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
+            return self.demand.changes_at(pacer.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
         };
         let retry = self.refused.as_ref().map(|(_, until)| *until).filter(|until| *until > now);
         retry.map_or(overdue, |retry| retry.min(overdue))
@@ -246,7 +255,7 @@ impl<W> Line<W> {
 
     /// Whether nobody has used the line for so long that it need not be kept.
     pub fn is_disused(&self, now: Time) -> bool {
-        self.waiters.is_empty() && self.account.taken() == 0 && now >= self.forget_at()
+        self.waiters.is_empty() && self.account.totals().held() == 0 && now >= self.forget_at()
     }
 
     fn forget_at(&self) -> Time {

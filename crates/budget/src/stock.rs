@@ -1,18 +1,26 @@
 //! How many spare units a line keeps.
 //!
-//! A leaf has 64 units for all its peers. Spare units on one peer are missing at the next, and are
-//! stuck if that peer falls silent. So a line keeps what it spends in two refills plus one burst,
-//! but no more than two units for each read of the reader's present stay, after its first. A stay
-//! ends when the reader leaves or pauses, or when the leader recalls the units.
+//! A leaf has 64 units for all its peers. Spare units save its reads a wait, but are missing at the
+//! next peer, and are stuck if this one falls silent. So they rest here only while the reader stays,
+//! and each read of the stay earns a few more. A stay ends when the reader leaves or has long been
+//! quiet, or when the leader recalls the units. See `journal/resting-units.md`.
 
 use std::time::Duration;
 
+use countdown_model::limits::RESTING;
+
 use crate::Time;
 
-/// The reads that may arrive at once.
-const BURST: u64 = 16;
-/// A stay ends after a pause of this long, plus two refills.
+/// The spare units that each read of a stay earns, after the first.
+const EARNED_BY_READ: u64 = 8;
+/// A reader has paused after this long, plus two refills.
 const PAUSE: Duration = Duration::from_millis(50);
+/// A stay ends after this long without a read.
+const QUIET: Duration = Duration::from_secs(10);
+/// A mirror's leaf for fetching has no other peer to go to. So a few units rest on after its stay,
+/// for as long as its idle connection lasts.
+const FETCH_STOCK: u64 = 8;
+const FETCH_QUIET: Duration = Duration::from_secs(60);
 /// A distant peer holds this many units more than it spends in a refill, and unsent replies count.
 /// Otherwise a thin link with a backlog would sit on most of a window for seconds.
 const DISTANT_HEADROOM: u64 = 8;
@@ -27,10 +35,23 @@ pub struct Path {
     pub distant: bool,
 }
 
+/// How long ago the reader was last heard of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    Reading,
+    Paused,
+    /// Only a leaf for fetching is kept beyond its stay.
+    Quiet,
+    #[default]
+    Gone,
+}
+
 /// One line's recent reads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
-    staying: bool,
+    /// The leaf is a mirror's, for fetching from this peer.
+    pub fetches: bool,
+    phase: Phase,
     /// Those that were not announced.
     reads_in_stay: u64,
     /// Announced reads that have yet to come.
@@ -46,12 +67,12 @@ impl Demand {
     pub fn on_read(&mut self, now: Time) {
         self.reads_in_stay += u64::from(self.announced == 0);
         self.announced = self.announced.saturating_sub(1);
-        (self.staying, self.latest) = (true, now);
+        (self.phase, self.latest) = (Phase::Reading, now);
     }
 
     pub fn on_announcement(&mut self, now: Time, reads: u8) {
         self.announced = self.announced.saturating_add(reads);
-        (self.staying, self.latest) = (true, now);
+        (self.phase, self.latest) = (Phase::Reading, now);
     }
 
     pub fn on_served(&mut self, now: Time) {
@@ -60,13 +81,19 @@ impl Demand {
     }
 
     pub fn end_stay(&mut self) {
-        (self.staying, self.reads_in_stay, self.announced) = (false, 0, 0);
+        (self.phase, self.reads_in_stay, self.announced) = (Phase::Gone, 0, 0);
     }
 
     /// Brings the figures up to `now`. A reader whose reads wait has not paused.
     pub fn pass_time(&mut self, now: Time, path: Path, reads_wait: bool) {
-        if !reads_wait && self.pause_at(path).is_some_and(|at| at <= now) {
-            self.end_stay();
+        while !reads_wait && self.changes_at(path).is_some_and(|at| at <= now) {
+            match self.phase {
+                Phase::Reading if self.fetches => {
+                    (self.phase, self.reads_in_stay) = (Phase::Quiet, 0)
+                }
+                Phase::Reading => (self.phase, self.announced) = (Phase::Paused, 0),
+                _ => self.end_stay(),
+            }
         }
         let span = now.saturating_sub(self.counted_from);
         if span > path.refill {
@@ -79,15 +106,28 @@ impl Demand {
         self.latest
     }
 
-    /// When the stay ends if nothing more happens.
-    pub fn pause_at(&self, path: Path) -> Option<Time> {
-        self.staying.then(|| self.latest + PAUSE + 2 * path.refill)
+    /// Whether more reads are likely at any moment.
+    pub fn is_reading(&self) -> bool {
+        self.phase == Phase::Reading
+    }
+
+    /// When the next phase begins if nothing more happens. A mirror fetches seldom from each source,
+    /// so its pauses count for nothing, and cost the leader no report.
+    pub fn changes_at(&self, path: Path) -> Option<Time> {
+        let after = match self.phase {
+            Phase::Reading if !self.fetches => PAUSE + 2 * path.refill,
+            Phase::Reading | Phase::Paused => QUIET,
+            Phase::Quiet => FETCH_QUIET,
+            Phase::Gone => return None,
+        };
+        Some(self.latest + after)
     }
 
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
-        let earned = (2 * self.reads_in_stay.saturating_sub(1)).min(2 * self.spent[0] + BURST);
-        earned.max(self.announced.into()).min(self.room(path, 0))
+        let earned = (EARNED_BY_READ * self.reads_in_stay.saturating_sub(1)).min(RESTING);
+        let least = if self.fetches && self.phase != Phase::Gone { FETCH_STOCK } else { 0 };
+        earned.max(least).max(self.announced.into()).min(self.room(path, 0))
     }
 
     /// The most units that the line may ask for, beyond those of `unsent` replies.

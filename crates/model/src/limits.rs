@@ -2,6 +2,8 @@
 
 /// Most units of one leaf that are handed out at once, summed over all peers.
 pub const WINDOW: u64 = 64;
+/// The most units that one peer holds of a window, so that a second can carry on if it falls silent.
+pub const RESTING: u64 = 48;
 /// Most file or listing bytes that one unit pays for.
 pub const OPERATION_BYTES: u32 = 1 << 20;
 /// Limit on leaves of a capability whose issuer names none.

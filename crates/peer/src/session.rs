@@ -3,7 +3,7 @@
 //! A request gets a unit, then a reply. The unit is settled only when the reply has been handed to
 //! the network, and no request is read meanwhile, so a holder that stops reading banks nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -39,6 +39,8 @@ const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// connection that has done so in vain this often is paused, for this long each.
 const FREE_GUESSES: u32 = 64;
 const WRONG_GUESS_DELAY: Duration = Duration::from_millis(1);
+/// Beyond so many capabilities on one connection, spare units go back only when they have lain idle.
+const MAX_STAYING: usize = 1_024;
 
 pub struct Session {
     connection: Connection,
@@ -53,6 +55,8 @@ pub struct Session {
     /// Units whose replies are in the writer.
     leaving: Vec<Unit>,
     unspent: Vec<Unit>,
+    /// The capabilities that have been read under and not released. A hang-up releases them.
+    staying: BTreeSet<CapId>,
     wrong_guesses: u32,
     sent_this_turn: usize,
 }
@@ -110,6 +114,7 @@ impl Session {
             loading: 0,
             leaving: Vec::new(),
             unspent: Vec::new(),
+            staying: BTreeSet::new(),
             wrong_guesses: 0,
             sent_this_turn: 0,
         }
@@ -163,7 +168,7 @@ impl Session {
         if messages.is_empty() {
             return Ok(());
         }
-        let Self { connection, shared, mailbox, waiting, ready, loading, .. } = self;
+        let Self { connection, shared, mailbox, waiting, ready, loading, staying, .. } = self;
         let reader = connection.remote;
         shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
@@ -175,6 +180,9 @@ impl Session {
                 match message {
                     ToPeer::Request { id, cap, operation }
                     | ToPeer::RequestIn { id, cap, operation, .. } => {
+                        if staying.len() < MAX_STAYING {
+                            staying.insert(cap);
+                        }
                         let slot = waiting.vacant_key();
                         let waiter = || Waiter { slot, mailbox: mailbox.clone() };
                         let taken = match within_limits(&operation, in_flight) {
@@ -207,7 +215,10 @@ impl Session {
                             || shared.followers.is_overdue(),
                         load: shared.load(now),
                     })?,
-                    ToPeer::Release { cap } => budget.release(now, Leaf { cap, reader }),
+                    ToPeer::Release { cap } => {
+                        staying.remove(&cap);
+                        budget.release(now, Leaf { cap, reader });
+                    }
                     ToPeer::Nudge => shared.nudge.notify_one(),
                     ToPeer::Merge { .. } => {}
                 }
@@ -303,7 +314,7 @@ impl Session {
         tokio::spawn(async move {
             let waiter = || Waiter { slot, mailbox: mailbox.clone() };
             let taken = match fetching.await {
-                Ok(()) => shared.budget.with(|budget, now| budget.take(now, leaf, waiter)),
+                Ok(()) => shared.budget.with(|budget, now| budget.take_again(now, leaf, waiter)),
                 Err(refusal) => Some(Err(refusal)),
             };
             taken
@@ -388,6 +399,11 @@ impl Drop for Session {
         }
         self.unspent.extend(self.ready.drain(..).filter_map(|(_, taken)| taken.ok()));
         self.settle();
+        if !self.staying.is_empty() {
+            let leaves =
+                self.staying.iter().map(|&cap| Leaf { cap, reader: self.connection.remote });
+            self.shared.budget.with(|budget, now| leaves.for_each(|it| budget.release(now, it)));
+        }
     }
 }
 

@@ -47,8 +47,9 @@ pub struct Bounds {
     /// Restarts after a crash, and copies started beside a run that lives on.
     pub starts: u8,
     pub revocations: u8,
-    /// Changes of leader. With any, the search begins with credit for the leaf and both peers
-    /// enrolled, and a leader may answer a batch long before it commits.
+    /// The search begins with credit for the leaf and both peers enrolled, as after it has hopped.
+    pub hops: bool,
+    /// Changes of leader. With any, a leader may answer a batch long before it commits.
     pub elections: u8,
 }
 
@@ -191,11 +192,8 @@ impl Refill {
 
     /// Reads at both peers until the leaf has credit and they are enrolled. They end with no unit.
     fn warm_up(&self, state: &mut State) {
-        for events in [
-            [Event::Burst, Event::Reply],
-            [Event::Burst, Event::Reply],
-            [Event::Pause, Event::Pause],
-        ] {
+        let visits = std::iter::repeat_n([Event::Burst, Event::Reply, Event::Release], 4);
+        for events in visits.chain([[Event::Pause, Event::Pause, Event::Pause]]) {
             for run in 0..state.runs.len() {
                 for event in events.clone() {
                     self.happen(state, run, event);
@@ -264,7 +262,7 @@ impl Model for Refill {
         for device in 0..PEERS.len() {
             self.start(&mut state, device, None, false).expect("a first run starts");
         }
-        if self.bounds.elections > 0 {
+        if self.bounds.hops {
             self.warm_up(&mut state);
         }
         vec![state]

@@ -12,8 +12,10 @@ const PLENTY: Bounds = Bounds {
     releases: 0,
     starts: 0,
     revocations: 0,
+    hops: false,
     elections: 0,
 };
+const HOPPING: Bounds = Bounds { hops: true, ..PLENTY };
 /// Fewer units than two bursts need.
 const SCARCE: Bounds = Bounds { count: 50, ..PLENTY };
 
@@ -29,6 +31,7 @@ fn breaks(bug: Bug, bounds: Bounds, property: &'static str) {
 #[test]
 fn a_contended_window_survives_a_revocation() {
     holds(Bounds { revocations: 1, ..PLENTY });
+    holds(Bounds { revocations: 1, ..HOPPING });
 }
 
 #[test]
@@ -44,11 +47,13 @@ fn pooled_leaves_never_overdraw_their_pool() {
 #[test]
 fn timers_that_fire_at_any_moment_lose_nothing() {
     holds(Bounds { pauses: 1, ..PLENTY });
+    holds(Bounds { pauses: 1, ..HOPPING });
 }
 
 #[test]
 fn a_reader_may_leave_at_any_moment() {
     holds(Bounds { releases: 1, ..PLENTY });
+    holds(Bounds { releases: 1, ..HOPPING });
 }
 
 #[test]
@@ -63,23 +68,23 @@ fn a_revocation_binds_restarted_and_copied_peers() {
 
 #[test]
 fn advances_outlast_a_change_of_leader() {
-    holds(Bounds { elections: 1, ..PLENTY });
+    holds(Bounds { elections: 1, ..HOPPING });
 }
 
 #[test]
 fn a_revocation_covers_the_advances_of_a_fallen_leader() {
-    holds(Bounds { elections: 1, revocations: 1, batches: 3, ..PLENTY });
+    holds(Bounds { elections: 1, revocations: 1, batches: 3, ..HOPPING });
 }
 
 #[test]
 fn a_peer_that_dies_with_advances_adds_no_units() {
-    holds(Bounds { elections: 1, starts: 1, batches: 3, ..PLENTY });
+    holds(Bounds { elections: 1, starts: 1, batches: 3, ..HOPPING });
 }
 
 #[test]
 #[ignore = "a long search"]
 fn renunciations_outlast_a_change_of_leader() {
-    holds(Bounds { elections: 1, pauses: 1, ..PLENTY });
+    holds(Bounds { elections: 1, pauses: 1, ..HOPPING });
 }
 
 #[test]
@@ -116,7 +121,7 @@ fn reclaiming_on_a_timeout_is_caught() {
 
 #[test]
 fn a_peer_that_makes_no_claims_is_caught() {
-    breaks(Bug::NoClaims, Bounds { elections: 1, ..PLENTY }, NOTHING_STRANDED);
+    breaks(Bug::NoClaims, Bounds { elections: 1, ..HOPPING }, NOTHING_STRANDED);
 }
 
 #[test]

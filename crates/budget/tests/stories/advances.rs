@@ -11,12 +11,14 @@ use crate::world::{IDLE, MS, World};
 
 const COUNT: u64 = 10_000;
 
-/// A leaf that has credit, and `peers` that are enrolled and hold nothing. A commit takes 10 ms.
+/// A leaf that hops and has credit, and `peers` that are enrolled and hold nothing. A commit takes 10 ms.
 fn warm(peers: u8) -> World {
     let mut world = nearby(peers, COUNT);
     world.commit_time = Some(10 * MS);
     for peer in 0..peers.into() {
+        world.hop();
         world.stream(peer, 100, 10);
+        world.leave();
         world.pass(200 * MS);
     }
     assert_eq!((world.on_peers(), world.units().outstanding), (0, 48));
@@ -38,6 +40,7 @@ fn elect(world: &mut World) {
 
 /// Once all is quiet, the ledger shows exactly what was served, and the rest is free.
 fn assert_exact(world: &mut World) {
+    world.leave();
     world.pass(500 * MS + IDLE);
     let (units, served) = (world.units(), world.served() as u64);
     assert_eq!((units.served, units.free), (served, COUNT - served), "{units:?}");
@@ -106,6 +109,7 @@ fn a_silent_peer_keeps_the_old_credit_in_the_window_but_stops_no_mirror() {
     elect(&mut world);
     world.reconnect(1);
     world.stream(1, 200, 100);
+    world.leave();
     world.pass(500 * MS + IDLE);
     assert_eq!((world.served(), world.units().outstanding), (125, 48));
     world.peers[0].mute = false;
@@ -136,7 +140,9 @@ fn a_receipt_covers_the_advances_of_a_fallen_leader() {
 pub fn enrolled() -> Cluster {
     let mut cluster = Cluster::new(COUNT, &[]);
     for _ in 0..4 {
+        cluster.grantor.hop(cluster.leaves[0].leaf);
         cluster.read(0, 0, 1);
+        cluster.runs[0].budget.release(cluster.now, cluster.leaves[0].leaf);
         cluster.pass(200 * MS);
     }
     cluster

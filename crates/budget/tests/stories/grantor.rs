@@ -7,13 +7,16 @@ use std::time::Duration;
 use countdown_budget::{Leaf, Time};
 use countdown_ledger::{Allocator, Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
+use countdown_model::limits::WINDOW;
 use countdown_model::query::{Answer, Query, Units};
-use countdown_model::refill::{Batch, Notice};
+use countdown_model::refill::{Batch, LineTotals, Notice, Report};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
 
 const OWNER: DeviceId = DeviceId([255; 32]);
 /// How often a leader looks for idle credit.
 const IDLE: Duration = Duration::from_secs(1);
+/// Two further peers, which have no budget. A leaf can be made to hop between them.
+const ELSEWHERE: [u8; 2] = [200, 201];
 
 #[derive(Clone)]
 pub struct Grantor {
@@ -25,6 +28,8 @@ pub struct Grantor {
     /// Entries that have yet to commit.
     log: VecDeque<Steps>,
     position: u64,
+    /// The runs of [`ELSEWHERE`].
+    elsewhere: [RunId; 2],
     notices: Vec<(DeviceId, Notice)>,
 }
 
@@ -34,9 +39,11 @@ impl Grantor {
         ledger.begin_epoch(1);
         let (leader, log, notices) =
             (Allocator::new(ledger.clone(), [9; 32]), VecDeque::new(), Vec::new());
-        let mut grantor = Self { ledger, next_tick: IDLE, leader, log, position: 1, notices };
+        let mut grantor =
+            Self { ledger, next_tick: IDLE, leader, log, position: 1, elsewhere: [0; 2], notices };
         let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
         grantor.by_owner(Command::Publish { share: name("reel"), version });
+        grantor.elsewhere = ELSEWHERE.map(|index| grantor.add_peer(index));
         grantor
     }
 
@@ -81,6 +88,14 @@ impl Grantor {
         }
     }
 
+    pub fn grant_fetches(&mut self, index: u8) -> Leaf {
+        let reader = DeviceId([index; 32]);
+        match self.command(reader, Command::GrantFetches { share: name("reel"), leaves: 1 }) {
+            Done::Issued(caps) => Leaf { cap: caps[0], reader },
+            other => panic!("{other:?}"),
+        }
+    }
+
     pub fn by_owner(&mut self, command: Command) -> Done {
         self.command(OWNER, command)
     }
@@ -93,6 +108,25 @@ impl Grantor {
     /// The leader decides on a batch and answers it. Nothing commits.
     pub fn refill(&mut self, peer: usize, batch: &Batch) {
         self.leader.refill(DeviceId([peer as u8; 32]), batch, &mut self.notices);
+    }
+
+    /// Has the leader take `leaf` for one that hops, for the next second or two. It asks at two
+    /// distant peers in turn, and each gives back whatever it got.
+    pub fn hop(&mut self, leaf: Leaf) {
+        for (index, run) in ELSEWHERE.into_iter().zip(self.elsewhere).cycle().take(4) {
+            let line = self.position;
+            for (returned, want) in [(0, 1), (WINDOW, WINDOW)] {
+                self.position += 1;
+                let totals = LineTotals { granted: returned, served: 0, returned };
+                let report =
+                    Report { cap: leaf.cap, line, totals, need: returned, want, reader: None };
+                let (epoch, sequence, reports) = (self.leader.epoch(), self.position, vec![report]);
+                self.refill(
+                    index.into(),
+                    &Batch { run, epoch, sequence, reports, ..Batch::default() },
+                );
+            }
+        }
     }
 
     pub fn pass_time(&mut self, now: Time) {
@@ -146,6 +180,7 @@ impl Grantor {
     /// Takes out the notices made so far, each with its peer.
     pub fn notices(&mut self) -> impl Iterator<Item = (usize, Notice)> + use<> {
         let notices = std::mem::take(&mut self.notices).into_iter();
+        let notices = notices.filter(|(device, _)| !ELSEWHERE.contains(&device.0[0]));
         notices.map(|(device, notice)| (usize::from(device.0[0]), notice))
     }
 

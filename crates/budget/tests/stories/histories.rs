@@ -118,7 +118,7 @@ impl History {
         }
     }
 
-    /// The leader gets on with its log or falls, or a reader leaves a peer.
+    /// The leader gets on with its log or falls, or a reader leaves a peer or shows that it hops.
     fn lead(&mut self) {
         let (run, kind) = (self.below(self.cluster.runs.len()), self.below(100));
         let Cluster { grantor, runs, leaves, now, .. } = &mut self.cluster;
@@ -129,6 +129,7 @@ impl History {
             55..57 => grantor.elect(),
             57..62 => runs[run].budget.resynchronise(*now, None),
             62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
+            66..80 => grantor.hop(leaves[self.favourite].leaf),
             _ => {}
         }
     }

@@ -18,6 +18,7 @@ fn longest_wait_with_a_loss(lose: impl Fn(&mut World, bool)) -> Duration {
         world.stream(0, 800, 8);
         lose(&mut world, false);
     }
+    world.leave();
     world.pass(500 * MS + IDLE);
     assert_eq!((world.units().served, world.units().free), (2_180, 10_000 - 2_180));
     world.results.iter().map(|result| result.clone().unwrap()).max().unwrap()
@@ -53,6 +54,7 @@ fn a_lost_last_report_is_sent_again() {
     let mut world = nearby(1, 200);
     world.stream(0, 800, 50);
     world.peers[0].mute = true;
+    world.leave();
     world.pass(100 * MS);
     assert!(world.units().outstanding > 0);
     world.peers[0].mute = false;
@@ -70,6 +72,7 @@ fn a_lost_relay_costs_only_the_refill_that_it_carried() {
         world.reconnect(0);
         world.pass(4 * MS);
         assert_eq!(world.served(), 10, "{after:?}");
+        world.leave();
         world.pass(100 * MS + IDLE);
         assert_eq!((world.units().served, world.units().free), (10, 990), "{after:?}");
     }

@@ -6,13 +6,14 @@ mod cluster;
 mod grantor;
 mod histories;
 mod losses;
+mod resting;
 mod silence;
 mod world;
 
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done};
 use countdown_model::{CapId, DeviceId, Refusal};
-use world::{IDLE, MS, World};
+use world::{IDLE, MS, QUIET, World};
 
 fn nearby(peers: u8, count: u64) -> World {
     World::new(peers, count, 2 * MS)
@@ -73,8 +74,8 @@ fn an_idle_line_gives_everything_back() {
     world.stream(0, 800, 100);
     assert!(world.on_peers() > 0);
     world.pass(100 * MS);
-    assert_eq!((world.on_peers(), world.units().served), (0, 100));
-    world.pass(IDLE);
+    assert_eq!((world.on_peers(), world.units().served), (48, 100));
+    world.pass(QUIET);
     assert_eq!(world.units().outstanding, 0);
     // A peer asks for word of that commit only when it needs to know.
     world.peers[0].budget.close(world.now, Refusal::Superseded);
@@ -170,6 +171,7 @@ fn a_flood_of_refused_reads_barely_reaches_the_ledger_and_a_top_up_works_at_once
 fn a_stranger_neither_spends_nor_parks_the_holders_units() {
     let mut world = nearby(1, 1_000);
     world.stream(0, 800, 50);
+    world.leave();
     world.leaf.reader = DeviceId([99; 32]);
     world.stream(0, 800, 50);
     world.pass(300 * MS);
@@ -230,9 +232,10 @@ fn announced_reads_do_not_wait_and_leave_nothing_behind() {
 }
 
 #[test]
-fn a_steady_reader_near_the_grantors_leaves_half_its_window_free() {
+fn a_steady_reader_that_hops_leaves_half_its_window_free() {
     let mut world = nearby(1, 100_000);
     for _ in 0..200 {
+        world.hop();
         world.stream(0, 800, 5);
         assert!(world.on_peers() <= 32, "{}", world.on_peers());
     }
@@ -258,7 +261,7 @@ fn a_line_tops_its_stock_up_with_a_batch_that_leaves_anyway() {
     // One batch may have been in flight at the start.
     assert!(alone <= 400 / 10 && refills <= alone + 1, "{alone} {refills}");
     let (batches, refills) = batches_and_refills(&mut world, true);
-    assert!(batches <= 100 + 2 && refills >= 400 / 8, "{batches} {refills}");
+    assert!(batches <= 100 + 2 && refills >= 400 / 12, "{batches} {refills}");
 }
 
 #[test]

@@ -43,6 +43,7 @@ fn deaf_peers_free_the_grants_that_they_never_heard() {
 
     world.peers.iter_mut().for_each(|peer| peer.deaf = false);
     (1..8).for_each(|peer| world.reconnect(peer));
+    world.leave();
     world.pass(100 * MS + IDLE);
     assert_eq!((world.units().served, world.units().free), (800 + 112, 10_000 - 912));
 }
@@ -69,7 +70,9 @@ fn a_grant_that_arrives_after_its_renunciation_adds_nothing() {
 fn a_renunciation_shows_a_later_leader_the_claims_and_frees_the_old_credit() {
     let mut cluster = Cluster::new(1_000, &[]);
     for _ in 0..4 {
+        cluster.grantor.hop(cluster.leaves[0].leaf);
         cluster.read(0, 0, 1);
+        cluster.runs[0].budget.release(cluster.now, cluster.leaves[0].leaf);
         cluster.pass(100 * MS);
     }
     cluster.lagging = true;

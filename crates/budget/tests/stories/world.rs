@@ -14,6 +14,8 @@ use crate::grantor::Grantor;
 pub const MS: Duration = Duration::from_millis(1);
 /// The leader has given back an idle leaf's credit after this long.
 pub const IDLE: Duration = Duration::from_secs(2);
+/// An idle line has given back its units after this long.
+pub const QUIET: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_micros(250);
 
 pub struct World {
@@ -82,6 +84,21 @@ impl World {
         if let Some(taken) = self.peers[peer].budget.take(now, self.leaf, || now) {
             self.finish(peer, now, taken);
         }
+    }
+
+    /// The leaf counts as one that hops, for the next second or two.
+    pub fn hop(&mut self) {
+        self.grantor.hop(self.leaf);
+    }
+
+    /// From now on the reads are the fetches of `peer`.
+    pub fn become_mirror(&mut self, peer: u8) {
+        self.leaf = self.grantor.grant_fetches(peer);
+    }
+
+    /// The reader leaves every peer.
+    pub fn leave(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.budget.release(self.now, self.leaf));
     }
 
     /// Has `peer` granted `units`, after which nothing reaches it or comes from it.

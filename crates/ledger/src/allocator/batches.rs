@@ -12,6 +12,7 @@ use countdown_model::{DeviceId, RunId, ShareId};
 use super::Allocator;
 use super::dispenser::Advances;
 use super::grants::Allocation;
+use super::habits::Habit;
 use super::outbox::Out;
 use super::parking::LineRequest;
 use crate::Standing;
@@ -183,12 +184,18 @@ impl Allocator {
             before = self.ledger.line_totals(line, reported);
         }
 
-        let (busy, permit) = if reporter.near && want > before.granted {
-            self.on_ask(advances, cap, line)
+        let asks = want > before.granted;
+        let stays = asks && self.habits.on_ask(&self.ledger.caps[leaf], &demand);
+        let (habit, permit) = if stays {
+            self.return_credit(leaf);
+            (Habit::Stays, None)
+        } else if reporter.near && asks {
+            let (busy, permit) = self.on_ask(advances, cap, line);
+            (Habit::of(busy), permit)
         } else {
-            (self.ledger.own_credit(leaf).is_some(), None)
+            (Habit::of(self.ledger.own_credit(leaf).is_some()), None)
         };
-        let Allocation { units, advanced, verdict } = self.allocate(demand, busy, permit);
+        let Allocation { units, advanced, verdict } = self.allocate(demand, habit, permit);
         // An advance shows that the capability and the appointment are committed.
         let early_terms = terms.take_if(|_| advanced.at_once > 0);
         if let (Some(part), Some(_)) = (advanced.deferred, &terms) {

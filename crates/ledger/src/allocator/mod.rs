@@ -8,6 +8,7 @@ mod batches;
 mod check;
 mod dispenser;
 mod grants;
+mod habits;
 mod outbox;
 mod parking;
 mod policy;
@@ -27,6 +28,7 @@ use crate::lines::LineKey;
 use crate::steps::{Effects, Refused, Request, Step, Steps};
 use crate::table::{Found, Slot};
 use dispenser::Dispenser;
+use habits::Habits;
 use outbox::{Out, Pending};
 use parking::Parking;
 use sharing::Sharing;
@@ -37,6 +39,7 @@ pub struct Allocator {
     ledger: Ledger,
     outbox: Pending,
     dispenser: Dispenser,
+    habits: Habits,
     parking: Parking,
     /// What has yet to be followed up.
     effects: Effects,
@@ -50,7 +53,7 @@ pub struct Allocator {
 /// Shows all but the ledger.
 impl fmt::Debug for Allocator {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        (&self.outbox, &self.dispenser, &self.parking).fmt(f)
+        (&self.outbox, &self.dispenser, &self.habits, &self.parking).fmt(f)
     }
 }
 
@@ -61,6 +64,7 @@ impl Allocator {
         let mut allocator = Self {
             outbox: Pending::new(ledger.epoch(), ledger.devices.removed.len() as u64),
             dispenser: Dispenser::new(secret),
+            habits: Habits::default(),
             parking: Parking::default(),
             effects: Effects::default(),
             slice_in: None,
@@ -112,6 +116,7 @@ impl Allocator {
     /// those wait for the leaf's next report, which a silent peer never sends.
     pub fn release_idle(&mut self, out: &mut Out) {
         self.end_idle();
+        self.habits.age();
         self.effects.freed.extend(self.parking.all().map(|parked| parked.demand.line.leaf));
         self.effects.freed.dedup();
         self.outbox.forget_unless(|run| matches!(self.ledger.runs.find(run), Found::At(_)));

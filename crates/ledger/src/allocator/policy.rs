@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use countdown_model::limits::WINDOW;
+use countdown_model::limits::{RESTING, WINDOW};
 
-/// The end of the window that only waiting reads may use.
-const RESERVE: u64 = 16;
+/// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
+const RESERVE: u64 = WINDOW - RESTING;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
@@ -39,6 +39,8 @@ pub struct Ask {
     pub free: u64,
     /// By how much the counts have more free than outstanding.
     pub surplus: u64,
+    /// The leaf keeps to this line's peer, so its spare units rest there and it has no credit.
+    pub stays: bool,
     /// Some line is parked for these units.
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
@@ -57,10 +59,15 @@ pub struct Allowance {
     pub credit: u64,
 }
 
-/// The most that one run may hold beside `others`. If it falls silent, a quarter of
-/// what it could have had is left.
+/// The most that one run may hold beside `others` while no read waits there. If it falls silent, a
+/// quarter of what it could have had is left.
+fn max_stocked(others: u64) -> u64 {
+    (WINDOW - others) * RESTING / WINDOW
+}
+
+/// The same while reads wait. They may have the whole reserve, which a fast reader needs.
 fn max_held(others: u64) -> u64 {
-    ((WINDOW - others) * 3 / 4).max((WINDOW - others).min(1))
+    max_stocked(others).max((WINDOW - others).min(RESERVE))
 }
 
 /// The units that a leaf needs to carry on through the log, should a peer fall with the leader and
@@ -81,12 +88,17 @@ pub fn allow(ask: Ask) -> Allowance {
         return Allowance { units: needed, credit: 0 };
     }
 
-    let by_window = (WINDOW - RESERVE).saturating_sub(ask.window + needed);
     // Spare units never put more of a count out on peers than stays free, so they taper to none.
     let by_count = (ask.surplus / 2).saturating_sub(needed);
-    let fair = ((WINDOW - RESERVE) / ask.lines).max(1).min(max_held(ask.window - ask.held));
-    let by_share = fair.saturating_sub(ask.held + needed);
-    let spare = ask.want.saturating_sub(needed).min(by_window).min(by_count).min(by_share);
+    let by_run = max_stocked(ask.window - ask.held).saturating_sub(ask.held + needed);
+    let spare = ask.want.saturating_sub(needed).min(by_count).min(by_run);
+    if ask.stays {
+        return Allowance { units: needed + spare, credit: 0 };
+    }
+
+    let by_window = RESTING.saturating_sub(ask.window + needed);
+    let by_share = (RESTING / ask.lines).max(1).saturating_sub(ask.held + needed);
+    let spare = spare.min(by_window).min(by_share);
 
     // Spare units that wait for the log would hold up every advance to the line behind them.
     let advanceable =

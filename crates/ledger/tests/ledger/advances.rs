@@ -59,6 +59,14 @@ impl World {
         peer
     }
 
+    /// Has the leaf hop between two distant runs, which end up with nothing.
+    pub fn hop(&mut self, cap: CapId) {
+        for (peer, before) in [("p2", 0), ("p3", 0), ("p2", 1), ("p3", 1)] {
+            self.refill(peer, report(cap, 0, before, before + 1));
+            self.refill(peer, report(cap, 0, before + 1, before + 1));
+        }
+    }
+
     /// Sends the new leader the run's first batch, with its claims, and commits.
     pub fn claim(&mut self, peer: &mut Peer, cap: CapId) {
         self.announce(peer);
@@ -399,7 +407,7 @@ fn a_line_that_waits_for_old_credit_is_woken_by_the_last_claim() {
     let (mut world, cap, [mut first, mut second]) = busy();
     world.elect();
     world.claim(&mut first, cap);
-    assert_eq!(world.refill("p2", report(cap, 0, 0, 40)), (12, Parked));
+    assert_eq!(world.refill("p2", report(cap, 0, 0, 40)), (16, Parked));
     world.announce(&mut second);
     let empty = second.batch(Vec::new());
     world.apply("p1", &empty);
@@ -417,7 +425,7 @@ fn slow_disks_leave_a_leaf_more_of_its_window_when_a_peer_falls_with_the_leader(
         world.claim(&mut heard, cap);
         assert_eq!(world.units(cap)[1], held_up);
         world.refill_near(&mut heard, cap, 64);
-        assert_eq!(heard.unspent(cap), (64 - held_up) * 3 / 4);
+        assert_eq!(heard.unspent(cap), ((64 - held_up) * 3 / 4).max(16));
     }
 }
 

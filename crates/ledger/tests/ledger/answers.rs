@@ -120,6 +120,7 @@ fn each_report_of_a_batch_is_judged_by_its_own_share() {
 #[test]
 fn spare_units_are_advanced_from_the_credit_that_waiting_reads_can_do_without() {
     let (mut world, cap, [mut peer, _]) = busy();
+    world.hop(cap);
     let report = peer.report(cap, 4, 60);
     let batch = peer.batch(vec![report]);
     world.tell(&mut peer, &batch);

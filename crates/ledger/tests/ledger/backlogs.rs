@@ -23,9 +23,10 @@ fn the_little_that_silent_peers_leave_still_goes_round() {
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
     assert_eq!(world.refill("p0", report(cap, 0, 0, 500)), (48, Parked));
-    assert_eq!(world.refill("p1", report(cap, 0, 0, 500)), (12, Parked));
-    assert_eq!(world.refill("p2", report(cap, 0, 0, 6)), (3, Parked));
+    assert_eq!(world.refill("p1", report(cap, 0, 0, 12)), (12, Recall));
+    assert_eq!(world.refill("p2", report(cap, 0, 0, 3)), (3, Recall));
     assert_eq!(world.refill("p3", report(cap, 0, 0, 4)), (1, Parked));
+    assert_eq!(world.refill("p2", report(cap, 0, 0, 6)), (3, Parked));
     let (mut second, mut third) = (3, 1);
     for _ in 0..4 {
         second = world.refill("p2", report(cap, second, 0, 6)).0;

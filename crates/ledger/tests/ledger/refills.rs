@@ -41,9 +41,19 @@ fn a_full_window_parks_a_line_and_recalls_the_others_once() {
 }
 
 #[test]
-fn spare_units_are_shared_and_never_come_from_the_last_sixteen() {
+fn a_second_peer_stocks_three_quarters_of_the_rest_and_its_waiting_reads_get_all_of_it() {
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
+    assert_eq!(world.refill("p0", greedy(cap)), (48, Open));
+    assert_eq!(world.refill("p1", greedy(cap)), (12, Open));
+    assert_eq!(world.refill("p1", report(cap, 0, 0, 16)), (16, Open));
+}
+
+#[test]
+fn a_hopping_leafs_spare_units_are_shared_and_never_come_from_the_last_sixteen() {
+    let mut world = World::new();
+    let cap = world.grant("ann", 1_000);
+    world.hop(cap);
     assert_eq!(world.refill("p0", greedy(cap)), (48, Open));
     assert_eq!(world.refill("p1", greedy(cap)), (1, Open));
     let second = world.update("p0", Report { want: 200, ..report(cap, 48, 0, 49) });

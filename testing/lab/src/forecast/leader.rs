@@ -62,6 +62,20 @@ impl Leader {
         }
     }
 
+    /// A mirror's leaves, one for each of `sources` peers.
+    pub fn grant_fetches(&mut self, mirror: DeviceId, sources: usize) -> Result<Vec<Leaf>> {
+        let mut caps = Vec::new();
+        loop {
+            let grant = Command::GrantFetches { share: SHARE.parse()?, leaves: sources as u32 };
+            match self.command(mirror, grant)? {
+                Done::Issued(more) if more.len() > caps.len() => caps = more,
+                Done::Issued(_) => break,
+                other => bail!("nothing was granted: {other:?}"),
+            }
+        }
+        Ok(caps.into_iter().cycle().take(sources).map(|cap| Leaf { cap, reader: mirror }).collect())
+    }
+
     /// When an entry that reaches the follower at `arrival` is on its disk.
     pub fn synced_at(&mut self, arrival: Time) -> Time {
         if arrival > self.sync_begins {

@@ -16,6 +16,8 @@ use countdown_check::{Histogram, Micros, Plan};
 use crate::verdict::Story;
 use world::World;
 
+const LATE: Duration = Duration::from_millis(200);
+
 /// Work out a scenario's waits from the refill protocol alone, on a made-up clock
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -45,6 +47,34 @@ pub struct Args {
     /// Pause the leader for a second, from this second on
     #[arg(long)]
     pause_at: Option<u64>,
+    /// Every peer is an on-demand mirror, so each capability reads at one
+    #[arg(long)]
+    stay: bool,
+    /// The percentage of bursts that their peer has to fetch
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    misses: u32,
+    /// Stop some peers for good at this second
+    #[arg(long)]
+    freeze_at: Option<u64>,
+    /// How many peers stop
+    #[arg(long, default_value_t = 1)]
+    frozen: usize,
+    /// Milliseconds until their readers leave them
+    #[arg(long, default_value_t = 60)]
+    notice_ms: u64,
+}
+
+/// Requests after the warm-up, and how often one found no unit.
+#[derive(Default)]
+struct Tally {
+    count: u64,
+    waited: u64,
+}
+
+impl Tally {
+    fn percent_waited(&self) -> f64 {
+        100.0 * self.waited as f64 / self.count.max(1) as f64
+    }
 }
 
 /// The waits of reads, from their arrival at a peer until their reply has left.
@@ -54,6 +84,8 @@ struct Waits {
     /// At the same peers, if they counted nothing.
     plain: Histogram,
     by_second: BTreeMap<u64, Histogram>,
+    /// Those of `ours` that were served in good time.
+    timely: u64,
 }
 
 impl Waits {
@@ -61,6 +93,7 @@ impl Waits {
     fn add(&mut self, plan: &Plan, arrived: Time, waited: Option<Duration>) {
         let second = self.by_second.entry(arrived.as_secs()).or_default();
         let counts = micros(arrived) >= plan.warmup;
+        self.timely += u64::from(counts && waited.is_some_and(|waited| waited < LATE));
         for histogram in [second].into_iter().chain(counts.then_some(&mut self.ours)) {
             match waited.map(micros).filter(|waited| *waited < plan.give_up) {
                 Some(waited) => histogram.add(waited, 1),
@@ -82,7 +115,7 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let reads = rate(|it| it.served);
     println!(
-        "each second: {reads:.0} reads, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} notices",
+        "each second: {reads:.0} reads and fetches, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} notices",
         rate(|it| it.batches),
         rate(|it| it.reports),
         rate(|it| it.refills),
@@ -93,7 +126,13 @@ pub fn run(args: &Args) -> Result<()> {
         100.0 * rate(|it| it.waited_for_advance) / reads,
         100.0 * rate(|it| it.waited_for_log) / reads,
     );
-    let Waits { ours, plain, by_second } = &world.waits;
+    let Waits { ours, plain, by_second, timely } = &world.waits;
+    println!(
+        "after the warm-up: {:.2}% of reads and {:.2}% of fetches waited for a unit; {:.3}% were late",
+        world.reads.percent_waited(),
+        world.fetches.percent_waited(),
+        100.0 - 100.0 * *timely as f64 / plain.count().max(1) as f64,
+    );
     let p99s = by_second.values().map(|waits| format!("{:.0}", waits.quantile_ms(0.99)));
     println!("p99 in each second: {}", p99s.collect::<Vec<_>>().join(" "));
     for (name, waits) in [("plain", plain), ("counted", ours)] {

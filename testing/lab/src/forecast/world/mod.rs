@@ -1,13 +1,15 @@
 //! Agents, peers, mergers and the leader, joined by one queue of events.
 
+mod reads;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::iter::Peekable;
 use std::time::Duration;
 
 use anyhow::Result;
-use countdown_budget::{Budget, BudgetStats, Leaf, Taken, Time, Unit};
-use countdown_check::plan::{CapIndex, DeviceIndex, PlannedRead, Reads, ShotIndex};
+use countdown_budget::{Budget, BudgetStats, Leaf, Time, Unit};
+use countdown_check::plan::{CapIndex, DeviceIndex, Reads, ShotIndex};
 use countdown_check::{Plan, SECOND};
 use countdown_model::refill::{Batch, Notice, Pace};
 use countdown_model::{DeviceId, RunId};
@@ -16,7 +18,8 @@ use rand::{RngExt, SeedableRng};
 use slab::Slab;
 
 use super::leader::Leader;
-use super::{Args, Waits, micros};
+use super::{Args, Tally, Waits};
+use reads::Read;
 
 /// As a leader with mergers spaces its entries.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(1);
@@ -25,6 +28,8 @@ const ONE_SECOND: Duration = Duration::from_micros(SECOND);
 
 pub struct World<'a> {
     pub waits: Waits,
+    pub reads: Tally,
+    pub fetches: Tally,
     /// How many the leader has sent.
     pub notices: u64,
     plan: &'a Plan,
@@ -37,8 +42,10 @@ pub struct World<'a> {
     random: StdRng,
     agents: Vec<Agent<'a>>,
     leaves: HashMap<CapIndex, Leaf>,
-    /// Where each capability reads each shot.
-    choices: HashMap<(CapIndex, ShotIndex), usize>,
+    /// Where each capability reads each shot, or all of them.
+    choices: HashMap<(CapIndex, Option<ShotIndex>), usize>,
+    /// When readers leave the peers that have frozen.
+    noticed_at: Time,
     peers: Vec<Peer>,
     by_device: HashMap<DeviceIndex, usize>,
     by_run: HashMap<RunId, usize>,
@@ -51,7 +58,11 @@ pub struct World<'a> {
 
 enum Event {
     Reads(usize),
+    Arrives(usize, Read),
     Sent(usize, Read, Unit),
+    Freeze,
+    Noticed,
+    FailsOver(Read),
     Timer(usize),
     AtMerger(usize, Batch),
     /// With the merger that awaits the answer.
@@ -68,15 +79,12 @@ struct Agent<'a> {
     last_visit: Option<(usize, Leaf)>,
 }
 
-#[derive(Clone, Copy)]
-struct Read {
-    arrived: Time,
-    work: Duration,
-}
-
 struct Peer {
     device: DeviceId,
     budget: Budget<Read>,
+    /// Its own, by the peer that it fetches from.
+    fetch_leaves: Vec<Leaf>,
+    is_frozen: bool,
     timer: Option<Time>,
     /// When it has sent all that it has a unit for, and when a plain server would have sent all.
     free_at: Time,
@@ -110,8 +118,21 @@ impl<'a> World<'a> {
             budget.resynchronise(Time::ZERO, Some(round_trip));
             by_device.insert(index, peers.len());
             by_run.insert(run, peers.len());
-            let (timer, free_at, plain_free_at, link) = Default::default();
-            peers.push(Peer { device, budget, timer, free_at, plain_free_at, link });
+            let (fetch_leaves, is_frozen, timer, free_at, plain_free_at, link) = Default::default();
+            peers.push(Peer {
+                device,
+                budget,
+                fetch_leaves,
+                is_frozen,
+                timer,
+                free_at,
+                plain_free_at,
+                link,
+            });
+        }
+        let sources = peers.len();
+        for peer in peers.iter_mut().filter(|_| args.misses > 0) {
+            peer.fetch_leaves = leader.grant_fetches(peer.device, sources)?;
         }
         let caps = plan.agents.iter().flat_map(|agent| &agent.caps);
         let leaves = caps.map(|cap| Ok((*cap, leader.grant()?))).collect::<Result<_>>()?;
@@ -119,6 +140,8 @@ impl<'a> World<'a> {
         let mergers = if args.members > 0 { peers.len().div_ceil(args.members) } else { 0 };
         let mut world = Self {
             waits: Waits::default(),
+            reads: Tally::default(),
+            fetches: Tally::default(),
             notices: 0,
             plan,
             args,
@@ -130,6 +153,7 @@ impl<'a> World<'a> {
             agents: (0..plan.agents.len() as u32).map(agent).collect(),
             leaves,
             choices: HashMap::new(),
+            noticed_at: Time::MAX,
             peers,
             by_device,
             by_run,
@@ -143,6 +167,7 @@ impl<'a> World<'a> {
         (0..world.agents.len()).for_each(|agent| world.send_reads(agent));
         world.at(Time::ZERO, Event::EntryDue);
         world.at(Time::ZERO, Event::IdleDue);
+        args.freeze_at.into_iter().for_each(|at| world.at(Duration::from_secs(at), Event::Freeze));
         Ok(world)
     }
 
@@ -175,8 +200,15 @@ impl<'a> World<'a> {
         }
         match event {
             Event::Reads(agent) => self.send_reads(agent),
+            Event::Arrives(peer, read) => {
+                self.take_unit(peer, read);
+                self.poll_peer(peer);
+            }
+            Event::Freeze => self.freeze(),
+            Event::Noticed => self.choices.clear(),
+            Event::FailsOver(read) => self.pass_on(read),
             Event::Sent(peer, read, unit) => {
-                self.waits.add(self.plan, read.arrived, Some(now - read.arrived));
+                self.on_sent(read);
                 self.peers[peer].budget.spend(now, unit);
                 self.poll_peer(peer);
             }
@@ -213,55 +245,10 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Makes the agent's reads that are due. Like a client, it releases the peer that it leaves.
-    fn send_reads(&mut self, agent: usize) {
-        let (now, mut touched) = (self.now, Vec::new());
-        while let Some(planned) = self.agents[agent].reads.next_if(|it| it.at <= micros(now)) {
-            let (index, leaf) = (self.choose_peer(&planned), self.leaves[&planned.cap]);
-            let last_visit = self.agents[agent].last_visit.replace((index, leaf));
-            if let Some((left, leaf)) = last_visit.filter(|last| *last != (index, leaf)) {
-                self.peers[left].budget.release(now, leaf);
-                touched.push(left);
-            }
-            let sending = u64::from(planned.length) / self.args.send_mb;
-            let work = Duration::from_micros(self.args.read_us + sending);
-            let (read, peer) = (Read { arrived: now, work }, &mut self.peers[index]);
-            peer.plain_free_at = peer.plain_free_at.max(now) + work;
-            if micros(now) >= self.plan.warmup {
-                self.waits.plain.add(micros(peer.plain_free_at - now), 1);
-            }
-            if let Some(taken) = peer.budget.take(now, leaf, || read) {
-                self.serve(index, read, taken);
-            }
-            touched.push(index);
-        }
-        touched.dedup();
-        touched.into_iter().for_each(|peer| self.poll_peer(peer));
-        if let Some(next) = self.agents[agent].reads.peek().map(|next| next.at) {
-            self.at(Duration::from_micros(next), Event::Reads(agent));
-        }
-    }
-
-    /// Each capability ranks the peers in an order of its own, as a client does.
-    fn choose_peer(&mut self, read: &PlannedRead) -> usize {
-        let shot = self.plan.files[read.file as usize].shot;
-        *self.choices.entry((read.cap, shot)).or_insert_with(|| {
-            let rank = |device: &&DeviceIndex| -> [u8; 32] {
-                blake3::hash([read.cap, **device].map(u32::to_le_bytes).as_flattened()).into()
-            };
-            let best = self.plan.shots[shot as usize].holders.iter().max_by_key(rank);
-            self.by_device[best.expect("every shot has a holder")]
-        })
-    }
-
-    fn serve(&mut self, index: usize, read: Read, taken: Taken) {
-        let Ok(unit) = taken else { return self.waits.add(self.plan, read.arrived, None) };
-        let sent = self.peers[index].free_at.max(self.now) + read.work;
-        self.peers[index].free_at = sent;
-        self.at(sent, Event::Sent(index, read, unit));
-    }
-
     fn poll_peer(&mut self, index: usize) {
+        if self.peers[index].is_frozen {
+            return;
+        }
         while let Some(batch) = self.peers[index].budget.poll_batch(self.now) {
             let arrival = self.now + self.one_way();
             let arrival = in_order(&mut self.peers[index].link.up, arrival);

@@ -1,0 +1,103 @@
+//! A reader that keeps to one peer, and the units that rest there.
+
+use std::time::Duration;
+
+use crate::nearby;
+use crate::world::{IDLE, MS, QUIET, World};
+
+const COUNT: u64 = 100_000;
+
+/// Two peers, and a commit that takes 6 ms.
+fn world() -> World {
+    let mut world = nearby(2, COUNT);
+    world.commit_time = Some(6 * MS);
+    world
+}
+
+fn bursts(world: &mut World, peer: usize, every: Duration, bursts: usize) {
+    for _ in 0..bursts {
+        (0..4).for_each(|_| world.read(peer));
+        world.pass(every);
+    }
+}
+
+fn waited(world: &World) -> usize {
+    world.results.iter().filter(|result| **result != Ok(Duration::ZERO)).count()
+}
+
+#[test]
+fn a_reader_that_stays_waits_only_at_first_and_has_no_credit() {
+    let mut world = world();
+    bursts(&mut world, 0, 5 * MS, 1_000);
+    world.pass(100 * MS);
+    assert_eq!(waited(&world), 8);
+    assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
+    let stats = world.peers[0].budget.stats();
+    assert!(stats.advances == 0 && stats.refills <= 4_000 / 12 + 3, "{stats:?}");
+}
+
+#[test]
+fn a_light_reader_waits_for_its_first_burst_alone_and_its_count_is_never_stale() {
+    let mut world = world();
+    for burst in 1..=20 {
+        bursts(&mut world, 0, 1_000 * MS, 1);
+        assert_eq!(world.units().served, 4 * burst);
+    }
+    assert_eq!(waited(&world), 4);
+}
+
+#[test]
+fn a_second_peer_carries_a_fast_reader_while_the_first_is_frozen() {
+    let mut world = world();
+    bursts(&mut world, 0, 5 * MS, 100);
+    world.pass(100 * MS);
+    (world.peers[0].mute, world.peers[0].deaf) = (true, true);
+    // They piled up before the reader gave up on the first.
+    (0..48).for_each(|_| world.read(1));
+    bursts(&mut world, 1, 5 * MS, 400);
+    world.pass(20 * MS);
+    let longest = world.results.iter().map(|result| result.clone().unwrap()).max().unwrap();
+    assert!(world.served() == 2_048 && longest < 50 * MS, "{longest:?}");
+}
+
+#[test]
+fn a_stray_read_brings_no_credit_and_a_leaf_that_stops_hopping_loses_its_credit() {
+    let mut world = world();
+    let visit = |world: &mut World, peer| {
+        world.leave();
+        bursts(world, peer, 20 * MS, 5);
+        world.units().outstanding - world.on_peers()
+    };
+    assert_eq!([0, 1, 0].map(|peer| visit(&mut world, peer)), [0; 3]);
+    assert!([1, 0].map(|peer| visit(&mut world, peer)).iter().all(|credit| *credit > 0));
+    bursts(&mut world, 0, IDLE / 90, 100);
+    world.pass(100 * MS);
+    assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
+}
+
+#[test]
+fn a_read_that_takes_its_unit_again_earns_no_spare_ones() {
+    let mut world = world();
+    let (leaf, now) = (world.leaf, world.now);
+    world.read(0);
+    assert!(world.peers[0].budget.take_again(now, leaf, || now).is_none());
+    world.pass(50 * MS);
+    assert_eq!((world.served(), world.on_peers()), (2, 0));
+}
+
+#[test]
+fn a_few_units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
+    let mut world = world();
+    world.become_mirror(1);
+    bursts(&mut world, 0, 300 * MS, 30);
+    assert_eq!(waited(&world), 4);
+    assert!(world.peers[0].budget.stats().reports <= 120 / 8);
+    world.pass(QUIET);
+    assert_eq!((world.units().served, world.units().outstanding), (120, 8));
+
+    let batches = world.peers[0].budget.stats().batches;
+    world.pass(4 * QUIET);
+    assert_eq!(world.peers[0].budget.stats().batches, batches);
+    bursts(&mut world, 0, 6 * QUIET + 100 * MS, 1);
+    assert_eq!((waited(&world), world.units().outstanding), (4, 0));
+}
