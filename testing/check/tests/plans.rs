@@ -117,16 +117,17 @@ fn copies_are_drawn_from_a_range_and_the_top_shots_get_more() {
     assert_eq!(plan.caps[plan.agents[0].caps[0] as usize].shots.len(), 40);
     assert_eq!(plan.devices.iter().filter(|device| !device.slow.is_empty()).count(), 2);
 
-    // With every file on every server, an agent keeps to one, which has as many bytes to send.
+    // With every file on every server, an agent asks the freest of four, which has as many bytes to send.
     let routes = PlainRoutes::new(&plan, Plain::Everywhere);
     let mut servers = BTreeSet::new();
     for read in plan.reads(0).take(2_000) {
-        let (server, file, offset) = routes.route(0, &read);
+        let (server, file, offset) =
+            routes.route(0, &read, |it| usize::from(servers.contains(&it)));
         assert!(plan.shot_of(file).holders.contains(&server));
         assert!(offset + u64::from(read.length) <= plan.files[file as usize].size);
         servers.insert(server);
     }
-    assert_eq!(servers.len(), 1);
+    assert_eq!(servers.len(), 4);
 }
 
 #[test]

@@ -89,8 +89,7 @@ pub async fn listen(part: &'static Part) -> Result<Servers> {
     Ok(processes)
 }
 
-/// Brings the files into the page cache. The load has not read those that stand in for others, and
-/// a plain server waits for the disk with each read in turn.
+/// Brings the files into the page cache. The load has not read those that stand in for others.
 fn warm(folder: &Path) -> io::Result<()> {
     let files = walkdir::WalkDir::new(folder).into_iter().flatten();
     files.filter(|entry| entry.file_type().is_file()).par_bridge().try_for_each(|entry| {
@@ -152,7 +151,8 @@ async fn read(part: &'static Part, run: &Run, clock: Clock) -> Result<ControlWai
 
 impl Fetcher {
     async fn fetch(self: Arc<Self>, part: &Part, clock: Clock, agent: u32, read: PlannedRead) {
-        let (peer, file, offset) = self.routes.route(agent, &read);
+        let open_reads = |peer| self.lines.lock().get(&peer).map_or(0, Line::open_reads);
+        let (peer, file, offset) = self.routes.route(agent, &read, open_reads);
         let open = || {
             let endpoint = part.nodes[part.layout.device(peer)].endpoint.clone();
             Line::open(self.network.clone(), endpoint, async {})

@@ -72,6 +72,11 @@ impl Line {
         answered.await.unwrap_or(Err(Refusal::NoPeer))
     }
 
+    /// How many requests have yet to be answered.
+    pub fn open_reads(&self) -> usize {
+        limits::READS_IN_FLIGHT - self.room.available_permits()
+    }
+
     pub fn is_full(&self) -> bool {
         self.room.available_permits() == 0
     }
