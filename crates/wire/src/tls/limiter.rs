@@ -65,10 +65,10 @@ impl HandshakeLimiter {
                     Some(outcome) = callers.join_next() => if let Ok(Ok(Ok(connection))) = outcome {
                         return Some((connection, (limiter, listener, handshake, callers)));
                     },
-                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS => {
+                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS + trial("queued", 0) => {
                         let (limiter, handshake) = (limiter.clone(), handshake.clone());
                         let admit = async move { limiter.admit(tcp, handshake).await };
-                        callers.spawn(timeout(HANDSHAKE_LIMIT, admit));
+                        callers.spawn(timeout(HANDSHAKE_LIMIT * patience(), admit));
                     }
                 }
             }
@@ -77,8 +77,8 @@ impl HandshakeLimiter {
 
     fn new() -> Arc<Self> {
         let queue = || Queue {
-            places: Semaphore::new(MAX_QUEUED),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
+            places: Semaphore::new(trial("queued", MAX_QUEUED)),
+            handshakes: Semaphore::new(trial("slots", MAX_HANDSHAKES)),
             throttle: Throttle::default(),
         };
         Arc::new(Self {
@@ -101,7 +101,9 @@ impl HandshakeLimiter {
             return handshake(tcp, rank).await;
         }
         let queue = if rank <= Rank::Command { &self.urgent } else { &self.devices };
-        let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
+        let crowded = rank == Rank::Spare
+            && trial("queued", MAX_QUEUED) - queue.places.available_permits()
+                >= trial("crowd", CROWD);
         let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
             tcp.try_read(&mut [0; HELLO_BYTES])?;
@@ -109,8 +111,16 @@ impl HandshakeLimiter {
             tcp.try_write(BUSY)?;
             return Err(ErrorKind::ResourceBusy.into());
         };
-        let _slot = queue.handshakes.acquire().await;
-        queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank)).await
+        let slot = queue.handshakes.acquire().await;
+        let mut greeting =
+            std::pin::pin!(queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank)));
+        if let Ok(greeted) =
+            timeout(Duration::from_millis(trial("lent", 5_000) as u64), &mut greeting).await
+        {
+            return greeted;
+        }
+        drop(slot);
+        greeting.await
     }
 }
 
@@ -175,6 +185,19 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
         .into_iter()
         .find(|r| alpn_name(*r) == last);
     Ok(named.unwrap_or(Rank::Device))
+}
+
+pub fn patience() -> u32 {
+    trial("patience", 1) as u32
+}
+
+/// The number that `COUNTDOWN_OFF` gives as `name=N`.
+pub fn trial(name: &str, usual: usize) -> usize {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("COUNTDOWN_OFF").unwrap_or_default());
+    OFF.split(',')
+        .find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
+        .unwrap_or(usual)
 }
 
 #[cfg(test)]

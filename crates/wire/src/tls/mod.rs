@@ -2,7 +2,7 @@
 
 mod buffered;
 mod keys;
-mod limiter;
+pub(crate) mod limiter;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -148,7 +148,8 @@ impl Tls {
             rank.connect_again_after().map_or((1, Duration::ZERO), |after| (most, after));
         let connect = async |turn: u32| {
             if turn > 0 {
-                sleep(spacing * turn).await;
+                sleep(spacing * turn * if rank == Rank::Device { limiter::patience() } else { 1 })
+                    .await;
             }
             let socket = socket_for(address)?;
             if let Some(source) = self.source {
@@ -183,7 +184,11 @@ impl Network for Tls {
         rank: Rank,
         has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
-        timeout(HANDSHAKE_LIMIT, self.dialer.dial(self, endpoint, rank, has_socket)).await?
+        timeout(
+            HANDSHAKE_LIMIT * limiter::patience(),
+            self.dialer.dial(self, endpoint, rank, has_socket),
+        )
+        .await?
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
