@@ -13,7 +13,9 @@ use countdown_model::group::Endpoint;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
+use crate::tls::HANDSHAKE_LIMIT;
 use crate::{Connection, Home, Listener, Network, Rank};
 
 const HINTS_FILE: &str = "addresses.json";
@@ -54,7 +56,7 @@ impl Network for Hinted {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
-        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+        timeout(HANDSHAKE_LIMIT, self.dial_watched(endpoint, rank, &AtomicBool::default())).await?
     }
 
     async fn dial_watched(

@@ -65,7 +65,7 @@ impl Calls {
     pub fn add(&mut self, call: Call, asked: Instant, reply: Replier) {
         let limit = match call {
             Call::AddGrantor(_) | Call::RemoveGrantor(_) => MEMBERSHIP_LIMIT,
-            _ => CALL_LIMIT * crate::tls::limiter::patience(),
+            _ => CALL_LIMIT,
         };
         let deadline = asked.max(self.answered.unwrap_or(asked)) + limit;
         self.open

@@ -37,15 +37,11 @@ pub async fn dial(
 ) -> Dialed {
     // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
     let has_socket = AtomicBool::default();
-    let mut connection = match timeout(
-        GIVE_UP * crate::tls::limiter::patience(),
-        network.dial_watched(&member, rank, &has_socket),
-    )
-    .await
-    {
-        Err(_) if !has_socket.into_inner() => return Err(io::ErrorKind::HostUnreachable.into()),
-        dialed => dialed??,
-    };
+    let mut connection =
+        match timeout(GIVE_UP, network.dial_watched(&member, rank, &has_socket)).await {
+            Err(_) if !has_socket.into_inner() => return Err(io::ErrorKind::HostUnreachable.into()),
+            dialed => dialed??,
+        };
     let attempt = async {
         let asked = Instant::now();
         connection.writer.send(&Hello::Device { group, seen }).await?;

@@ -392,9 +392,6 @@ impl Driver {
             _ if is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(self.calls.rank()),
-            Some(_) if crate::tls::limiter::patience() > 1 && self.calls.made() == 1 => {
-                Want::Only(self.current)
-            }
             Some(health) if health.liveness.is_silent() && (has_work || follows) => {
                 Want::Search(self.calls.rank())
             }

@@ -235,9 +235,7 @@ impl Grantors {
             (self.next_dial, self.last_resort) = (None, None);
             return None;
         }
-        self.last_resort.get_or_insert_with(|| {
-            now + { LAST_RESORT }.next_jittered(random()) * crate::tls::limiter::patience()
-        });
+        self.last_resort.get_or_insert_with(|| now + { LAST_RESORT }.next_jittered(random()));
         for open in self.all.iter_mut().filter_map(|grantor| grantor.open.as_mut()) {
             if !std::mem::replace(&mut open.watching, true) {
                 open.send(&ToGrantor::WatchLeader);
@@ -255,11 +253,7 @@ impl Grantors {
                 Want::All if !self.is_idle => Rank::Peer,
                 _ => Rank::Spare,
             };
-            self.next_dial = Some(
-                now + STAGGER[dialing.min(1)]
-                    * crate::tls::limiter::patience()
-                    * crate::tls::limiter::patience(),
-            );
+            self.next_dial = Some(now + STAGGER[dialing.min(1)]);
             self.all[at].dial = Some((rank, dial(self.all[at].endpoint.clone(), rank)));
         }
     }

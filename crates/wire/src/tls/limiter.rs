@@ -4,11 +4,13 @@
 //! so it opens no more than a place in a bounded queue.
 
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, Stream};
 use rustix::net::{RecvFlags, recv};
+use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
 use rustls::{AlertDescription, Error};
 use tokio::io::Interest;
@@ -17,20 +19,25 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::HANDSHAKE_LIMIT;
+use super::{HANDSHAKE_LIMIT, QUEUE_LIMIT};
 use crate::{Rank, Throttle};
 
 /// Far below a handshake's limit, so that a busy listener never drops one that it held up.
 const TURN_LIMIT: Duration = Duration::from_millis(250);
-/// The callers in one queue, and how many of them shake hands at once.
-const MAX_QUEUED: usize = 3_072;
-const MAX_HANDSHAKES: usize = 1_024;
+/// The callers in one queue. Waiting there costs no packets, where coming back costs seven.
+const MAX_QUEUED: usize = 16_384;
+/// How many of them shake hands at once. More would only lengthen the machine's queue of packets, in
+/// which refills and the group's own traffic wait too. See `journal/steady-in-a-crowd.md`.
+const MAX_HANDSHAKES: usize = 128;
+/// A handshake that takes longer goes on, but makes way for the next. So distant or stalled callers
+/// cannot stop a queue.
+const PLACE_LIMIT: Duration = Duration::from_millis(50);
 /// With this many devices in their queue, a further attempt by one of them would only add work.
 const CROWD: usize = 256;
 /// Several times what the members of a group open.
 const MAX_GRANTOR_HANDSHAKES: usize = 128;
-/// Those in the queues, and those that have not spoken yet.
-const MAX_CALLERS: usize = 2 * MAX_QUEUED + 2_048;
+/// Callers that have not spoken yet, beyond those in the queues.
+const MAX_UNHEARD: usize = 2_048;
 /// Several times our own ClientHello.
 const HELLO_BYTES: usize = 4 << 10;
 /// The fatal alert `user_canceled`, which is for reasons that are no fault in the protocol.
@@ -38,6 +45,8 @@ const BUSY: &[u8] = b"\x15\x03\x03\x00\x02\x02\x5a";
 
 /// One listener's queues.
 pub struct HandshakeLimiter {
+    /// The places in each.
+    room: usize,
     members: Semaphore,
     /// For serving peers, and for commands, any of which may be a revocation.
     urgent: Queue,
@@ -62,13 +71,13 @@ impl HandshakeLimiter {
                 tokio::select! {
                     // Or a crowd's arrivals would use up every turn that this task gets.
                     biased;
-                    Some(outcome) = callers.join_next() => if let Ok(Ok(Ok(connection))) = outcome {
+                    Some(outcome) = callers.join_next() => if let Ok(Ok(connection)) = outcome {
                         return Some((connection, (limiter, listener, handshake, callers)));
                     },
-                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS + trial("queued", 0) => {
+                    tcp = next_socket(&listener), if callers.len() < 2 * limiter.room + MAX_UNHEARD => {
                         let (limiter, handshake) = (limiter.clone(), handshake.clone());
                         let admit = async move { limiter.admit(tcp, handshake).await };
-                        callers.spawn(timeout(HANDSHAKE_LIMIT * patience(), admit));
+                        callers.spawn(admit);
                     }
                 }
             }
@@ -76,12 +85,16 @@ impl HandshakeLimiter {
     }
 
     fn new() -> Arc<Self> {
+        // A crowd must leave the process files for its connections and its disk.
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let room = (files / 4).clamp(2 * CROWD as u64, MAX_QUEUED as u64) as usize;
         let queue = || Queue {
-            places: Semaphore::new(trial("queued", MAX_QUEUED)),
-            handshakes: Semaphore::new(trial("slots", MAX_HANDSHAKES)),
+            places: Semaphore::new(room),
+            handshakes: Semaphore::new(MAX_HANDSHAKES),
             throttle: Throttle::default(),
         };
         Arc::new(Self {
+            room,
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
             urgent: queue(),
             devices: queue(),
@@ -94,33 +107,32 @@ impl HandshakeLimiter {
         tcp: TcpStream,
         handshake: impl FnOnce(TcpStream, Rank) -> F,
     ) -> io::Result<T> {
-        let rank = rank_of(&tcp).await?;
+        let rank = timeout(HANDSHAKE_LIMIT, rank_of(&tcp)).await??;
         if rank == Rank::Grantor
             && let Ok(_place) = self.members.try_acquire()
         {
-            return handshake(tcp, rank).await;
+            return timeout(HANDSHAKE_LIMIT, handshake(tcp, rank)).await?;
         }
         let queue = if rank <= Rank::Command { &self.urgent } else { &self.devices };
-        let crowded = rank == Rank::Spare
-            && trial("queued", MAX_QUEUED) - queue.places.available_permits()
-                >= trial("crowd", CROWD);
+        let crowded = rank == Rank::Spare && self.room - queue.places.available_permits() >= CROWD;
         let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
             tcp.try_read(&mut [0; HELLO_BYTES])?;
-            tcp.writable().await?;
+            timeout(HANDSHAKE_LIMIT, tcp.writable()).await??;
             tcp.try_write(BUSY)?;
             return Err(ErrorKind::ResourceBusy.into());
         };
-        let slot = queue.handshakes.acquire().await;
-        let mut greeting =
-            std::pin::pin!(queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank)));
-        if let Ok(greeted) =
-            timeout(Duration::from_millis(trial("lent", 5_000) as u64), &mut greeting).await
-        {
-            return greeted;
+        let turn = timeout(QUEUE_LIMIT, queue.handshakes.acquire()).await?;
+        if tcp.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ErrorKind::ConnectionAborted.into());
         }
-        drop(slot);
-        greeting.await
+        let greeting = queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank));
+        let mut greeting = pin!(timeout(HANDSHAKE_LIMIT, greeting));
+        if let Ok(greeted) = timeout(PLACE_LIMIT, &mut greeting).await {
+            return greeted?;
+        }
+        drop(turn);
+        greeting.await?
     }
 }
 
@@ -187,19 +199,6 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
     Ok(named.unwrap_or(Rank::Device))
 }
 
-pub fn patience() -> u32 {
-    trial("patience", 1) as u32
-}
-
-/// The number that `COUNTDOWN_OFF` gives as `name=N`.
-pub fn trial(name: &str, usual: usize) -> usize {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("COUNTDOWN_OFF").unwrap_or_default());
-    OFF.split(',')
-        .find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
-        .unwrap_or(usual)
-}
-
 #[cfg(test)]
 mod tests {
     use countdown_model::group::Endpoint;
@@ -235,10 +234,38 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn callers_beyond_the_window_wait_but_stalled_handshakes_make_way() {
+        let (limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+        let _busy = limiter.devices.handshakes.acquire_many(MAX_HANDSHAKES as u32 - 1).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let endpoint = Endpoint { address, ..Endpoint::default() };
+        let (began, mut beginnings) = tokio::sync::mpsc::unbounded_channel();
+        let stall = async |_tcp, _| {
+            began.send(tokio::time::Instant::now()).unwrap();
+            std::future::pending::<io::Result<()>>().await
+        };
+        let admit = async || limiter.admit(listener.accept().await?.0, &stall).await;
+        let calls = async {
+            tokio::join!(admit(), admit(), caller.dial(&endpoint), caller.dial(&endpoint))
+        };
+        let both = async { [beginnings.recv().await.unwrap(), beginnings.recv().await.unwrap()] };
+        let [first, second] = tokio::select! {
+            biased;
+            both = both => both,
+            _ = calls => panic!("the second caller never had its turn"),
+        };
+        assert!((PLACE_LIMIT / 2..HANDSHAKE_LIMIT / 2).contains(&(second - first)));
+    }
+
+    #[tokio::test]
     async fn a_crowd_of_devices_keeps_out_no_member_peer_or_command() {
         let ranks = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Device, Rank::Spare];
         assert_eq!(let_in(CROWD - 1, ranks).await, [true; 5]);
         assert_eq!(let_in(CROWD, ranks).await, [true, true, true, true, false]);
-        assert_eq!(let_in(MAX_QUEUED, ranks).await, [true, true, true, false, false]);
+        assert_eq!(
+            let_in(HandshakeLimiter::new().room, ranks).await,
+            [true, true, true, false, false]
+        );
     }
 }

@@ -2,7 +2,7 @@
 
 mod buffered;
 mod keys;
-pub(crate) mod limiter;
+mod limiter;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -29,6 +29,8 @@ pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
 
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+/// A listener keeps a caller waiting for its turn for this long.
+const QUEUE_LIMIT: Duration = Duration::from_secs(15);
 /// The time between the dials of one device's addresses. A LAN has answered by then.
 pub(crate) const ADDRESS_STAGGER: Duration = Duration::from_millis(25);
 const BACKLOG: u32 = 4_096;
@@ -148,8 +150,7 @@ impl Tls {
             rank.connect_again_after().map_or((1, Duration::ZERO), |after| (most, after));
         let connect = async |turn: u32| {
             if turn > 0 {
-                sleep(spacing * turn * if rank == Rank::Device { limiter::patience() } else { 1 })
-                    .await;
+                sleep(spacing * turn).await;
             }
             let socket = socket_for(address)?;
             if let Some(source) = self.source {
@@ -175,7 +176,7 @@ impl Network for Tls {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
-        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+        timeout(HANDSHAKE_LIMIT, self.dial_watched(endpoint, rank, &AtomicBool::default())).await?
     }
 
     async fn dial_watched(
@@ -184,11 +185,8 @@ impl Network for Tls {
         rank: Rank,
         has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
-        timeout(
-            HANDSHAKE_LIMIT * limiter::patience(),
-            self.dialer.dial(self, endpoint, rank, has_socket),
-        )
-        .await?
+        timeout(QUEUE_LIMIT + HANDSHAKE_LIMIT, self.dialer.dial(self, endpoint, rank, has_socket))
+            .await?
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {

@@ -57,7 +57,8 @@ impl Network for Shaped {
     }
 
     async fn dial_as(&self, endpoint: &Endpoint, rank: Rank) -> io::Result<Connection> {
-        self.dial_watched(endpoint, rank, &AtomicBool::default()).await
+        let has_socket = AtomicBool::default();
+        tokio::time::timeout(DIAL_LIMIT, self.dial_watched(endpoint, rank, &has_socket)).await?
     }
 
     async fn dial_watched(
