@@ -131,6 +131,7 @@ async fn measure(args: &Args) -> Result<()> {
         .await?;
 
     if args.cache_mib.is_some() {
+        readers.iter_mut().for_each(|reader| reader.is_at_mirror = true);
         readers[0].read_every_file().await?;
         // Otherwise the cache would be written back during the run.
         rustix::fs::syncfs(std::fs::File::open(&folder)?)?;
@@ -151,7 +152,7 @@ async fn measure(args: &Args) -> Result<()> {
         let reader = tokio::time::timeout_at((span.until + DRAIN).into(), task).await;
         let reader = reader.context("the peer stopped answering")???;
         if index < CONNECTIONS { &mut tally } else { &mut bulk }.absorb(&reader.tally);
-        served += reader.sent;
+        served += reader.served;
         totals.absorb(&reader.totals);
     }
     if let Some(disk_bytes) = disk_bytes {
@@ -167,10 +168,14 @@ async fn measure(args: &Args) -> Result<()> {
     let (grantors, server, load) = (&busy[..GRANTORS], busy[GRANTORS], busy[GRANTORS + 1]);
     println!("cores busy: server {server:.2}, grantors {grantors:.2?}, load {load:.2}");
     let padding = totals.reply_bytes as f64 / totals.useful_bytes as f64;
-    let missed = 100.0 * totals.fetched as f64 / (tally.count() + bulk.count()) as f64;
-    println!(
-        "reply bytes for each useful one: {padding:.3}; reads that were fetched: {missed:.1}%"
-    );
+    println!("reply bytes for each useful one: {padding:.3}");
+    if args.cache_mib.is_some() {
+        let missed = 100.0 * totals.fetched as f64 / (tally.count() + bulk.count()) as f64;
+        println!(
+            "{missed:.1}% of reads were fetched; {} more were left to a full copy",
+            totals.left
+        );
+    }
     let rate = tally.count() as f64 / span.seconds();
     if args.bulk > 0 {
         let reads = bulk.count() as f64 / span.seconds();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use countdown_content::{FileEntry, verify_read};
 use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_model::{CapId, Hash, SharePath};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
 use countdown_wire::{Connection, decode};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -45,6 +45,8 @@ pub struct Totals {
     pub reply_bytes: u64,
     /// Those for which a mirror had to fetch.
     pub fetched: u64,
+    /// Further reads, which a mirror left to a full copy.
+    pub left: u64,
 }
 
 impl Load {
@@ -76,11 +78,15 @@ impl Totals {
         self.useful_bytes += other.useful_bytes;
         self.reply_bytes += other.reply_bytes;
         self.fetched += other.fetched;
+        self.left += other.left;
     }
 }
 
 pub struct Reader {
-    pub sent: u64,
+    pub served: u64,
+    /// Then a read may be left to a full copy.
+    pub is_at_mirror: bool,
+    sent: u64,
     pub(in crate::bench) tally: Tally,
     pub totals: Totals,
     connection: Connection,
@@ -112,6 +118,8 @@ impl Reader {
         cold: Option<PathBuf>,
     ) -> Self {
         Self {
+            served: 0,
+            is_at_mirror: false,
             sent: 0,
             tally: Tally::new(),
             totals: Totals::default(),
@@ -217,6 +225,11 @@ impl Reader {
         let (id, fetched, body) = match decode(frame)? {
             (FromPeer::Served { id }, body) => (id, false, body),
             (FromPeer::Fetched { id }, body) => (id, true, body),
+            (FromPeer::Refused { id, refusal: Refusal::NotHere }, _) if self.is_at_mirror => {
+                self.in_flight.remove(&id).context("a refusal matches no request")?;
+                self.totals.left += u64::from(span.contains(Instant::now()));
+                return Ok(());
+            }
             (other, _) => bail!("a read was not served: {other:?}"),
         };
         let Asked { file, offset, length, known_entry, at } =
@@ -229,11 +242,13 @@ impl Reader {
         if let Some(folder) = &self.cold {
             eviction::evict(&folder.join(path.as_str()), offset, length)?;
         }
+        self.served += 1;
         let now = Instant::now();
         if span.contains(now) {
             self.tally.record(now - at);
-            let (useful_bytes, reply_bytes) = (length.into(), frame.len() as u64);
-            self.totals.absorb(&Totals { useful_bytes, reply_bytes, fetched: fetched.into() });
+            self.totals.useful_bytes += u64::from(length);
+            self.totals.reply_bytes += frame.len() as u64;
+            self.totals.fetched += u64::from(fetched);
         }
         Ok(())
     }
