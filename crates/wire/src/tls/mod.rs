@@ -1,8 +1,8 @@
 //! The real transport: mutual TLS over TCP.
 
+mod buffered;
 mod keys;
 mod limiter;
-mod stream;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -14,21 +14,19 @@ use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
 use futures::future::select_all;
-use rustls::ServerConfig;
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::UnbufferedServerConnection;
 use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::reach::{Dialer, race};
 use crate::{Connection, Identity, Listener, Network, Rank};
+use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
-use stream::TlsStream;
 
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A listener keeps a caller waiting for its turn for this long.
@@ -41,6 +39,10 @@ const MAX_CONNECTS: u32 = 25;
 /// The kernel takes no more than this beyond what it has sent, so a holder that stops reading its
 /// socket cannot bank replies there.
 const UNSENT_BYTES: u32 = 128 << 10;
+/// How much is encrypted for one write. With TLS's overhead it just fits two of the kernel's 64 KiB
+/// segments; the sliver of a third costs a quarter of the rate. A connection's flush ends only when
+/// all of it has left.
+const ENCRYPT_AHEAD: Option<usize> = Some(130_000);
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// A device's [`Network`] on real sockets.
@@ -48,7 +50,7 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub struct Tls {
     device: DeviceId,
     credentials: Arc<CertifiedKey>,
-    accepting: Arc<ServerConfig>,
+    acceptor: TlsAcceptor,
     dialer: Arc<Dialer>,
     pub(crate) source: Option<IpAddr>,
 }
@@ -57,8 +59,8 @@ impl Tls {
     /// Connects and listens as `identity`.
     pub fn new(identity: &Identity) -> Self {
         let (device, credentials) = (identity.device(), keys::credentials(identity));
-        let accepting = keys::accepting(credentials.clone());
-        Self { device, credentials, accepting, dialer: Arc::default(), source: None }
+        let acceptor = TlsAcceptor::from(keys::accepting(credentials.clone()));
+        Self { device, credentials, acceptor, dialer: Arc::default(), source: None }
     }
 
     /// Makes outgoing connections from `source`, for a host with several addresses.
@@ -73,12 +75,14 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
     ) -> io::Result<Connection> {
-        let config = keys::dialing(self.credentials.clone(), remote, rank);
+        let connector = TlsConnector::from(keys::dialing(self.credentials.clone(), remote, rank));
+        let (stream, received) = BufferedStream::new(stream);
         // The key is the identity, so the name is neither sent nor checked.
-        let tls = UnbufferedClientConnection::new(config, IpAddr::from([0; 4]).into());
-        let stream = TlsStream::shake_hands(stream, tls.map_err(io::Error::other)?).await?;
-        let received = stream.received();
-        let mut connection = Connection::new(remote, stream);
+        let name = IpAddr::from([0; 4]).into();
+        let mut connection = Connection::new(
+            remote,
+            connector.connect_with(name, stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?,
+        );
         connection.reader.share_count(received);
         Ok(connection)
     }
@@ -88,9 +92,10 @@ impl Tls {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
     ) -> io::Result<Connection> {
-        let tls = UnbufferedServerConnection::new(self.accepting.clone());
-        let stream = TlsStream::shake_hands(stream, tls.map_err(io::Error::other)?).await?;
-        let key = stream.state().peer_certificates().and_then(<[_]>::first);
+        let stream = BufferedStream::new(stream).0;
+        let stream =
+            self.acceptor.accept_with(stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
+        let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;
         Ok(Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream))
     }
