@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use countdown_model::DeviceId;
@@ -10,7 +9,7 @@ use countdown_model::group::Endpoint;
 use futures::stream::{BoxStream, Stream, StreamExt};
 use tokio::runtime::Handle;
 
-use crate::Connection;
+use crate::{Connection, Rank};
 
 /// One device's access to the others. Both ends of every connection have proven their keys.
 #[async_trait]
@@ -54,34 +53,6 @@ pub trait Network: Send + Sync + 'static {
     /// A random number. A simulation draws it from its seed.
     fn random(&self) -> u64 {
         rand::random()
-    }
-}
-
-/// Who goes first when a listener has more callers than it can greet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rank {
-    /// A grantor, or their founder.
-    Grantor,
-    /// A serving peer that needs refills.
-    Peer,
-    /// A device whose command waits, other than to join.
-    Command,
-    Device,
-    /// A device that is waiting at another listener too.
-    Spare,
-}
-
-impl Rank {
-    /// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after
-    /// a second. Grantors try again this soon, on a further socket. So do peers, which are many,
-    /// commands, and a device's first dial.
-    pub fn connect_again_after(self) -> Option<Duration> {
-        match self {
-            Self::Grantor => Some(Duration::from_millis(40)),
-            Self::Peer | Self::Command => Some(Duration::from_millis(160)),
-            Self::Device => Some(Duration::from_millis(500)),
-            Self::Spare => None,
-        }
     }
 }
 

@@ -129,12 +129,12 @@ impl Driver {
         // The dial may have waited out an outage, so its time says nothing of the distance.
         let mut round_trip = RoundTrip::new(time_ping(&mut connection).await?, MIN_PING_WAIT);
         loop {
-            let mut liveness = Liveness::new(Instant::now(), round_trip, HEARTBEAT);
+            let mut liveness = Liveness::new(Instant::now().into_std(), round_trip, HEARTBEAT);
             let Some(replacement) = self.pump(connection, &mut liveness).await? else {
                 return Ok(());
             };
             // The ping may only have waited behind a large frame, which gets more time next.
-            liveness.end_ping(Instant::now());
+            liveness.end_ping(Instant::now().into_std());
             (connection, round_trip) = (replacement, liveness.round_trip);
         }
     }
@@ -158,7 +158,7 @@ impl Driver {
                     id += 1;
                     writer.push(&(id, request))?;
                     waiting.extend(reply.map(|reply| (id, reply)));
-                    owed_since.get_or_insert_with(Instant::now);
+                    owed_since.get_or_insert_with(|| Instant::now().into_std());
                     if !self.queue.is_empty() {
                         continue;
                     }
@@ -166,7 +166,7 @@ impl Driver {
                 flushed = writer.flush(), if unsent > 0 => flushed?,
                 message = reader.message::<(u64, Response)>() => {
                     match message? {
-                        (PING_ID, _) => liveness.end_ping(Instant::now()),
+                        (PING_ID, _) => liveness.end_ping(Instant::now().into_std()),
                         (id, response) => {
                             liveness.on_answer();
                             let _ = waiting.remove(&id).map(|reply| reply.send(response));
@@ -177,13 +177,13 @@ impl Driver {
                 replacement = &mut redial, if !redial.is_terminated() => return Ok(Some(replacement)),
                 () = &mut timer => {}
             }
-            let now = Instant::now();
+            let now = Instant::now().into_std();
             if std::mem::replace(&mut received, reader.received()) != received {
                 liveness.on_bytes(now);
             }
             let due = loop {
                 match liveness.poll(now, owed_since) {
-                    Step::WaitUntil(due) => break due,
+                    Step::WaitUntil(due) => break Instant::from_std(due),
                     Step::Ping => writer.push(&(PING_ID, Request::Ping))?,
                     // Behind a long queue, a new connection would only have to ask everything again.
                     Step::Close if self.beacons.as_ref().and_then(Link::round_trip).is_some() => {

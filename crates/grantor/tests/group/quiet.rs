@@ -8,7 +8,7 @@ use countdown_model::command::Command;
 use countdown_model::group::{Hello, Role, ToGrantor};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, RunStatus};
-use countdown_model::{CapId, DeviceId, SharePath};
+use countdown_model::{CapId, DeviceId, Refusal, SharePath};
 use countdown_wire::{Group, RefillEvent};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -31,16 +31,20 @@ struct Frames {
     hellos: usize,
     calls: usize,
     others: usize,
+    /// Frames that a device sends a grantor at one instant count as one.
+    packets: usize,
 }
 
 impl Counter {
     fn on(port: &Port) -> Self {
         let counter = Self::default();
-        let counts = counter.0.clone();
+        let (counts, sent) = (counter.0.clone(), Mutex::new(BTreeMap::new()));
         port.conditions.send_modify(|now| {
-            now.tamper = Some(Arc::new(move |[_, to], frame| {
+            now.tamper = Some(Arc::new(move |ends @ [_, to], frame| {
                 let mut counts = counts.lock();
                 let count = counts.entry(to).or_default();
+                let now = Instant::now();
+                count.packets += usize::from(sent.lock().insert(ends, now) != Some(now));
                 match (postcard::take_from_bytes(&frame), postcard::take_from_bytes(&frame)) {
                     (_, Ok((ToGrantor::Call { .. }, []))) => count.calls += 1,
                     (Ok((Hello::Device { .. }, [])), _) => count.hellos += 1,
@@ -127,7 +131,8 @@ async fn slow_commits_cause_no_dial_and_no_repeat() {
     let [leader, one, other] = counter.take(&bed);
     assert_eq!(leader, Frames::default());
     assert_eq!((one.hellos + other.hellos, one.calls + other.calls), (DEVICES, DEVICES));
-    assert!(one.others + other.others <= 11 * DEVICES, "{one:?}, {other:?}");
+    println!("slow commits: {} pings each", (one.others + other.others) / DEVICES);
+    assert!(one.others + other.others <= 7 * DEVICES, "{one:?}, {other:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -208,4 +213,77 @@ async fn a_peer_neither_leaves_nor_dials_a_leader_whose_packets_queue() {
     let [leader, one, other] = counter.take(&bed);
     assert_eq!((peer.moves, leader.hellos), (0, 0));
     assert!((1..=3).contains(&one.calls) && one.calls == other.calls, "{one:?}, {other:?}");
+}
+
+/// A device at a follower, and the count of what it sends from now on.
+async fn counted_device() -> (Bed, Port, Group, Counter) {
+    let (bed, port) = bed().await;
+    let device = Group::new(Arc::new(port.clone()), bed.group.roster()).led_by(Some(key(&bed, 0)));
+    assert!(is_live(&device, bed.cap).await);
+    let counter = Counter::on(&port);
+    (bed, port, device, counter)
+}
+
+/// Asks ten questions a second for 20 s, whether or not they are answered. Gives the longest wait.
+async fn keep_asking(device: &Group) -> Duration {
+    let ask = async |turn: u32| {
+        sleep(100 * turn * MS).await;
+        let asked = Instant::now();
+        device.query(Query::Myself).await.unwrap();
+        asked.elapsed()
+    };
+    join_all((0..200).map(ask)).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slower_the_grantors_answer_the_fewer_packets_a_device_sends() {
+    for round_trip in [2, 300, 1_000, 2_000].map(|ms| ms * MS) {
+        let (bed, port, device, counter) = counted_device().await;
+        port.conditions.send_modify(|now| now.delay = round_trip / 2);
+        let longest = keep_asking(&device).await;
+        let [leader, one, other] = counter.take(&bed);
+        let (packets, dials) = (one.packets + other.packets, one.hellos + other.hellos);
+        println!(
+            "answers take {round_trip:?}: {packets} packets, {dials} dials, waits {longest:?}"
+        );
+        assert_eq!(leader, Frames::default());
+        // At most five for each answer's time, even counting what it takes to learn that time.
+        assert!(round_trip * packets as u32 <= 5 * 20 * SECOND && packets <= 200 && dials <= 2);
+        assert!(longest <= round_trip * 3 / 2 + 10 * MS);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn grantors_that_are_slow_now_and_then_cause_one_dial() {
+    let (bed, port, device, counter) = counted_device().await;
+    let stall = async {
+        loop {
+            sleep(1_800 * MS).await;
+            port.conditions.send_modify(|now| now.held = [0, 1, 2].map(|at| key(&bed, at)).into());
+            sleep(220 * MS).await;
+            port.conditions.send_modify(|now| now.held.clear());
+        }
+    };
+    tokio::select! {
+        _ = keep_asking(&device) => {}
+        () = stall => {}
+    }
+    let [leader, one, other] = counter.take(&bed);
+    println!("slow now and then: {leader:?}, {one:?}, {other:?}");
+    assert_eq!((leader, one.hellos + other.hellos), (Frames::default(), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_falls_silent_is_first_taken_for_slow_and_then_for_cut_off() {
+    let (bed, port, device, _) = counted_device().await;
+    port.conditions.send_modify(|now| now.held = [0, 1, 2].map(|at| key(&bed, at)).into());
+    let names = async {
+        sleep(900 * MS).await;
+        let first = device.why_late();
+        sleep(500 * MS).await;
+        [first, device.why_late()]
+    };
+    let (answer, names) = tokio::join!(device.query(Query::Myself), names);
+    assert_eq!(names, [Refusal::Overloaded, Refusal::NoMajority]);
+    assert_eq!(answer, Err(Refusal::NoMajority));
 }

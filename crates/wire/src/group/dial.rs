@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use countdown_link::{Failure, GIVE_UP};
 use countdown_model::group::{
     Call, Endpoint, FromGrantor, Hello, Leader, ReplicaStatus, Reply, Roster, ToGrantor,
 };
 use countdown_model::{GroupId, Position, Refusal};
 use tokio::time::{Instant, timeout};
 
-use crate::liveness::GIVE_UP;
 use crate::{Connection, Network, Rank};
 
 /// A connection that a grantor has welcomed.
@@ -23,10 +23,6 @@ pub struct Welcomed {
     pub round_trip: Duration,
 }
 
-/// The outer error is the network's, and the inner one the grantor's reason. `TimedOut` means that
-/// its machine answered, as it does in a crowd.
-pub type Dialed = io::Result<Result<Welcomed, Refusal>>;
-
 /// Connects to `member`, and waits for a welcome that is at least as new as `seen`.
 pub async fn dial(
     network: Arc<dyn Network>,
@@ -34,11 +30,31 @@ pub async fn dial(
     rank: Rank,
     group: GroupId,
     seen: Position,
-) -> Dialed {
+) -> Result<Welcomed, Failure> {
+    let welcomed = greet(&*network, &member, rank, group, seen).await.map_err(|error| {
+        tracing::debug!(grantor = %member, %error, "no connection to a grantor");
+        match error.kind() {
+            io::ErrorKind::ResourceBusy => Failure::NoRoom(unreachable(&member, &error)),
+            io::ErrorKind::TimedOut => Failure::TimedOut,
+            _ => Failure::Lost,
+        }
+    });
+    welcomed?.map_err(Failure::Refused)
+}
+
+/// The outer error is the network's, and the inner one the grantor's reason. `TimedOut` means that
+/// its machine answered, as it does in a crowd.
+async fn greet(
+    network: &dyn Network,
+    member: &Endpoint,
+    rank: Rank,
+    group: GroupId,
+    seen: Position,
+) -> io::Result<Result<Welcomed, Refusal>> {
     // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
     let has_socket = AtomicBool::default();
     let mut connection =
-        match timeout(GIVE_UP, network.dial_watched(&member, rank, &has_socket)).await {
+        match timeout(GIVE_UP, network.dial_watched(member, rank, &has_socket)).await {
             Err(_) if !has_socket.into_inner() => return Err(io::ErrorKind::HostUnreachable.into()),
             dialed => dialed??,
         };

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use countdown_model::following::Named;
-use countdown_model::group::ToGrantor;
 use countdown_model::{CapId, Refusal, limits};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -40,7 +39,7 @@ impl Group {
             return Err(Refusal::over_limit("following capabilities in use", limits::FOLLOWED));
         }
         let (users, heard) = all.entry(cap).or_insert_with(|| {
-            self.submit(Work::Tell(ToGrantor::Follow(cap)));
+            self.submit(Work::Follow(cap, true));
             (0, watch::Sender::new(Heard { newest: known, revoked: false }))
         });
         *users += 1;
@@ -82,21 +81,12 @@ impl Drop for Subscription {
         *users -= 1;
         if *users == 0 {
             all.remove(&self.cap);
-            self.group.submit(Work::Tell(ToGrantor::Unfollow(self.cap)));
+            self.group.submit(Work::Follow(self.cap, false));
         }
     }
 }
 
 impl Followed {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
-    }
-
-    /// What a new connection must ask for.
-    pub fn requests(&self) -> Vec<ToGrantor> {
-        self.0.lock().keys().copied().map(ToGrantor::Follow).collect()
-    }
-
     /// `None` means that `cap` is revoked.
     pub fn on_named(&self, cap: CapId, named: Option<Named>) {
         let all = self.0.lock();

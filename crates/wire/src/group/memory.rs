@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::group::Roster;
-use countdown_model::{DeviceId, Position};
+use countdown_model::group::{FromGrantor, Roster};
+use countdown_model::{DeviceId, Position, Refusal};
 use tokio::time::Instant;
 
 use super::Shared;
@@ -26,6 +26,23 @@ impl Memory {
     pub fn new(shared: Arc<Shared>) -> Self {
         let seen = shared.seen_at_start;
         Self { shared, roster_at: seen, roster_is_new: true, seen, seen_kept: Instant::now() }
+    }
+
+    /// Keeps what `message` tells. That comes before any caller hears of it, since the process may
+    /// exit at once, and no later one in this home may start from an earlier position.
+    pub fn on_message(&mut self, message: &FromGrantor) {
+        match message {
+            FromGrantor::Welcome { roster, position, .. } => self.learn(roster.clone(), *position),
+            FromGrantor::Named { cap, named, position, .. } => {
+                self.saw(*position, true);
+                self.shared.followed.on_named(*cap, *named);
+            }
+            FromGrantor::Reply { result, .. }
+                if result.as_ref().is_err_and(Refusal::is_undecided) => {}
+            FromGrantor::Reply { position, .. } => self.saw(*position, true),
+            FromGrantor::Notice { position, .. } => self.saw(*position, false),
+            _ => {}
+        }
     }
 
     /// A grantor has given the roster as of `position`.
@@ -59,7 +76,8 @@ impl Memory {
     }
 
     /// The log is committed up to `position`. That is stored if it `must_keep`, and else now and then.
-    pub fn saw(&mut self, position: Position, must_keep: bool, now: Instant) {
+    pub fn saw(&mut self, position: Position, must_keep: bool) {
+        let now = Instant::now();
         self.seen = self.seen.max(position);
         let keep = must_keep || now >= self.seen_kept + KEEP_SEEN_EVERY;
         let Some(store) = self.shared.store.as_ref().filter(|_| keep) else { return };

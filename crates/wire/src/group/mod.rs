@@ -1,21 +1,16 @@
-//! A device's link to its grantor group.
+//! A device's link to its grantor group: the handles, and the sockets behind them.
 //!
-//! A serving peer's link is connected to every grantor, and sends its work to the leader, or else
-//! to a follower, which forwards it. Any other link uses one follower, and connects to more grantors
-//! only while that one is to blame for overdue work. Calls are repeated across moves; request ids make that safe.
+//! [`countdown_link`] decides whom to dial and ask. Calls are repeated when it moves to another
+//! grantor; request ids make that safe.
 
-mod calls;
 mod detour;
 mod dial;
 mod driver;
 mod following;
-mod grantors;
-mod health;
 mod memory;
 mod merger;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -86,21 +81,13 @@ struct Shared {
     leader: Mutex<Option<DeviceId>>,
     seen_at_start: Position,
     store: Option<Box<dyn GroupStore>>,
-    /// Since when no grantor with a majority has answered.
-    cut_off: Mutex<Option<Instant>>,
-    /// Whether the grantor that gets the work answers, and has a majority.
-    has_majority: AtomicBool,
+    /// See [`countdown_link::Link::cut_off_at`].
+    cut_off_at: Mutex<Option<Instant>>,
     /// The quickest round trip to the grantor that gets the work.
     path: Mutex<Option<Duration>>,
     /// This device's work for the present leader, if it was appointed.
     merger: Mutex<Option<Merger>>,
     followed: Followed,
-}
-
-impl Shared {
-    fn why_late(&self) -> Refusal {
-        if self.has_majority.load(Relaxed) { Refusal::Overloaded } else { Refusal::NoMajority }
-    }
 }
 
 impl Group {
@@ -144,12 +131,12 @@ impl Group {
 
     /// The refusal for work that has waited too long for the grantors.
     pub fn why_late(&self) -> Refusal {
-        self.0.shared.why_late()
+        if self.is_cut_off() { Refusal::NoMajority } else { Refusal::Overloaded }
     }
 
-    /// Whether no grantor with a majority has answered for as long as [`Self::status_of`] waits.
+    /// Whether this device reaches no majority of the grantors. One that is only slow counts as reached.
     pub fn is_cut_off(&self) -> bool {
-        self.0.shared.cut_off.lock().is_some_and(|since| since.elapsed() >= STATUS_LIMIT)
+        self.0.shared.cut_off_at.lock().is_some_and(|at| at <= Instant::now())
     }
 
     /// Applies `command` at most once. After a refusal that [is undecided](Refusal::is_undecided) it
@@ -213,7 +200,7 @@ impl Group {
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
     ) -> Self {
-        let (roster, (leader, cut_off, path, merger, followed)) =
+        let (roster, (leader, cut_off_at, path, merger, followed)) =
             (roster.into(), Default::default());
         let shared = Shared {
             network,
@@ -221,8 +208,7 @@ impl Group {
             leader,
             seen_at_start,
             store,
-            cut_off,
-            has_majority: AtomicBool::new(false),
+            cut_off_at,
             path,
             merger,
             followed,

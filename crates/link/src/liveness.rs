@@ -1,9 +1,8 @@
-//! Tells a silent grantor from a slow one, by pings. No I/O and no clock of its own.
+//! Tells a silent grantor from a slow one, by pings.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countdown_model::RoundTrip;
-use tokio::time::Instant;
 
 /// A dial, or a connection that has fallen silent, is given up after this long.
 pub const GIVE_UP: Duration = Duration::from_secs(3);
@@ -39,6 +38,10 @@ impl Liveness {
 
     pub fn is_silent(&self) -> bool {
         self.silent_since.is_some()
+    }
+
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.silent_since
     }
 
     /// Some bytes have arrived.

@@ -1,0 +1,156 @@
+//! Calls that await their replies.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use countdown_model::command::{Command, RequestId};
+use countdown_model::group::{Call, Reply, ToGrantor};
+use countdown_model::{Position, Refusal};
+
+use crate::Rank;
+
+/// Leaves a caller time to say "try later" within 10 s.
+const CALL_LIMIT: Duration = Duration::from_secs(6);
+/// A new grantor has to copy the ledger first.
+const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
+
+/// The open calls, by id. Each has a caller of type `C`.
+pub struct Calls<C> {
+    open: BTreeMap<u64, Open<C>>,
+    next_id: u64,
+    /// When the group last decided a call. One that only queued behind others meanwhile is not late.
+    answered: Option<Instant>,
+    /// How long that call took beyond the path's round trip.
+    delay: Duration,
+    last_sent: Option<Instant>,
+}
+
+struct Open<C> {
+    call: Call,
+    caller: C,
+    asked: Instant,
+    deadline: Instant,
+    /// When it is due, or since when it `is_out` at the current grantor.
+    at: Instant,
+    is_out: bool,
+    sends: u32,
+}
+
+impl<C> Calls<C> {
+    pub fn new() -> Self {
+        let (open, next_id, answered, delay, last_sent) = Default::default();
+        Self { open, next_id, answered, delay, last_sent }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn has_command(&self) -> bool {
+        self.open.values().any(Open::is_command)
+    }
+
+    /// How many there have been.
+    pub fn made(&self) -> u64 {
+        self.next_id
+    }
+
+    /// How keenly to dial for them. Devices join and ask questions in crowds, which would only
+    /// grow with each further socket.
+    pub fn rank(&self) -> Rank {
+        let rank = |open: &Open<C>| match open.call {
+            Call::Command(_, Command::Join { .. }) => Rank::Device,
+            Call::Command(..) => Rank::Command,
+            _ => Rank::Device,
+        };
+        self.open.values().map(rank).min().unwrap_or(Rank::Spare)
+    }
+
+    pub fn add(&mut self, call: Call, asked: Instant, caller: C) {
+        let limit = match call {
+            Call::AddGrantor(_) | Call::RemoveGrantor(_) => MEMBERSHIP_LIMIT,
+            _ => CALL_LIMIT,
+        };
+        let deadline = asked.max(self.answered.unwrap_or(asked)) + limit;
+        let open = Open { call, caller, asked, deadline, at: asked, is_out: false, sends: 0 };
+        self.open.insert(self.next_id, open);
+        self.next_id += 1;
+    }
+
+    /// When calls may next leave. While one is out, questions gather for half as long as answers are
+    /// late, so a slow grantor gets fewer packets. A command leaves at once, and takes them along.
+    pub fn send_at(&self, owed_since: Option<Instant>) -> Option<Instant> {
+        let last = self.last_sent.filter(|_| self.open.values().any(|open| open.is_out));
+        let gathered =
+            last.map(|last| last + (self.delay / 2).max(last - owed_since.unwrap_or(last)));
+        let due = |open: &Open<C>| {
+            gathered.filter(|_| !open.is_command()).map_or(open.at, |end| open.at.max(end))
+        };
+        self.open.values().filter(|open| !open.is_out).map(due).min()
+    }
+
+    /// The frames of all calls that are due. A new command's id gets the floor `seen`.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        seen: Position,
+        random: &dyn Fn() -> u64,
+    ) -> impl Iterator<Item = ToGrantor> {
+        self.last_sent = Some(now);
+        let due = self.open.iter_mut().filter(move |(_, open)| !open.is_out && open.at <= now);
+        due.map(move |(&id, open)| {
+            if let (Call::Command(request, _), 0) = (&mut open.call, open.sends) {
+                *request = RequestId { floor: seen, nonce: random() };
+            }
+            (open.at, open.is_out, open.sends) = (now, true, open.sends + 1);
+            ToGrantor::Call { id, call: open.call.clone() }
+        })
+    }
+
+    /// The grantor has left the call undecided, so it is sent again after `pause`. An overloaded one
+    /// is also left alone for as long as the call has waited.
+    pub fn retry(&mut self, id: u64, now: Instant, pause: Duration, is_overloaded: bool) {
+        let Some(open) = self.open.get_mut(&id) else { return };
+        let waited = if is_overloaded { now - open.asked } else { Duration::ZERO };
+        (open.at, open.is_out) = (now + pause + waited, false);
+    }
+
+    /// Gives the caller, unless the call goes on. `round_trip` is the quickest on the reply's path.
+    pub fn on_reply(
+        &mut self,
+        id: u64,
+        result: &Result<Reply, Refusal>,
+        now: Instant,
+        round_trip: Duration,
+    ) -> Option<C> {
+        let open = self.open.get_mut(&id)?;
+        // Its only copy was refused, so it can safely start over with a newer floor.
+        if *result == Err(Refusal::StaleRequest) && open.sends == 1 {
+            (open.at, open.is_out, open.sends) = (now, false, 0);
+            return None;
+        }
+        (self.answered, self.delay) = (Some(now), (now - open.at).saturating_sub(round_trip));
+        self.open.remove(&id).map(|open| open.caller)
+    }
+
+    /// Makes every call due again, for another connection.
+    pub fn resend_all(&mut self, now: Instant) {
+        self.open.values_mut().for_each(|open| (open.at, open.is_out) = (now, false));
+    }
+
+    /// Ends the calls that are over, going by their deadlines and callers.
+    pub fn end(&mut self, is_over: impl Fn(Instant, &C) -> bool) -> impl Iterator<Item = C> {
+        let over = self.open.extract_if(.., move |_, open| is_over(open.deadline, &open.caller));
+        over.map(|(_, open)| open.caller)
+    }
+
+    pub fn first_deadline(&self) -> Option<Instant> {
+        self.open.values().map(|open| open.deadline).min()
+    }
+}
+
+impl<C> Open<C> {
+    fn is_command(&self) -> bool {
+        !matches!(self.call, Call::Query(_) | Call::Status)
+    }
+}

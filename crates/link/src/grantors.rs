@@ -1,0 +1,239 @@
+//! The group's members, with one path to each at most, and when to dial them.
+
+use std::time::{Duration, Instant};
+
+use countdown_model::group::{Endpoint, Leader};
+use countdown_model::{Backoff, DeviceId, MIN_SILENCE};
+
+use crate::path::Path;
+use crate::{Failure, GIVE_UP, Rank};
+
+const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(8));
+/// The longest rest from a grantor that work waits for, unless that had no room or time.
+const URGENT_REST: Duration = Duration::from_millis(200);
+/// How long a link with no work stays away from a full grantor, where it would only evict another.
+const AFTER_EVICTION: Duration = Duration::from_secs(60);
+
+/// The group's members, in the order in which this link tries them.
+#[derive(Default)]
+pub struct Grantors {
+    pub all: Vec<Grantor>,
+    /// The leader of the latest term that any grantor has named.
+    pub leader: Option<Leader>,
+    /// The link has had no work lately, so it dials seldom, and goes last in a crowd.
+    pub is_idle: bool,
+    /// When a device may next dial. It waits in few queues at a time, so as not to add to a crowd.
+    next_dial: Option<Instant>,
+    /// When the present search may turn to the leader. A majority always has a follower in it, so
+    /// this delays only a device that reaches no majority.
+    last_resort: Option<Instant>,
+}
+
+pub struct Grantor {
+    pub endpoint: Endpoint,
+    pub path: Option<Path>,
+    pub dial: Option<Rank>,
+    /// After a failure, when a link whose work waits may dial again, and when any other may.
+    rests_until: Option<[Instant; 2]>,
+    redial: Backoff,
+    /// That failure was for lack of room or time, as in a crowd.
+    is_crowded: bool,
+    /// When it evicted this link, unless there has been work since.
+    pub evicted: Option<Instant>,
+}
+
+/// Which connections the link needs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Want {
+    /// Only this one, or none.
+    Only(Option<DeviceId>),
+    /// Those that it has, or is dialling.
+    NoMore,
+    /// A device looks for a grantor, or a better one. One of its dials has this rank.
+    Search(Rank),
+    /// A serving peer stays connected to all, so that it can move without a handshake.
+    All,
+}
+
+impl Grantors {
+    /// Keeps the paths to those that are still `members`. `random` picks whom to try first.
+    pub fn set(&mut self, members: &[Endpoint], mut random: u64) {
+        let mut old = std::mem::take(&mut self.all);
+        for member in members {
+            let known = old.extract_if(.., |old| old.endpoint.device == member.device).next();
+            self.all.push(match known {
+                Some(known) if known.endpoint == *member => known,
+                moved => Grantor {
+                    endpoint: member.clone(),
+                    path: moved.and_then(|moved| moved.path),
+                    dial: None,
+                    rests_until: None,
+                    redial: REDIAL,
+                    is_crowded: false,
+                    evicted: None,
+                },
+            });
+        }
+        // Not a rotation, in which the follower after the leader would get the leader's share too.
+        for count in (1..=self.all.len()).rev() {
+            let scaled = u128::from(random) * count as u128;
+            self.all.swap(count - 1, (scaled >> 64) as usize);
+            random = scaled as u64;
+        }
+    }
+
+    pub fn get(&mut self, device: DeviceId) -> Option<&mut Grantor> {
+        self.all.iter_mut().find(|grantor| grantor.endpoint.device == device)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.all.iter().filter_map(|grantor| grantor.path.as_ref())
+    }
+
+    pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut Path> {
+        self.all.iter_mut().filter_map(|grantor| grantor.path.as_mut())
+    }
+
+    /// The link has work, which is worth a place at a full grantor, and a dial of higher rank.
+    pub fn on_work(&mut self) {
+        let was_idle = std::mem::take(&mut self.is_idle);
+        for grantor in &mut self.all {
+            grantor.evicted = None;
+            grantor.dial.take_if(|_| was_idle);
+        }
+        self.next_dial.take_if(|_| was_idle);
+    }
+
+    /// The grantor `device` has said whom it takes for the leader.
+    pub fn on_leader(&mut self, device: DeviceId, leader: Option<Leader>) {
+        self.paths_mut().filter(|path| path.device == device).for_each(|it| it.leader = leader);
+        self.leader = self.leader.into_iter().chain(leader).max_by_key(|leader| leader.term);
+    }
+
+    /// Takes the path that a dial made.
+    pub fn on_welcome(&mut self, path: Path) {
+        let Some(grantor) = self.get(path.device) else { return };
+        (grantor.path, grantor.dial, grantor.rests_until) = (Some(path), None, None);
+        self.all.iter_mut().for_each(|grantor| grantor.is_crowded = false);
+        self.next_dial = None;
+    }
+
+    /// A dial or a connection has failed. If that grantor had no room, the crowd is at the others
+    /// too, so a device dials none of them for a while, and its search begins anew.
+    pub fn on_failure(&mut self, device: DeviceId, now: Instant, failure: &Failure, random: u64) {
+        let Some(grantor) = self.get(device) else { return };
+        let no_room = matches!(failure, Failure::NoRoom(_));
+        grantor.is_crowded = no_room || matches!(failure, Failure::TimedOut);
+        while no_room && grantor.redial.current() < grantor.redial.next_delay() {}
+        let rest = grantor.redial.next_jittered(random);
+        let most = grantor.redial.current();
+        let urgent = rest.mul_f64(URGENT_REST.min(most).div_duration_f64(most));
+        grantor.rests_until = Some([now + urgent, now + rest]);
+        self.last_resort.take_if(|_| no_room);
+        self.next_dial = no_room.then_some(now + rest / 8);
+    }
+
+    /// Closes what is not wanted, and starts the dials that are due. Returns when the next is.
+    pub fn provide(
+        &mut self,
+        now: Instant,
+        (want, current): (Want, Option<DeviceId>),
+        random: &dyn Fn() -> u64,
+        mut dial: impl FnMut(Endpoint, Rank),
+    ) -> Option<Instant> {
+        if let Want::Only(kept) = want {
+            for grantor in &mut self.all {
+                grantor.dial = None;
+                grantor.path.take_if(|path| Some(path.device) != kept);
+            }
+        }
+        if matches!(want, Want::Only(_) | Want::NoMore) {
+            (self.next_dial, self.last_resort) = (None, None);
+            return None;
+        }
+        self.last_resort
+            .get_or_insert_with(|| now + GIVE_UP + GIVE_UP / 3072 * (random() % 1024) as u32);
+        loop {
+            // Those that are neither silent nor have failed go first.
+            let turn = |(at, it): (usize, &Grantor)| {
+                let is_tried = it.rests_until.is_some() || it.path.is_some();
+                Some((self.dial_at(it, now, want, current)?.max(now), is_tried, at))
+            };
+            let (due, _, at) = self.all.iter().enumerate().filter_map(turn).min()?;
+            if now < due {
+                return Some(due);
+            }
+            let has_first = self.all.iter().any(|it| it.dial == Some(Rank::Device));
+            let rank = match want {
+                Want::Search(rank) if !has_first || rank == Rank::Command => rank,
+                Want::All if !self.is_idle => Rank::Peer,
+                _ => Rank::Spare,
+            };
+            // The first pause is as long as a stall of 250 ms allows, and each later one is longer.
+            let patience = self.paths().map(Path::patience).max().unwrap_or(MIN_SILENCE);
+            let is_first = self.all.iter().all(|it| it.dial.is_none());
+            self.next_dial = Some(now + patience * if is_first { 3 } else { 8 });
+            self.all[at].dial = Some(rank);
+            dial(self.all[at].endpoint.clone(), rank);
+        }
+    }
+
+    /// When `grantor` may be dialled. After a cut, TCP can take seconds to try an old connection again,
+    /// so a new one is dialled beside a silent one that is needed.
+    fn dial_at(
+        &self,
+        grantor: &Grantor,
+        now: Instant,
+        want: Want,
+        current: Option<DeviceId>,
+    ) -> Option<Instant> {
+        let (is_peer, device) = (want == Want::All, grantor.endpoint.device);
+        let any_works = self.paths().any(Path::works);
+        let leads = self.leader.is_some_and(|leader| leader.device == device);
+        // A peer that is still at a silent leader has no sign that anyone gets through to it.
+        let is_needed =
+            !self.is_idle && (!any_works || is_peer && leads && current != Some(device));
+        let is_stuck = |path: &Path| path.liveness.is_silent() && is_needed;
+        // A device that has met a crowd waits in one queue at a time.
+        let queues = !is_peer && grantor.is_crowded && self.all.iter().any(|it| it.dial.is_some());
+        if grantor.dial.is_some() || queues || !grantor.path.as_ref().is_none_or(is_stuck) {
+            return None;
+        }
+        let is_urgent = is_needed || matches!(want, Want::Search(Rank::Command | Rank::Device));
+        let rest =
+            grantor.rests_until.map(|[urgent, other]| if is_urgent { urgent } else { other });
+        let turn = self.next_dial.filter(|_| !is_peer);
+        let is_spared = !is_peer && leads && self.has_other_hope(device, want);
+        let last_resort = self.last_resort.filter(|_| is_spared);
+        // A peer must hear of revocations, so it keeps some connection.
+        let evicted = grantor.evicted.filter(|_| !is_peer || any_works);
+        [Some(now), rest, turn, last_resort, evicted.map(|at| at + AFTER_EVICTION)]
+            .into_iter()
+            .max()?
+    }
+
+    /// Whether some grantor other than `leader` may yet take the work. A command whose follower has
+    /// fallen silent may be cut off from both followers, and does not wait to find out.
+    fn has_other_hope(&self, leader: DeviceId, want: Want) -> bool {
+        let is_cut = self.paths().any(|path| path.liveness.is_silent());
+        self.all.iter().any(|other| other.endpoint.device != leader && !other.is_out())
+            && !(is_cut && want == Want::Search(Rank::Command))
+    }
+}
+
+impl Grantor {
+    /// The connection has brought more than a welcome, so it needs no replacement, and the next
+    /// failure is a first one.
+    pub fn on_answer(&mut self) {
+        self.dial = None;
+        self.redial.reset();
+    }
+
+    /// Whether it has shown itself to be of no use for now.
+    fn is_out(&self) -> bool {
+        match &self.path {
+            Some(path) => !path.in_majority,
+            None => self.rests_until.is_some() && !self.is_crowded && self.dial.is_none(),
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! The link's state, and what goes into it. [`tend`] has what it decides.
+
+mod tend;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
+use countdown_model::merge::Seat;
+use countdown_model::refill::{Batch, Notice};
+use countdown_model::{CapId, DeviceId, MIN_SILENCE, Outcome, Refusal, RoundTrip, RunId};
+
+use crate::Rank;
+use crate::calls::Calls;
+use crate::grantors::Grantors;
+use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
+
+/// The id of the call that a [`Probe`] makes.
+const PROBE: u64 = u64::MAX;
+
+/// One device's link. After any event, call [`Self::tend`] and then [`Self::poll_output`].
+pub struct Link<C> {
+    /// It serves, so it wants the leader and a path to every grantor.
+    pub is_peer: bool,
+    /// It keeps what it learns, so it stays connected to hear when grantors move.
+    remembers: bool,
+    random: Box<dyn Fn() -> u64 + Send>,
+    outputs: VecDeque<Output<C>>,
+    grantors: Grantors,
+    /// The grantor that gets the work.
+    current: Option<DeviceId>,
+    /// Since when that has owed an answer, and has given none.
+    owed_since: Option<Instant>,
+    last_work: Instant,
+    /// When the current path was last in doubt.
+    last_doubt: Option<Instant>,
+    /// Why a grantor last turned this device away.
+    turned_away: Option<Refusal>,
+    calls: Calls<C>,
+    followed: BTreeSet<CapId>,
+    /// The run has sent a batch, so it must hear of every move.
+    refilling: bool,
+    /// The latest batch, until it is answered.
+    unanswered: Option<u64>,
+    /// When the last notice came, or the lack of one was last acted on.
+    noticed: Instant,
+    /// Batches go through a merger.
+    is_seated: bool,
+    /// How long batches wait for their answers. A merger answers no pings, so it is judged by this.
+    batch_time: RoundTrip,
+    /// When to give the merger up, if the leader has answered a ping first.
+    merger_silent_at: Option<Instant>,
+}
+
+/// What the link asks of whoever holds its sockets.
+pub enum Output<C> {
+    /// In place of any earlier dial to that grantor.
+    Dial(Endpoint, Rank),
+    Send(DeviceId, ToGrantor),
+    /// Through the merger if the run is seated, and else to this grantor.
+    Batch(DeviceId, Batch),
+    /// Ends a call.
+    Reply(C, Result<Reply, Refusal>),
+    Notice(Notice),
+    /// The run's batches and notices may be lost, so it must report every line.
+    Moved,
+    /// Leaves the present merger, and perhaps sets out for another.
+    Seat(Option<Seat>),
+    /// Ends this peer's work as a merger, and perhaps begins it for a leader and a run.
+    Merge(Option<(Endpoint, RunId)>),
+}
+
+/// Why a dial or a connection ended.
+pub enum Failure {
+    Lost,
+    /// The grantor's machine answered, but the grantor did not in time.
+    TimedOut,
+    NoRoom(Refusal),
+    Refused(Refusal),
+}
+
+impl<C> Link<C> {
+    /// A link with no members yet. `leader` led when the device last heard.
+    pub fn new(
+        now: Instant,
+        leader: Option<DeviceId>,
+        remembers: bool,
+        random: Box<dyn Fn() -> u64 + Send>,
+    ) -> Self {
+        let mut grantors = Grantors::default();
+        grantors.leader = leader.map(|device| Leader { device, term: 0 });
+        Self {
+            is_peer: false,
+            remembers,
+            random,
+            outputs: VecDeque::new(),
+            grantors,
+            current: None,
+            owed_since: None,
+            last_work: now,
+            last_doubt: None,
+            turned_away: None,
+            calls: Calls::new(),
+            followed: BTreeSet::new(),
+            refilling: false,
+            unanswered: None,
+            noticed: now,
+            is_seated: false,
+            batch_time: RoundTrip::new(Duration::ZERO, MIN_SILENCE / 4),
+            merger_silent_at: None,
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<C>> {
+        self.outputs.pop_front()
+    }
+
+    /// Whether the link still wants its dial to `device`, and its connection. Drop what it does not.
+    pub fn holds(&mut self, device: DeviceId) -> (bool, bool) {
+        let grantor = self.grantors.get(device);
+        grantor.map_or((false, false), |it| (it.dial.is_some(), it.path.is_some()))
+    }
+
+    /// The leader, as last heard.
+    pub fn leader(&self) -> Option<DeviceId> {
+        self.grantors.leader.map(|leader| leader.device)
+    }
+
+    /// The quickest round trip to the grantor that gets the work, if there is one.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.path().map(|path| path.liveness.round_trip.min())
+    }
+
+    pub fn set_members(&mut self, members: &[Endpoint]) {
+        self.grantors.set(members, (self.random)());
+    }
+
+    /// Makes a call that `caller` first `asked` for then. A command's id is filled in.
+    pub fn call(&mut self, now: Instant, call: Call, asked: Instant, caller: C) {
+        // A peer's questions do not keep it busy beyond their answers.
+        self.on_work(if self.refilling { self.last_work } else { now });
+        self.calls.add(call, asked, caller);
+    }
+
+    /// Forgets the calls whose callers have left.
+    pub fn forget(&mut self, has_left: impl Fn(&C) -> bool) {
+        self.calls.end(|_, caller| has_left(caller)).for_each(drop);
+    }
+
+    /// Sends `batch`, or drops it if there is no path: [`Output::Moved`] then follows once there is.
+    pub fn refill(&mut self, now: Instant, batch: Batch) {
+        // An idle peer answers each move with an empty batch.
+        if !batch.reports.is_empty() {
+            self.on_work(now);
+        }
+        self.refilling = true;
+        let Some(current) = self.current else { return };
+        self.unanswered = Some(batch.sequence);
+        self.owed_since.get_or_insert(now);
+        self.outputs.push_back(Output::Batch(current, batch));
+    }
+
+    /// Begins or ends hearing of the versions that `cap` names, on whichever path is current.
+    pub fn follow(&mut self, now: Instant, cap: CapId, follows: bool) {
+        self.on_work(now);
+        let _ = if follows { self.followed.insert(cap) } else { self.followed.remove(&cap) };
+        let message = if follows { ToGrantor::Follow(cap) } else { ToGrantor::Unfollow(cap) };
+        self.outputs.extend(self.current.map(|current| Output::Send(current, message)));
+    }
+
+    /// A dial has made a connection, in place of any earlier one.
+    pub fn on_welcome(
+        &mut self,
+        now: Instant,
+        device: DeviceId,
+        round_trip: Duration,
+        leader: Option<Leader>,
+    ) {
+        self.current.take_if(|current| *current == device);
+        self.grantors.on_welcome(Path::new(device, now, round_trip));
+        self.grantors.on_leader(device, leader);
+        self.turned_away = None;
+    }
+
+    pub fn on_dial_failed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
+        self.grantors.get(device).into_iter().for_each(|grantor| grantor.dial = None);
+        self.on_failure(now, device, failure);
+    }
+
+    pub fn on_closed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
+        self.grantors.get(device).into_iter().for_each(|grantor| grantor.path = None);
+        self.on_failure(now, device, failure);
+    }
+
+    /// Part of a frame has arrived, or more.
+    pub fn on_bytes(&mut self, now: Instant, device: DeviceId) {
+        let path = self.grantors.paths_mut().find(|path| path.device == device);
+        path.into_iter().for_each(|path| path.liveness.on_bytes(now));
+    }
+
+    /// The merger has admitted the run, or the way through it has failed.
+    pub fn on_seated(&mut self, is_seated: bool) {
+        if is_seated { self.is_seated = true } else { self.change_seat(None) }
+    }
+
+    /// A notice has come through the merger.
+    pub fn on_merged(&mut self, now: Instant, notice: Notice) {
+        self.merger_silent_at.take_if(|_| notice.answers.is_some());
+        if let Some(current) = self.current {
+            self.on_message(now, current, FromGrantor::Notice { position: 0, notice });
+        }
+    }
+
+    pub fn on_message(&mut self, now: Instant, device: DeviceId, message: FromGrantor) {
+        let is_current = self.current == Some(device);
+        let Some(grantor) = self.grantors.get(device) else { return };
+        match message {
+            FromGrantor::Closing(refusal) => {
+                return self.on_closed(now, device, Failure::Refused(refusal));
+            }
+            FromGrantor::Evicted => {
+                grantor.evicted = self.calls.is_empty().then_some(now);
+                return self.on_closed(now, device, Failure::Lost);
+            }
+            FromGrantor::Leader(_) => {}
+            _ => grantor.on_answer(),
+        }
+        let Some(path) = &mut grantor.path else { return };
+        match message {
+            FromGrantor::Pong { in_majority, in_step, leader } => {
+                path.on_pong(now, self.owed_since.filter(|_| is_current));
+                (path.in_majority, path.in_step) = (in_majority, in_step);
+                self.grantors.on_leader(device, leader);
+                if is_current && self.refilling {
+                    self.on_pong_while_refilling(now);
+                }
+            }
+            FromGrantor::Leader(leader) => {
+                if leader.is_some() && leader != path.leader {
+                    (path.in_majority, path.in_step) = (true, true);
+                }
+                self.grantors.on_leader(device, leader);
+            }
+            FromGrantor::Named { leader, .. } => self.grantors.on_leader(device, leader),
+            FromGrantor::Reply { id, result, .. } => match &result {
+                Err(refusal) if refusal.is_undecided() && id == PROBE => {
+                    path.probe = Probe::Due(now + path.patience());
+                }
+                Err(refusal) if refusal.is_undecided() && is_current => {
+                    self.calls.retry(id, now, path.patience(), *refusal == Refusal::Overloaded);
+                }
+                Err(refusal) if refusal.is_undecided() => {}
+                _ if id == PROBE => {
+                    path.on_answer(now);
+                    path.probe = Probe::Answered;
+                }
+                // A grantor that was left may still be the first to answer.
+                _ => {
+                    let caller =
+                        self.calls.on_reply(id, &result, now, path.liveness.round_trip.min());
+                    self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
+                    if is_current {
+                        self.on_answer(now);
+                    }
+                }
+            },
+            FromGrantor::Notice { notice, .. } if is_current => self.on_notice(now, notice),
+            FromGrantor::Merge { run } if is_current => {
+                self.outputs.push_back(Output::Merge(Some((grantor.endpoint.clone(), run))));
+            }
+            FromGrantor::Seat(seat) if is_current => self.change_seat(Some(seat)),
+            // The rest comes from a grantor that was left, and the move has made up for it.
+            _ => {}
+        }
+    }
+
+    fn path(&self) -> Option<&Path> {
+        self.grantors.paths().find(|path| Some(path.device) == self.current)
+    }
+
+    fn on_work(&mut self, at: Instant) {
+        self.last_work = at;
+        self.grantors.on_work();
+    }
+
+    fn on_failure(&mut self, now: Instant, device: DeviceId, failure: Failure) {
+        self.grantors.on_failure(device, now, &failure, (self.random)());
+        if self.path().is_some() {
+            return;
+        }
+        self.current = None;
+        match failure {
+            Failure::Refused(refusal) if refusal.outcome() != Outcome::Unavailable => {
+                let callers = self.calls.end(|_, _| true);
+                self.outputs.extend(callers.map(|it| Output::Reply(it, Err(refusal.clone()))));
+            }
+            Failure::Refused(refusal) | Failure::NoRoom(refusal) => {
+                self.turned_away = Some(refusal)
+            }
+            Failure::Lost | Failure::TimedOut => {}
+        }
+    }
+
+    fn on_notice(&mut self, now: Instant, notice: Notice) {
+        if notice.answers.is_some() {
+            self.unanswered.take_if(|latest| Some(*latest) == notice.answers);
+            self.owed_since.inspect(|since| self.batch_time.sample(now - *since));
+            self.on_answer(now);
+        }
+        self.noticed = now;
+        self.outputs.push_back(Output::Notice(notice));
+    }
+
+    /// The current grantor has answered some work.
+    fn on_answer(&mut self, now: Instant) {
+        let current = self.current;
+        let Some(path) = self.grantors.paths_mut().find(|it| Some(it.device) == current) else {
+            return;
+        };
+        path.on_answer(now);
+        // A busy grantor is seldom pinged, so its answers have to undo one slow pong.
+        if let Some(since) = self.owed_since.replace(now) {
+            let round_trip = &mut path.liveness.round_trip;
+            round_trip.sample_at_most((now - since).max(round_trip.min()));
+        }
+    }
+
+    /// The grantor is well, so whatever stands between it and the run's notices may not be.
+    fn on_pong_while_refilling(&mut self, now: Instant) {
+        if self.unanswered.is_some() {
+            let silent_at = self.is_seated.then_some(now + self.batch_time.silent_after());
+            self.merger_silent_at = self.merger_silent_at.or(silent_at);
+        }
+        if now >= self.noticed + WATCHERS_HEARTBEAT
+            && self.path().is_some_and(|path| path.leader.is_some() && !path.leads())
+        {
+            // A follower may drop a notice, and only the next one shows that.
+            self.noticed = now;
+            self.report_again();
+        }
+    }
+
+    fn change_seat(&mut self, seat: Option<Seat>) {
+        self.outputs.push_back(Output::Seat(seat));
+        self.merger_silent_at = None;
+        if std::mem::take(&mut self.is_seated) {
+            self.report_again();
+        }
+    }
+
+    fn report_again(&mut self) {
+        self.unanswered = None;
+        self.outputs.extend(self.refilling.then_some(Output::Moved));
+    }
+}

@@ -1,0 +1,195 @@
+//! What a link decides after each event: whom to ping, probe and dial, and where its work goes.
+
+use std::time::{Duration, Instant};
+
+use countdown_model::group::{Call, ToGrantor};
+use countdown_model::query::Query;
+use countdown_model::{Position, Refusal};
+
+use super::{Link, Output, PROBE};
+use crate::grantors::Want;
+use crate::path::{HEARTBEAT, Path, Probe, WATCHERS_HEARTBEAT};
+use crate::{Rank, Step};
+
+/// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
+/// Spare paths are kept as long, so that a grantor which is slow now and then causes one dial.
+const IDLE: Duration = Duration::from_secs(15);
+/// For this long a silent group counts as slow. A read waits longer for its unit.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
+
+impl<C> Link<C> {
+    /// Does whatever is due, and returns when to look again. The log is committed up to `seen`.
+    pub fn tend(&mut self, now: Instant, seen: Position) -> Option<Instant> {
+        self.expire(now);
+        self.grantors.is_idle = self.calls.is_empty() && now >= self.last_work + IDLE;
+        self.owed_since.take_if(|_| self.calls.is_empty() && self.unanswered.is_none());
+        self.ping(now);
+        self.choose(now);
+        if self.merger_silent_at.is_some_and(|at| at <= now) {
+            self.change_seat(None);
+        }
+        let next_send = self.send_calls(now, seen);
+        let (next_probe, next_dial) = (self.probe(now), self.dial(now));
+        let idle = (!self.remembers).then_some(self.last_work + IDLE);
+        let timers = [idle, self.overdue_at(), self.merger_silent_at, self.calls.first_deadline()];
+        let timers = timers.into_iter().chain([next_send, next_probe, next_dial, self.ping(now)]);
+        timers.flatten().filter(|at| now < *at).min()
+    }
+
+    /// From when work that is late has met no majority, as against a slow one. That is at once if
+    /// there is no path, or a grantor says so, and else only after a lasting silence.
+    pub fn cut_off_at(&self, now: Instant) -> Option<Instant> {
+        if self.grantors.paths().any(Path::works) {
+            return None;
+        }
+        let silences = self.grantors.paths().map(|path| {
+            path.liveness.silent_since().filter(|_| path.in_majority).map(|at| at + CUT_OFF_AFTER)
+        });
+        Some(silences.min().flatten().unwrap_or(now))
+    }
+
+    fn expire(&mut self, now: Instant) {
+        let is_cut_off = self.cut_off_at(now).is_some_and(|at| at <= now);
+        let why_late = if is_cut_off { Refusal::NoMajority } else { Refusal::Overloaded };
+        for caller in self.calls.end(|deadline, _| deadline <= now) {
+            let refusal = self.turned_away.as_ref().unwrap_or(&why_late);
+            self.outputs.push_back(Output::Reply(caller, Err(refusal.clone())));
+        }
+    }
+
+    /// Since when work has waited. An idle peer's empty batch does not count.
+    fn waiting_since(&self) -> Option<Instant> {
+        self.owed_since.filter(|_| !self.grantors.is_idle)
+    }
+
+    /// When work has waited as long as it takes to find a path silent.
+    fn overdue_at(&self) -> Option<Instant> {
+        Some(self.waiting_since()? + 2 * self.path()?.patience())
+    }
+
+    /// Whether the link waits for the current grantor, and another might do better.
+    fn is_in_doubt(&self, now: Instant) -> bool {
+        let Some(path) = self.path().filter(|path| !path.is_sound()) else { return false };
+        let waits = self.waiting_since().is_some() || !self.followed.is_empty();
+        waits && !path.works() || self.overdue_at().is_some_and(|at| at <= now)
+    }
+
+    /// Sends the pings that are due, and closes dead paths. Returns when to call again.
+    fn ping(&mut self, now: Instant) -> Option<Instant> {
+        // A peer hears from the followers if the leader falls, so an idle one seldom pings it.
+        let is_watched = self.grantors.paths().any(|path| path.works() && !path.leads());
+        let spared = self.grantors.leader.filter(|_| is_watched);
+        let watches = self.is_peer || !self.followed.is_empty();
+        let (waiting, mut next) = (self.waiting_since(), None::<Instant>);
+        for grantor in &mut self.grantors.all {
+            let Some(path) = &mut grantor.path else { continue };
+            let is_spared = path.leads() && path.leader == spared;
+            path.liveness.heartbeat =
+                if watches && !is_spared { WATCHERS_HEARTBEAT } else { HEARTBEAT };
+            let owes = Some(path.device) == self.current || path.probe == Probe::Sent;
+            let since = waiting.filter(|_| owes).map(|since| since.max(path.excused_until));
+            let due = loop {
+                match path.liveness.poll(now, since) {
+                    Step::WaitUntil(due) => break Some(due),
+                    Step::Ping => {
+                        self.outputs.push_back(Output::Send(path.device, ToGrantor::Ping))
+                    }
+                    Step::Close => break None,
+                }
+            };
+            grantor.path.take_if(|_| due.is_none());
+            next = next.into_iter().chain(due).min();
+        }
+        next
+    }
+
+    /// While the current path is in doubt, asks the others something that needs the leader. That
+    /// costs the leader one round for all who ask. Returns when another probe is due.
+    fn probe(&mut self, now: Instant) -> Option<Instant> {
+        let (is_in_doubt, mut next) = (self.is_in_doubt(now), None::<Instant>);
+        self.last_doubt = is_in_doubt.then_some(now).or(self.last_doubt);
+        for path in self.grantors.paths_mut() {
+            match path.probe {
+                Probe::Answered if !is_in_doubt => path.probe = Probe::Due(now),
+                _ if !is_in_doubt || Some(path.device) == self.current => {}
+                Probe::Due(at) if at <= now => {
+                    let probe = ToGrantor::Call { id: PROBE, call: Call::Query(Query::Myself) };
+                    self.outputs.push_back(Output::Send(path.device, probe));
+                    path.probe = Probe::Sent;
+                }
+                Probe::Due(at) => next = Some(next.map_or(at, |next| next.min(at))),
+                Probe::Sent | Probe::Answered => {}
+            }
+        }
+        next
+    }
+
+    /// Moves to the best path. All work starts over there, so nothing in flight is lost.
+    fn choose(&mut self, now: Instant) {
+        // A command is the leader's work anyway, and a move would repeat it.
+        let wants_leader =
+            self.is_peer || self.path().is_some_and(Path::leads) && self.calls.has_command();
+        let must_prove = self.path().is_some_and(|path| !path.is_sound());
+        let merit =
+            |it: &&Path| (it.merit(wants_leader, must_prove), Some(it.device) == self.current);
+        let best = self.grantors.paths().max_by_key(merit).map(|path| path.device);
+        if best == self.current && best.is_some() {
+            return;
+        }
+        if let Some(left) = self.path().filter(|_| self.refilling) {
+            self.outputs.push_back(Output::Send(left.device, ToGrantor::Detach));
+        }
+        (self.current, self.owed_since, self.unanswered) = (best, None, None);
+        (self.is_seated, self.merger_silent_at) = (false, None);
+        self.outputs.extend([Output::Seat(None), Output::Merge(None)]);
+        if let Some(best) = best {
+            let follows = self.followed.iter().map(|cap| ToGrantor::Follow(*cap));
+            self.outputs.extend(follows.map(|message| Output::Send(best, message)));
+            self.calls.resend_all(now);
+            self.report_again();
+        }
+    }
+
+    /// Returns when more are due.
+    fn send_calls(&mut self, now: Instant, seen: Position) -> Option<Instant> {
+        let current = self.current?;
+        if self.calls.send_at(self.owed_since)? <= now {
+            let frames = self.calls.send(now, seen, &*self.random);
+            self.outputs.extend(frames.map(|frame| Output::Send(current, frame)));
+            self.owed_since.get_or_insert(now);
+        }
+        self.calls.send_at(self.owed_since)
+    }
+
+    /// Opens and closes paths. Returns when another dial is due.
+    fn dial(&mut self, now: Instant) -> Option<Instant> {
+        let want = self.want(now);
+        let compares = matches!(want, Want::Search(_) | Want::All);
+        for path in self.grantors.paths_mut().filter(|path| compares && !path.is_watched) {
+            self.outputs.push_back(Output::Send(path.device, ToGrantor::WatchLeader));
+            path.is_watched = true;
+        }
+        self.current.take_if(|_| want == Want::Only(None));
+        let dial = |member, rank| self.outputs.push_back(Output::Dial(member, rank));
+        self.grantors.provide(now, (want, self.current), &*self.random, dial)
+    }
+
+    fn want(&self, now: Instant) -> Want {
+        let (has_work, may_hang_up) =
+            (!self.calls.is_empty(), !self.remembers && self.followed.is_empty());
+        // One quick call costs the leader less than it would cost a follower to be dialled as well.
+        let stays = self.calls.made() > 1
+            || !has_work && !may_hang_up
+            || self.overdue_at().is_some_and(|at| at <= now);
+        match self.path() {
+            _ if self.is_peer => Want::All,
+            _ if self.grantors.is_idle && may_hang_up => Want::Only(None),
+            None if !has_work && may_hang_up => Want::Only(None),
+            None => Want::Search(self.calls.rank()),
+            Some(_) if self.is_in_doubt(now) => Want::Search(self.calls.rank()),
+            Some(path) if path.leads() && stays => Want::Search(Rank::Spare),
+            Some(_) if self.last_doubt.is_some_and(|at| now < at + IDLE) => Want::NoMore,
+            Some(_) => Want::Only(self.current),
+        }
+    }
+}

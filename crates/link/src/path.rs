@@ -1,0 +1,128 @@
+//! What a link knows of one open connection to a grantor.
+
+use std::time::{Duration, Instant};
+
+use countdown_model::group::Leader;
+use countdown_model::{DeviceId, MIN_SILENCE, RoundTrip};
+
+use crate::liveness::Liveness;
+
+/// Finds a grantor that has vanished while the link had no work for it.
+/// It is less than TCP's keepalive and half of what a grantor waits for an idle device.
+pub const HEARTBEAT: Duration = Duration::from_secs(25);
+/// The same for a link that waits to be told of the next leader, or of new versions.
+pub const WATCHERS_HEARTBEAT: Duration = Duration::from_secs(5);
+
+pub struct Path {
+    pub device: DeviceId,
+    pub liveness: Liveness,
+    /// Whom the grantor takes for the leader.
+    pub leader: Option<Leader>,
+    pub in_majority: bool,
+    /// It has said or shown that its calls wait for nothing but the leader.
+    pub in_step: bool,
+    /// A wait before this earns it no ping.
+    pub excused_until: Instant,
+    pub probe: Probe,
+    /// The grantor has been asked to say who leads.
+    pub is_watched: bool,
+}
+
+/// The question by which a path shows that it would do better than the current one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Probe {
+    Due(Instant),
+    Sent,
+    Answered,
+}
+
+impl Path {
+    pub fn new(device: DeviceId, now: Instant, round_trip: Duration) -> Self {
+        Self {
+            device,
+            liveness: Liveness::new(now, RoundTrip::new(round_trip, MIN_SILENCE), HEARTBEAT),
+            leader: None,
+            in_majority: true,
+            in_step: true,
+            excused_until: now,
+            probe: Probe::Due(now),
+            is_watched: false,
+        }
+    }
+
+    /// How long an answer may take before it is overdue, and then a ping before the path is silent.
+    pub fn patience(&self) -> Duration {
+        self.liveness.round_trip.silent_after()
+    }
+
+    /// Pings thin out as a wait goes on, so that a slow grantor gets few of them.
+    pub fn on_pong(&mut self, now: Instant, owed_since: Option<Instant>) {
+        self.liveness.end_ping(now);
+        self.excused_until = now + owed_since.map_or(Duration::ZERO, |since| (now - since) / 2);
+    }
+
+    /// The grantor has answered something that needs a majority.
+    pub fn on_answer(&mut self, now: Instant) {
+        self.liveness.on_answer();
+        (self.in_majority, self.in_step, self.excused_until) = (true, true, now);
+    }
+
+    /// Whether the grantor takes itself for the leader.
+    pub fn leads(&self) -> bool {
+        self.leader.is_some_and(|leader| leader.device == self.device)
+    }
+
+    /// Whether it answers, and has a majority.
+    pub fn works(&self) -> bool {
+        !self.liveness.is_silent() && self.in_majority
+    }
+
+    /// Whether work would be no quicker by another path, as long as the leader stays.
+    pub fn is_sound(&self) -> bool {
+        !self.liveness.is_silent() && (self.in_step || self.leads())
+    }
+
+    /// The best path has the greatest merit. A newer term exposes a leader that was replaced, long
+    /// before that leader knows it. A path that `must_prove` itself counts only once it has.
+    pub fn merit(&self, wants_leader: bool, must_prove: bool) -> impl Ord + use<> {
+        let is_fit = self.is_sound() && (!must_prove || self.probe == Probe::Answered);
+        (self.leader.map(|leader| leader.term), is_fit, is_fit && self.leads() == wants_leader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GIVE_UP, Step};
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The grantor numbered `own`, which takes `leader` for the leader of `term`.
+    fn grantor(own: u8, leader: u8, term: u64) -> Path {
+        let leader = Some(Leader { device: DeviceId([leader; 32]), term });
+        Path { leader, ..Path::new(DeviceId([own; 32]), Instant::now(), MS) }
+    }
+
+    #[test]
+    fn a_silent_grantor_is_pinged_and_passed_over_and_at_last_hung_up_on() {
+        let mut path = grantor(1, 1, 1);
+        let start = path.excused_until;
+        assert_eq!(path.liveness.poll(start, None), Step::WaitUntil(start + HEARTBEAT));
+        assert_eq!(path.liveness.poll(start, Some(start)), Step::WaitUntil(start + 50 * MS));
+        assert_eq!(path.liveness.poll(start + 50 * MS, Some(start)), Step::Ping);
+        path.liveness.poll(start + 99 * MS, Some(start));
+        assert!(path.merit(true, false) > grantor(2, 1, 1).merit(true, false));
+        path.liveness.poll(start + 100 * MS, Some(start));
+        assert!(path.merit(true, false) < grantor(2, 1, 1).merit(true, false));
+        assert_eq!(path.liveness.poll(start + 100 * MS + GIVE_UP, None), Step::Close);
+    }
+
+    #[test]
+    fn a_newer_term_beats_all_and_a_sound_path_beats_the_preferred_role() {
+        let behind = || Path { in_step: false, ..grantor(4, 2, 2) };
+        let for_peers = [grantor(2, 2, 2), grantor(3, 2, 2), behind(), grantor(1, 1, 1)];
+        assert!(for_peers.is_sorted_by(|a, b| a.merit(true, false) > b.merit(true, false)));
+        let for_others = [grantor(3, 2, 2), grantor(2, 2, 2), behind(), grantor(5, 1, 1)];
+        assert!(for_others.is_sorted_by(|a, b| a.merit(false, false) > b.merit(false, false)));
+    }
+}
