@@ -318,11 +318,11 @@ impl<W> Budget<W> {
 
     fn take_update(&mut self, now: Time, update: Update) {
         let (cap, id) = (update.cap, update.line);
-        let Some(line) = self.add_units(now, cap, id, Via::Log, |it| it.credit(update.granted))
-        else {
+        self.add_units(now, cap, id, Via::Log, |it| it.credit(update.granted));
+        let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap) else {
             return;
         };
-        if let Some(refusal) = line.on_update(now, update) {
+        if let Some(refusal) = line.on_update(now, update, &self.exchange) {
             self.review(now, id);
             self.refuse_waiters(id, &refusal);
             if refusal == Refusal::Revoked {
@@ -340,8 +340,10 @@ impl<W> Budget<W> {
         id: LineId,
         via: Via,
         add: impl FnOnce(&mut Account),
-    ) -> Option<&mut Line<W>> {
-        let line = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap)?;
+    ) {
+        let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap) else {
+            return;
+        };
         let before = line.account.totals().granted;
         add(&mut line.account);
         if line.account.totals().granted > before {
@@ -352,7 +354,6 @@ impl<W> Budget<W> {
                 line.on_units(now);
             }
         }
-        Some(line)
     }
 
     fn change<T>(&mut self, now: Time, id: LineId, change: impl FnOnce(&mut Line<W>) -> T) {

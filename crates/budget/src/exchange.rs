@@ -29,6 +29,7 @@ pub struct Exchange {
     /// The last batch sent, and the last notice heard.
     sequence: u64,
     serial: u64,
+    answered: u64,
     was_merged: bool,
 }
 
@@ -36,11 +37,25 @@ impl Exchange {
     /// `commit` is how long the run took to register.
     pub fn new(run: RunId, commit: Duration) -> Self {
         let (pacer, claims) = (Pacer::new(commit), Claims::default());
-        Self { pacer, claims, run, epoch: 0, sequence: 0, serial: 0, was_merged: false }
+        Self {
+            pacer,
+            claims,
+            run,
+            epoch: 0,
+            sequence: 0,
+            serial: 0,
+            answered: 0,
+            was_merged: false,
+        }
     }
 
     pub fn next_sequence(&self) -> u64 {
         self.sequence + 1
+    }
+
+    /// The last batch that was answered.
+    pub fn answered(&self) -> u64 {
+        self.answered
     }
 
     /// The last batch that is known to be committed.
@@ -88,6 +103,7 @@ impl Exchange {
         let is_new_leader = notice.epoch > self.epoch;
         let mut gap = is_new_leader || notice.serial > self.serial + 1;
         (self.epoch, self.serial) = (notice.epoch, notice.serial);
+        self.answered = notice.answers.unwrap_or(self.answered);
         let last_pace = self.pacer.replace_pace(notice.pace);
         self.was_merged &= notice.answers.is_none();
         if is_new_leader {

@@ -9,6 +9,7 @@ use countdown_model::refill::{Report, Terms, Update, Verdict};
 use countdown_model::{Backoff, LineId, Refusal, limits};
 
 use crate::account::Account;
+use crate::exchange::Exchange;
 use crate::pacer::{Pacer, Urgency};
 use crate::stock::{Demand, Path};
 use crate::{Leaf, Time};
@@ -45,6 +46,8 @@ pub struct Line<W> {
     parked: bool,
     /// Another line has waited for its units since it last got any.
     recalled: bool,
+    /// The batch that last gave a part of its units to a recall.
+    yielded_in: u64,
     /// No unit may be taken, whatever the account says.
     barred: bool,
     /// The latest refusal, and when to ask again.
@@ -81,6 +84,7 @@ impl<W> Line<W> {
             told: LastReport::default(),
             parked: false,
             recalled: false,
+            yielded_in: 0,
             barred: false,
             refused: None,
             backoff: AFTER_REFUSAL,
@@ -121,7 +125,7 @@ impl<W> Line<W> {
     }
 
     /// Takes in a verdict. Returns the refusal, if any, for reads that it leaves waiting.
-    pub fn on_update(&mut self, now: Time, update: Update) -> Option<Refusal> {
+    pub fn on_update(&mut self, now: Time, update: Update, exchange: &Exchange) -> Option<Refusal> {
         self.terms = self.terms.take().or(update.terms);
         self.demand.fetches = self.terms.as_ref().is_some_and(|terms| terms.root == ANY_LIVE);
         let refusal = match update.verdict {
@@ -131,8 +135,7 @@ impl<W> Line<W> {
                 return None;
             }
             Verdict::Recall => {
-                self.recalled = true;
-                self.demand.end_stay();
+                self.on_recall(exchange);
                 return None;
             }
             Verdict::Exhausted => Refusal::Exhausted,
@@ -148,6 +151,20 @@ impl<W> Line<W> {
         self.refused = Some((refusal.clone(), now + self.backoff.next_delay()));
         self.demand.end_stay();
         Some(refusal)
+    }
+
+    /// A recall takes half of a large stock, so that a burst at another peer does not make the reads
+    /// here wait too. The answer to that report recalls more if need be, and no earlier word does.
+    fn on_recall(&mut self, exchange: &Exchange) {
+        self.recalled = true;
+        if self.yielded_in > exchange.answered() {
+            return;
+        }
+        if self.account.free() < MIN_REPORT {
+            return self.demand.end_stay();
+        }
+        self.account.keep_only(self.account.free() / 2);
+        self.yielded_in = exchange.next_sequence();
     }
 
     /// Has the line reported again, unless the ledger is known to have no record of it.
@@ -210,14 +227,11 @@ impl<W> Line<W> {
             true => need >= totals.granted + PARKED_GROWTH * (self.told.need - totals.granted),
             false => need > self.told.need.max(totals.granted),
         };
+        let frees_many = unreported >= 2 * MIN_REPORT || self.yielded_in > self.told.sequence;
         let is_done = self.account.free() == 0 || !self.demand.is_reading();
         if may_ask && !repeats && is_news {
             Urgency::Now
-        } else if self.told.in_doubt
-            || withdraws
-            || unreported >= 2 * MIN_REPORT
-            || (runs_low && unreported == 0)
-        {
+        } else if self.told.in_doubt || withdraws || frees_many || (runs_low && unreported == 0) {
             Urgency::Soon
         } else if runs_low || (unreported > 0 && is_done) {
             // These units fill the window, and may be all that keeps a read waiting.

@@ -160,7 +160,7 @@ pub enum Verdict {
     Open,
     /// Some need is unmet because units are out. More follow when they come back.
     Parked,
-    /// Someone waits: report what was served, and give back what no read waits for.
+    /// Someone waits: report what was served, and give spare units back. Repeated until they are.
     Recall,
     /// No unit is free or outstanding. A top-up may change that.
     Exhausted,

@@ -129,7 +129,7 @@ impl History {
             55..57 => grantor.elect(),
             57..62 => runs[run].budget.resynchronise(*now, None),
             62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
-            66..80 => grantor.hop(leaves[self.favourite].leaf),
+            66..90 => leaves.iter().for_each(|known| grantor.hop(known.leaf)),
             _ => {}
         }
     }

@@ -76,6 +76,25 @@ fn a_stray_read_brings_no_credit_and_a_leaf_that_stops_hopping_loses_its_credit(
 }
 
 #[test]
+fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
+    let mut world = nearby(4, COUNT);
+    world.commit_time = Some(6 * MS);
+    bursts(&mut world, 0, 5 * MS, 20);
+    let waited_at_home = world.peers[0].budget.stats().waited;
+    world.results.clear();
+    for turn in 0..300 {
+        // Now and then there are more than the home leaves units for.
+        (0..if turn % 50 == 0 { 20 } else { 3 }).for_each(|_| world.read(1 + turn % 3));
+        bursts(&mut world, 0, 10 * MS, 2);
+    }
+    world.pass(100 * MS);
+    assert_eq!(world.peers[0].budget.stats().waited, waited_at_home);
+    assert!(world.results.iter().all(|result| result.as_ref().is_ok_and(|it| *it < 20 * MS)));
+    assert!(world.peers.iter().all(|peer| peer.budget.stats().advances == 0));
+    assert_eq!(world.units().outstanding, world.peers[0].budget.holding());
+}
+
+#[test]
 fn a_read_that_takes_its_unit_again_earns_no_spare_ones() {
     let mut world = world();
     let (leaf, now) = (world.leaf, world.now);

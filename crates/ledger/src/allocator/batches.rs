@@ -12,7 +12,7 @@ use countdown_model::{DeviceId, RunId, ShareId};
 use super::Allocator;
 use super::dispenser::Advances;
 use super::grants::Allocation;
-use super::habits::Habit;
+use super::habits::Visit;
 use super::outbox::Out;
 use super::parking::LineRequest;
 use crate::Standing;
@@ -168,9 +168,9 @@ impl Allocator {
         }
         let mut demand =
             LineRequest { line, run: reporter.id, reported, need, want, leftover: false };
-        if !self.book(reporter, &demand) {
+        let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
-        }
+        };
         let mut before = self.ledger.line_totals(line, reported);
         if revoked || !appointed {
             let verdict = if revoked { Verdict::Revoked } else { Verdict::NotAppointed };
@@ -185,17 +185,16 @@ impl Allocator {
         }
 
         let asks = want > before.granted;
-        let stays = asks && self.habits.on_ask(&self.ledger.caps[leaf], &demand);
-        let (habit, permit) = if stays {
+        let visit = self.habits.on_report(&self.ledger.caps[leaf], &demand, served, asks);
+        if visit == Visit::Home {
             self.return_credit(leaf);
-            (Habit::Stays, None)
-        } else if reporter.near && asks {
-            let (busy, permit) = self.on_ask(advances, cap, line);
-            (Habit::of(busy), permit)
+        }
+        let (busy, permit) = if visit == Visit::Hop && reporter.near && asks {
+            self.on_ask(advances, cap, line)
         } else {
-            (Habit::of(self.ledger.own_credit(leaf).is_some()), None)
+            (self.ledger.own_credit(leaf).is_some(), None)
         };
-        let Allocation { units, advanced, verdict } = self.allocate(demand, habit, permit);
+        let Allocation { units, advanced, verdict } = self.allocate(demand, visit, busy, permit);
         // An advance shows that the capability and the appointment are committed.
         let early_terms = terms.take_if(|_| advanced.at_once > 0);
         if let (Some(part), Some(_)) = (advanced.deferred, &terms) {
@@ -213,11 +212,12 @@ impl Allocator {
         }
     }
 
-    /// Logs what the line has settled. Fails if its totals are impossible, or there is no room for it.
-    fn book(&mut self, reporter: &Reporter, demand: &LineRequest) -> bool {
+    /// Logs what the line has settled, and returns how many more reads it has served. Fails if its
+    /// totals are impossible, or there is no room for it.
+    fn book(&mut self, reporter: &Reporter, demand: &LineRequest) -> Option<u64> {
         let LineRequest { line, reported, .. } = *demand;
         if reported.settled() > MAX_TOTAL {
-            return false;
+            return None;
         }
         self.close_if_renounced(line, reported);
         let Some(at) = self.ledger.find_line(line) else {
@@ -226,19 +226,19 @@ impl Allocator {
             let lines = open.filter(|run| *run == line.run).count()
                 + parked.filter(|parked| self.ledger.find_line(*parked).is_none()).count();
             let has_room = reporter.may_open && lines < LINES_PER_RUN;
-            return self.parking.renew(demand) || has_room;
+            return (self.parking.renew(demand) || has_room).then_some(0);
         };
         let known = self.ledger.line(at).totals;
         let (served, returned) = (reported.served, reported.returned);
         if served < known.served || returned < known.returned || reported.settled() > known.granted
         {
-            return false;
+            return None;
         }
         if reported.settled() > known.settled() {
             self.log(&Step::Settle { line, served, returned });
         }
         self.parking.renew(demand);
-        true
+        Some(served - known.served)
     }
 
     /// Closes a line whose peer has returned more than it was granted, and so can use none of that.

@@ -5,7 +5,7 @@ use countdown_model::refill::{Update, Verdict};
 
 use super::Allocator;
 use super::dispenser::{Advanced, Permit};
-use super::habits::Habit;
+use super::habits::Visit;
 use super::parking::{Awaited, LineRequest};
 use super::policy::{self, Ask};
 use crate::lines::LineKey;
@@ -20,17 +20,18 @@ pub struct Allocation {
 
 impl Allocator {
     /// Gives a line what the policy allows, and parks it if that is not enough. Older parked lines
-    /// must have had their turn.
+    /// must have had their turn. A `busy` leaf also has its credit topped up.
     pub(super) fn allocate(
         &mut self,
         demand: LineRequest,
-        habit: Habit,
+        visit: Visit,
+        busy: bool,
         permit: Option<Permit>,
     ) -> Allocation {
         let LineRequest { line, reported, .. } = demand;
         let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
         let advanceable = permit.as_ref().map(Permit::committed_credit);
-        let ask = Ask { advanceable, stays: habit == Habit::Stays, ..self.ask(&demand) };
+        let ask = Ask { advanceable, visit, ..self.ask(&demand) };
         let allowance = policy::allow(ask);
 
         // What waits for its own commit leaves the credit alone if it can.
@@ -42,7 +43,7 @@ impl Allocator {
             0 => Advanced::default(),
             _ => self.grant((line, reported), (from_credit as u8, from_count as u8), permit),
         };
-        if habit == Habit::Hops {
+        if busy {
             self.top_up_credit(line.leaf, allowance.credit);
         }
 
@@ -96,7 +97,7 @@ impl Allocator {
 
     /// Says whether the line got any unit.
     fn serve_parked(&mut self, demand: LineRequest) -> bool {
-        let Allocation { units, verdict, .. } = self.allocate(demand, Habit::Unknown, None);
+        let Allocation { units, verdict, .. } = self.allocate(demand, Visit::Hop, false, None);
         if units > 0 || verdict == Verdict::Exhausted {
             let update = self.update(demand.line, verdict);
             self.outbox.after_commit(demand.run).updates.push(update);
@@ -117,7 +118,7 @@ impl Allocator {
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
             free: u64::MAX,
             surplus: u64::MAX,
-            stays: false,
+            visit: Visit::Hop,
             contended: self.is_contended(leaf),
             leftover: demand.leftover,
             advanceable: None,

@@ -1,27 +1,35 @@
 //! Whether a leaf keeps to one peer or hops among several. It can cost only time.
 //!
-//! A leaf that stays does best with its spare units at its peer. One that hops does best with them at
-//! the leader, as credit. A window is too small for both. See `journal/resting-units.md`.
+//! A leaf that stays does best with its spare units at its peer, its *home*. One that hops does best
+//! with them at the leader, as credit. A window is too small for both. See `journal/resting-units.md`.
 
 use std::collections::HashMap;
 
 use countdown_model::RunId;
+use countdown_model::limits::WINDOW;
 use foldhash::fast::FixedState;
 
 use super::parking::LineRequest;
 use crate::caps::Cap;
 use crate::table::Slot;
 
-/// A leaf hops from this many moves on. One move is a failover, and two are a stray read.
+/// A leaf hops from this many moves on. One move is a new home, and two are a stray read.
 const MOVES_OF_A_HOPPER: u8 = 3;
+/// A home's lead at first, and at most. So a silent one is replaced after a window of reads.
+const LEADS: [u64; 2] = [WINDOW / 4, WINDOW];
+/// Moves, and leaves that no longer report, are forgotten at this many calls of [`Habits::age`].
+const MAX_AGE: u8 = 2;
 
-/// What a request shows of its leaf.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Habit {
-    Stays,
-    /// It gets credit.
-    Hops,
-    Unknown,
+/// What a line is to its leaf.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Visit {
+    /// The leaf's spare units rest there.
+    Home,
+    /// The leaf reads there beside its home, so the line gets only what reads wait for.
+    Side,
+    /// The leaf has no home, and may have credit.
+    #[default]
+    Hop,
 }
 
 /// The leaves that have lately asked for units.
@@ -30,36 +38,58 @@ pub struct Habits(HashMap<Slot, Trail, FixedState>);
 
 #[derive(Clone, Debug)]
 struct Trail {
-    /// The run that asked last.
+    /// The run that the leaf last moved to.
     run: RunId,
+    /// By how many reads that run is ahead of all others together. It is the home until it falls
+    /// behind, or wants no spare units.
+    lead: Option<u64>,
     moves: u8,
-    /// It has not moved since the last [`Habits::age`].
-    is_old: bool,
-}
-
-impl Habit {
-    pub fn of(gets_credit: bool) -> Self {
-        if gets_credit { Self::Hops } else { Self::Unknown }
-    }
+    /// The ages of the last move and of the last report.
+    moved: u8,
+    heard: u8,
 }
 
 impl Habits {
-    /// Notes a request for units of `leaf`, and says whether spare ones are to rest at its run. A run
-    /// that wants none leaves room for credit.
-    pub fn on_ask(&mut self, leaf: &Cap, request: &LineRequest) -> bool {
+    /// Notes a line's report of `served` more reads, which `asks` for more units or only settles.
+    pub fn on_report(
+        &mut self,
+        leaf: &Cap,
+        request: &LineRequest,
+        served: u64,
+        asks: bool,
+    ) -> Visit {
         if leaf.fetches() {
-            return true;
+            return Visit::Home;
         }
-        let new = Trail { run: request.run, moves: 0, is_old: false };
-        let trail = self.0.entry(request.line.leaf).or_insert(new.clone());
-        if trail.run != request.run {
+        let (run, lead) = (request.run, (request.want > request.need).then_some(LEADS[0]));
+        let new = Trail { run, lead, moves: 0, moved: 0, heard: 0 };
+        let trail = match asks {
+            true => Some(self.0.entry(request.line.leaf).or_insert(new.clone())),
+            false => self.0.get_mut(&request.line.leaf),
+        };
+        let Some(trail) = trail else { return Visit::Hop };
+        trail.heard = 0;
+        trail.lead = match trail.run == run {
+            true => lead.map(|first| (trail.lead.unwrap_or(first) + served).min(LEADS[1])),
+            false => trail.lead.and_then(|lead| lead.checked_sub(served)),
+        };
+        if asks && trail.run != run && trail.lead.is_none() {
             *trail = Trail { moves: (trail.moves + 1).min(MOVES_OF_A_HOPPER), ..new };
         }
-        trail.moves < MOVES_OF_A_HOPPER && request.want > request.need
+        match trail.lead.is_some() && trail.moves < MOVES_OF_A_HOPPER {
+            true if trail.run == run => Visit::Home,
+            true => Visit::Side,
+            false => Visit::Hop,
+        }
     }
 
-    /// Forgets the leaves that have not moved since the last call.
     pub fn age(&mut self) {
-        self.0.retain(|_, trail| !std::mem::replace(&mut trail.is_old, true));
+        self.0.retain(|_, trail| {
+            (trail.moved, trail.heard) = ((trail.moved + 1).min(MAX_AGE), trail.heard + 1);
+            if trail.moved == MAX_AGE {
+                trail.moves = 0;
+            }
+            trail.heard < MAX_AGE
+        });
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use countdown_model::limits::{RESTING, WINDOW};
 
+use super::habits::Visit;
+
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const RESERVE: u64 = WINDOW - RESTING;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
@@ -39,8 +41,7 @@ pub struct Ask {
     pub free: u64,
     /// By how much the counts have more free than outstanding.
     pub surplus: u64,
-    /// The leaf keeps to this line's peer, so its spare units rest there and it has no credit.
-    pub stays: bool,
+    pub visit: Visit,
     /// Some line is parked for these units.
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
@@ -84,7 +85,7 @@ pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
 
 pub fn allow(ask: Ask) -> Allowance {
     let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
-    if ask.contended || needed < ask.need {
+    if ask.contended || needed < ask.need || ask.visit == Visit::Side {
         return Allowance { units: needed, credit: 0 };
     }
 
@@ -92,7 +93,7 @@ pub fn allow(ask: Ask) -> Allowance {
     let by_count = (ask.surplus / 2).saturating_sub(needed);
     let by_run = max_stocked(ask.window - ask.held).saturating_sub(ask.held + needed);
     let spare = ask.want.saturating_sub(needed).min(by_count).min(by_run);
-    if ask.stays {
+    if ask.visit == Visit::Home {
         return Allowance { units: needed + spare, credit: 0 };
     }
 

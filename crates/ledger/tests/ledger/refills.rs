@@ -45,8 +45,10 @@ fn a_second_peer_stocks_three_quarters_of_the_rest_and_its_waiting_reads_get_all
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
     assert_eq!(world.refill("p0", greedy(cap)), (48, Open));
-    assert_eq!(world.refill("p1", greedy(cap)), (12, Open));
-    assert_eq!(world.refill("p1", report(cap, 0, 0, 16)), (16, Open));
+    assert_eq!(world.refill("p1", greedy(cap)), (1, Open));
+    assert_eq!(world.refill("p1", report(cap, 1, 0, 17)), (17, Open));
+    // It has now served so much more than the first that it is the leaf's home.
+    assert_eq!(world.refill("p1", Report { want: 200, ..report(cap, 17, 0, 17) }), (17 + 12, Open));
 }
 
 #[test]

@@ -50,6 +50,9 @@ pub struct Args {
     /// Every peer is an on-demand mirror, so each capability reads at one
     #[arg(long)]
     stay: bool,
+    /// With `--stay`, the percentage of reads that go to a full copy beside that one
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    spills: u32,
     /// The percentage of bursts that their peer has to fetch
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
     misses: u32,

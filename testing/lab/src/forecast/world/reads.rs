@@ -23,6 +23,8 @@ pub struct Read {
 enum Stage {
     Hit,
     Miss,
+    /// It goes to a full copy, though its leaf stays elsewhere.
+    Spill,
     /// It is now this mirror's fetch at a source.
     Fetch(usize),
     Fetched,
@@ -36,7 +38,9 @@ impl World<'_> {
         while let Some(planned) = self.agents[agent].reads.next_if(|it| it.at <= micros(now)) {
             let read = self.read_of(&planned, misses);
             let (index, leaf) = (self.choose_peer(read), self.leaves[&read.cap]);
-            let last_visit = self.agents[agent].last_visit.replace((index, leaf));
+            let last_visit = &mut self.agents[agent].last_visit;
+            let last_visit =
+                (read.stage != Stage::Spill).then(|| last_visit.replace((index, leaf))).flatten();
             if let Some((left, leaf)) = last_visit.filter(|last| *last != (index, leaf)) {
                 self.peers[left].budget.release(now, leaf);
                 touched.push(left);
@@ -126,14 +130,21 @@ impl World<'_> {
         self.at(arrival, Event::Arrives(index, read));
     }
 
-    fn read_of(&self, planned: &PlannedRead, misses: bool) -> Read {
+    fn read_of(&mut self, planned: &PlannedRead, misses: bool) -> Read {
         let sending = u64::from(planned.length) / self.args.send_mb;
+        let spills = self.args.spills > 0 && self.random.random_ratio(self.args.spills, 100);
         Read {
             arrived: self.now,
             work: Duration::from_micros(self.args.read_us + sending),
             cap: planned.cap,
             shot: self.plan.files[planned.file as usize].shot,
-            stage: if misses { Stage::Miss } else { Stage::Hit },
+            stage: if spills {
+                Stage::Spill
+            } else if misses {
+                Stage::Miss
+            } else {
+                Stage::Hit
+            },
         }
     }
 
@@ -146,7 +157,7 @@ impl World<'_> {
 
     /// Each capability ranks the peers in an order of its own, as a client does.
     fn choose_peer(&mut self, read: Read) -> usize {
-        let anywhere = self.args.stay && !matches!(read.stage, Stage::Fetch(_));
+        let anywhere = self.args.stay && !matches!(read.stage, Stage::Fetch(_) | Stage::Spill);
         let shot = (!anywhere).then_some(read.shot);
         *self.choices.entry((read.cap, shot)).or_insert_with(|| {
             let holders = &self.plan.shots[read.shot as usize].holders;
