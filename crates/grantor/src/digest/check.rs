@@ -12,6 +12,7 @@ use super::Outvoted;
 use super::rule::{self, Finding};
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
+use crate::raft::log::log_if_long;
 use crate::replica::Replica;
 
 /// Replicas finish hashing at different times, so each keeps a few digests.
@@ -66,10 +67,12 @@ impl Replica {
                 let mut hasher = blake3::Hasher::new();
                 ledger.write_to(&mut hasher).map(|()| Hash(hasher.finalize().into()))
             };
+            let started = Instant::now();
             let digest = match self.log.store.in_background(hash).await {
                 Ok(digest) => digest,
                 Err(error) => return error,
             };
+            log_if_long("hashing the ledger", started);
             let mut history = digests.history.lock();
             history.insert(position, digest);
             if history.len() > KEPT_DIGESTS {

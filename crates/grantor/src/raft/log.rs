@@ -194,8 +194,13 @@ impl Log {
         }
         let (position, head) = (state.position(), state.head.encode()?);
         let write = move |out: &mut dyn io::Write| state.ledger.write_to(out);
+        let started = Instant::now();
         let snapshot = self.store.write_snapshot(position, head, write).await?;
         self.store.install(&snapshot).await?;
+        log_if_long(
+            &format!("writing a snapshot of {} MiB", snapshot.info().length >> 20),
+            started,
+        );
         Ok(snapshot)
     }
 
@@ -224,6 +229,13 @@ impl Log {
 
     fn register<T: DeserializeOwned>(&self, register: Register) -> io::Result<Option<T>> {
         self.store.get(register).map(|bytes| Ok(decode(&bytes)?.0)).transpose()
+    }
+}
+
+/// Work in the background holds nothing up by itself, but may explain a stall that is logged beside it.
+pub fn log_if_long(work: &str, started: Instant) {
+    if started.elapsed() > SLOW_WRITE {
+        tracing::info!("{work} took {:.0?} in the background", started.elapsed());
     }
 }
 
