@@ -39,6 +39,9 @@ pub struct Shape {
     pub agents: u16,
     #[serde(default)]
     pub relays: u16,
+    /// Serving peers with a small cache, to appoint as on-demand mirrors.
+    #[serde(default)]
+    pub caches: u16,
 }
 
 /// Homes in one folder, and the processes that run on them.
@@ -82,14 +85,15 @@ impl Cluster {
             admin.home.save_roster(&roster.await?)?;
         }
         let inviter = admin.client()?;
-        let joiners = names("peer", shape.peers).chain(names("agent", shape.agents));
+        let servers = || names("peer", shape.peers).chain(names("cache", shape.caches));
+        let joiners = servers().chain(names("agent", shape.agents));
         try_join_all(joiners.map(|name| self.admit(&inviter, name, false))).await?;
         try_join_all(names("relay", shape.relays).map(|name| self.admit(&inviter, name, true)))
             .await?;
 
         let mut starting = Vec::new();
         let relays = names("relay", shape.relays).map(|name| (name, "relay", daemon::RELAY_FILE));
-        let peers = names("peer", shape.peers).chain(["admin".into()]);
+        let peers = servers().chain(["admin".into()]);
         for (name, role, file) in relays.chain(peers.map(|name| (name, "serve", daemon::PEER_FILE)))
         {
             if context.at(self.home(&name)).client()?.myself().await == Err(Refusal::Removed) {
@@ -97,7 +101,11 @@ impl Cluster {
                 continue;
             }
             let address = self.address(&name, file)?;
-            let (node, stdout) = self.spawn(&name, &[role, "--listen", &address])?;
+            let mut words = vec![role, "--listen", &address];
+            words.extend(
+                ["--cache-size", "1GiB"].into_iter().filter(|_| name.starts_with("cache-")),
+            );
+            let (node, stdout) = self.spawn(&name, &words)?;
             self.peers.push(node);
             starting.push((name, stdout));
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use countdown_grantor::GrantorStats;
 use countdown_model::group::Role;
 use countdown_model::{Refusal, escape};
+use countdown_on_demand::CacheStats;
 use countdown_peer::{Histogram, PeerStats};
 use countdown_relay::RelayStats;
 use futures::StreamExt;
@@ -95,7 +96,12 @@ pub fn of_grantor(stats: &GrantorStats) -> String {
 }
 
 /// A serving peer's `/metrics`.
-pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>, relays: usize) -> String {
+pub fn of_peer(
+    stats: &PeerStats,
+    cache: &CacheStats,
+    withdrawn_files: Option<usize>,
+    relays: usize,
+) -> String {
     let figures = json!({
         "served_total": stats.served,
         "waited_total": stats.budget.waited,
@@ -113,6 +119,12 @@ pub fn of_peer(stats: &PeerStats, withdrawn_files: Option<usize>, relays: usize)
         "units_held": stats.holding,
         "merging": stats.merging,
         "withdrawn_files": withdrawn_files,
+        "cache_answered_total": cache.answered,
+        "cache_misses_total": cache.misses,
+        "cache_refused_total": cache.refused,
+        "cache_fetches_total": cache.fetches,
+        "cache_fetched_bytes_total": cache.bytes_fetched,
+        "cache_bytes": cache.bytes_held,
     });
     let mut page = String::new();
     write_figures(&mut page, "countdown_peer", &figures);

@@ -1,6 +1,6 @@
 //! `audit`: the trail of changes to permissions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use countdown_model::Name;
@@ -30,6 +30,15 @@ impl Audit {
         let records = client.audit(cap, self.device).await?;
         let heading = ["TIME", "BY", "ACTION", "DEVICE", "CAPABILITY", "DETAILS"];
         let described = context.out.json.then(|| Vec::from_iter(records.iter().map(described)));
+        // A mirror takes a leaf for each source that it may meet, and uses few of them.
+        let is_idle = |it: &&AuditRecord| {
+            it.action == AuditAction::GrantedFetches
+                && it.served + it.forfeited + it.outstanding == 0
+        };
+        let idle = BTreeSet::from_iter(records.iter().filter(is_idle).filter_map(|it| it.cap));
+        let is_shown =
+            |it: &&AuditRecord| it.cap.is_none_or(|id| Some(id) == cap || !idle.contains(&id));
+        let records = Vec::from_iter(records.iter().filter(is_shown).cloned());
         let lines = table(&heading, records.iter().map(row));
         context.out.lines(&described, lines.into_iter().chain(total(&records)))
     }

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::output::{counted, number, table};
 
-const SHAPE: Shape = Shape { grantors: 3, peers: 2, agents: 1, relays: 0 };
+const SHAPE: Shape = Shape { grantors: 3, peers: 2, agents: 1, relays: 0, caches: 0 };
 const SHOTS: usize = 4;
 const FRAMES: usize = 24;
 const FRAME_BYTES: u64 = 256 << 10;

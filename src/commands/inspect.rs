@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use countdown_model::command::Holding;
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
 use countdown_model::{CapId, Hash, Name, Scope};
 use serde::Serialize;
 
 use super::revoke::holders;
 use crate::context::Context;
-use crate::output::{number, table, word};
+use crate::output::{counted, number, table, word};
 
 #[derive(clap::Args)]
 pub struct Caps {}
@@ -50,7 +51,15 @@ struct Described<'a> {
 
 impl Caps {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let caps = context.client()?.holdings().await?;
+        let mut caps = context.client()?.holdings().await?;
+        // They are the peer's own means of mirroring, and no command can read under one.
+        let fetching = caps.extract_if(.., |cap| cap.terms.root == ANY_LIVE).count() as u64;
+        if fetching > 0 {
+            let leaves = counted(fetching, "capability");
+            context
+                .out
+                .note(format_args!("as a mirror, this device also has {leaves} for fetching"));
+        }
         let row = |cap: &CapView| {
             let Units { free, outstanding, granted, .. } = cap.units;
             let (id, share) = (cap.id.to_string(), cap.share.to_string());
@@ -72,7 +81,15 @@ impl Show {
             ("state", state(&cap)),
             ("holder", cap.holder.to_string()),
             ("parent", cap.parent.map_or("-".into(), |parent| parent.to_string())),
-            ("share", format!("{}, version {:.16}", cap.share, cap.terms.root)),
+            (
+                "share",
+                match cap.terms.root {
+                    ANY_LIVE => {
+                        format!("{}, any version in use, for a mirror's fetches", cap.share)
+                    }
+                    root => format!("{}, version {root:.16}", cap.share),
+                },
+            ),
             ("granted", number(cap.units.granted)),
             ("free", number(cap.units.free)),
             ("delegated", number(cap.units.delegated)),

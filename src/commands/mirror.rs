@@ -1,25 +1,31 @@
 //! `mirror`: other peers that serve a share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{Replicator, Wanted, nudge, wait_for_copies};
+use countdown_model::fetching::OnDemandMirror;
 use countdown_model::mirror::{Appointment, CopyState};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::upkeep::Held;
+use countdown_model::{Name, Refusal, Scope, escape};
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde::Serialize;
 use serde_json::json;
 
 use super::inspect::brief;
+use super::on_demand;
+use super::revoke::describe;
 use super::share::hashing;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
 use crate::output::{Output, counted, number, table, word};
 use crate::reach::answers;
+
+const NOT_SERVING: &str = "it is not serving";
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {
@@ -37,14 +43,15 @@ pub enum MirrorCommand {
         #[arg(long)]
         on_demand: bool,
     },
-    /// End appointments. The peers keep their copies, but can serve them no more
+    /// End appointments. Peers keep full copies but can serve them no more, and delete what they
+    /// hold on demand
     Remove {
         share: Name,
         #[command(flatten)]
         to: Recipients,
     },
-    /// List the mirrors of your shares, and your own appointments, with how far behind each is.
-    /// An administrator sees all
+    /// List the mirrors of your shares, and your own appointments, with how far behind each is,
+    /// or what it holds on demand. An administrator sees all
     List { share: Option<Name> },
     /// Have mirrors hash their copies now, and repair them. Succeeds only if each is then whole
     Verify {
@@ -61,19 +68,12 @@ impl MirrorCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Add { share, to, paths, on_demand: true, .. } => {
-                super::on_demand::add(context, share, to.names()?, paths.read()?).await
+                on_demand::add(context, share, to.names()?, paths.read()?).await
             }
             Self::Add { share, to, paths, no_wait, .. } => {
                 add(context, share, to.names()?, paths.read()?, !no_wait).await
             }
-            Self::Remove { share, to } => {
-                let (peers, client) = (to.names()?, context.client()?);
-                for peer in &peers {
-                    client.dismiss(share.clone(), peer.clone()).await?;
-                }
-                let lines = peers.iter().map(|peer| format!("{peer} no longer mirrors {share}"));
-                context.out.lines(&json!({"share": share, "dismissed": peers}), lines)
-            }
+            Self::Remove { share, to } => remove(context, share, to.names()?).await,
             Self::List { share } => list(context, share).await,
             Self::Verify { share, on } => verify(context, share, on).await,
             Self::Adopt { share, folder } => adopt(context, share, folder).await,
@@ -132,6 +132,33 @@ async fn add(
     context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
 }
 
+/// The receipt bounds the reads that the peers can still be served as mirrors.
+async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> {
+    let client = context.client()?;
+    let mut caches = client.on_demand_mirrors(share.clone()).await?;
+    let dismiss = |peer: &Name| client.dismiss(share.clone(), peer.clone());
+    let (receipts, failure) = on_demand::for_each(&peers, dismiss, context.out).await;
+    let dismissed = Vec::from_iter(receipts.iter().map(|(peer, _)| *peer));
+    if !dismissed.is_empty() {
+        let lines =
+            receipts.iter().map(|(peer, receipt)| match receipt.revoked + receipt.outstanding {
+                0 => format!("{peer} no longer mirrors {share}"),
+                _ => format!("{peer} no longer mirrors {share}; {}", describe(receipt)),
+            });
+        let outstanding: u64 = receipts.iter().map(|(_, receipt)| receipt.outstanding).sum();
+        let value = json!({
+            "share": share,
+            "dismissed": dismissed,
+            "outstanding": outstanding,
+            "receipts": receipts.iter().map(|(peer, it)| (peer, it)).collect::<BTreeMap<_, _>>(),
+        });
+        context.out.lines(&value, lines)?;
+    }
+    caches.retain(|mirror| dismissed.contains(&&mirror.peer));
+    on_demand::refresh(&client, &share, &caches, "delete what it holds", context.out).await;
+    failure.map_or(Ok(()), |refusal| Err(refusal.into()))
+}
+
 async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
     if peers.is_empty() {
@@ -144,7 +171,7 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
             bail!(super::scope::not_an_owner(&share));
         }
         bail!(Refusal::NoSuchName(format!(
-            "`{share}` has no mirror, so nothing was verified; appoint one with `countdown mirror add`"
+            "`{share}` has no mirror with a full copy, so nothing was verified; appoint one with `countdown mirror add`"
         )));
     }
     peers.sort();
@@ -174,21 +201,34 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
         Some(name) => vec![name],
         None => {
             let mirrored = client.visible_shares().await?.into_iter();
-            mirrored.filter(|it| !it.appointments.is_empty()).map(|it| it.name).collect()
+            mirrored
+                .filter(|it| !it.appointments.is_empty() || it.on_demand > 0)
+                .map(|it| it.name)
+                .collect()
         }
     };
-    let mut mirrors = Vec::new();
+    let (mut mirrors, mut caches) = (Vec::new(), Vec::new());
     for share in shares {
-        mirrors.extend(client.mirrors(share).await?);
+        let (copies, on_demand) = tokio::try_join!(
+            client.mirrors(share.clone()),
+            client.on_demand_mirrors(share.clone())
+        )?;
+        mirrors.extend(copies);
+        let held = on_demand::ask(&client, &share, &on_demand, false).await;
+        caches.extend(on_demand.into_iter().zip(held).map(|(it, held)| (share.clone(), it, held)));
     }
-    mirrors.sort_by(|a, b| (&a.share, &a.peer).cmp(&(&b.share, &b.peer)));
     let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
     let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
     let serving: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
-    let rows: Vec<_> = mirrors.iter().map(|it| Row::of(it, serving.contains(&it.peer))).collect();
-    let cells = rows.iter().zip(&mirrors).map(|(row, mirror)| row.cells(&mirror.scope));
-    context.out.lines(&rows, table(&["SHARE", "PEER", "PATHS", "STATE", "BEHIND", "REASON"], cells))
+    let copies = mirrors.iter().map(|it| Row::of(it, serving.contains(&it.peer)));
+    let on_demand = caches.iter().map(|(share, mirror, held)| Row::on_demand(share, mirror, held));
+    let mut rows = Vec::from_iter(copies.chain(on_demand));
+    rows.sort_by_key(|row| (row.share, row.peer));
+    let heading = ["SHARE", "PEER", "PATHS", "STATE", "BEHIND", "REASON", "HOLDS", "HITS"];
+    let columns = heading.len() - if caches.is_empty() { 2 } else { 0 };
+    let cells = rows.iter().map(|row| row.cells()[..columns].to_vec());
+    context.out.lines(&rows, table(&heading[..columns], cells))
 }
 
 /// One line of `mirror list`.
@@ -196,6 +236,8 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
 struct Row<'a> {
     share: &'a Name,
     peer: &'a Name,
+    #[serde(skip)]
+    scope: &'a Scope,
     paths: Vec<String>,
     state: State,
     serving: bool,
@@ -204,7 +246,10 @@ struct Row<'a> {
     missing_files: Option<u64>,
     missing_bytes: Option<u64>,
     /// Why the copy cannot be relied on, unless it is simply under way.
-    reason: Option<&'a str>,
+    reason: Option<String>,
+    /// What an on-demand mirror says of its cache.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cache: Option<Held>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -215,6 +260,7 @@ enum State {
     Failing,
     /// The mirror has not reported since the last publication or appointment.
     Behind,
+    OnDemand,
 }
 
 impl<'a> Row<'a> {
@@ -230,24 +276,56 @@ impl<'a> Row<'a> {
         Self {
             share: &mirror.share,
             peer: &mirror.peer,
+            scope: &mirror.scope,
             paths: mirror.scope.items().collect(),
             state,
             serving,
             versions_behind: mirror.versions_behind,
             missing_files: missing.map(|missing| missing.files),
             missing_bytes: missing.map(|missing| missing.bytes),
-            reason: if serving { reason } else { Some("it is not serving") },
+            reason: if serving { reason } else { Some(NOT_SERVING) }.map(Into::into),
+            cache: None,
         }
     }
 
-    fn cells(&self, scope: &Scope) -> Vec<String> {
+    fn on_demand(
+        share: &'a Name,
+        mirror: &'a OnDemandMirror,
+        held: &Result<Held, Refusal>,
+    ) -> Self {
+        let serving = *held != Err(Refusal::NoPeer);
+        let reason = |why: &Refusal| {
+            if serving { escape(&why.to_string()).into() } else { NOT_SERVING.into() }
+        };
+        Self {
+            share,
+            peer: &mirror.peer,
+            scope: &mirror.scope,
+            paths: mirror.scope.items().collect(),
+            state: State::OnDemand,
+            serving,
+            versions_behind: 0,
+            missing_files: None,
+            missing_bytes: None,
+            reason: held.as_ref().err().map(reason),
+            cache: held.clone().ok(),
+        }
+    }
+
+    fn cells(&self) -> Vec<String> {
         let versions = (self.versions_behind > 0).then(|| counted(self.versions_behind, "version"));
         let files = self.missing_files.filter(|files| *files > 0).zip(self.missing_bytes);
         let files = files
             .map(|(files, bytes)| format!("{}, {}", counted(files, "file"), HumanBytes(bytes)));
         let behind = versions.into_iter().chain(files).collect::<Vec<_>>().join(", ");
         let (share, peer) = (self.share.to_string(), self.peer.to_string());
-        vec![share, peer, brief(scope), word(self.state), behind, self.reason.unwrap_or("").into()]
+        let cache = self.cache.map(|Held { bytes, hits, misses }| {
+            let reads = hits.saturating_add(misses);
+            (HumanBytes(bytes).to_string(), format!("{} of {}", number(hits), number(reads)))
+        });
+        let ((holds, hits), reason) =
+            (cache.unwrap_or_default(), self.reason.clone().unwrap_or_default());
+        vec![share, peer, brief(self.scope), word(self.state), behind, reason, holds, hits]
     }
 }
 

@@ -15,6 +15,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::on_demand;
 use super::revoke::describe;
 use crate::context::Context;
 use crate::output::counted;
@@ -74,6 +75,8 @@ impl Prune {
             return context.out.lines(&value, lines.chain([total]));
         }
         client.prune(name.clone(), self.keep).await?;
+        let caches = client.on_demand_mirrors(name.clone()).await?;
+        on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
         let freed = free(context, &client, &name).await?;
         let kept = client.kept_versions(name.clone()).await?.len() as u64;
         let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
@@ -89,10 +92,12 @@ impl Unshare {
             let share = client.share(name.clone()).await?;
             require_other_copy(context, &client, &share, &BTreeSet::new()).await?;
         }
+        let caches = client.on_demand_mirrors(name.clone()).await?;
         let receipt = client.unshare(name.clone(), self.revoke).await?;
         if receipt.revoked > 0 {
             context.out.note(describe(&receipt));
         }
+        on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
         let freed = free(context, &client, &name).await?;
         let value = json!({
             "share": name,

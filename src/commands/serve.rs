@@ -14,8 +14,9 @@ use countdown_mirror::Replicator;
 use countdown_model::Refusal;
 use countdown_model::ways::{MAX_ADDRESSES, Ways};
 use countdown_on_demand::OnDemand;
-use countdown_peer::{MachineLock, Peer, PeerConfig};
+use countdown_peer::{Caller, MachineLock, Peer, PeerConfig};
 use countdown_wire::Standby;
+use futures::StreamExt;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
@@ -26,6 +27,8 @@ use crate::input::{self, shown};
 use crate::metrics;
 
 const STATS_INTERVAL: Duration = Duration::from_millis(250);
+/// Anyone may call, and each call costs the grantors a question.
+const CALLERS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -92,12 +95,18 @@ impl Serve {
             let address = peer.address();
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
             let replicator = Replicator::new(client.clone(), library.clone(), context.home.clone());
+            let replicator = replicator.beside(on_demand.clone());
             let standby = Standby::new(context.tls()?, peer.entrance());
             let page = async || {
                 // It reads the withdrawn files again, and their disk may hang.
                 let library = library.clone();
                 let withdrawn = spawn_blocking(move || Some(library.problems().ok()?.len())).await;
-                metrics::of_peer(&peer.stats(), withdrawn.ok().flatten(), standby.relays())
+                metrics::of_peer(
+                    &peer.stats(),
+                    &on_demand.stats(),
+                    withdrawn.ok().flatten(),
+                    standby.relays(),
+                )
             };
             let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
             let nudged = async || {
@@ -111,6 +120,7 @@ impl Serve {
                 failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
                 () = replicator.run(nudged) => Ok(()),
                 () = on_demand.run() => Ok(()),
+                () = answer_owners(&peer, &replicator) => Ok(()),
                 () = standby.run(&group), if ways.relayed => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
@@ -128,6 +138,13 @@ fn ways(listening: Option<&Listening>) -> Ways {
     let advertised = listening.and_then(|at| at.advertise.as_deref()).unwrap_or_default();
     let is_local = listening.is_some_and(|at| daemon::is_loopback(&at.listen));
     Ways { relayed: !is_local, ..Ways::of(advertised) }
+}
+
+async fn answer_owners(peer: &Peer, replicator: &Replicator) {
+    let mut callers = peer.callers().expect("nothing else takes them");
+    let callers = futures::stream::poll_fn(|context| callers.poll_recv(context));
+    let answer = |it: Caller| replicator.answer(it.connection, it.share, it.request);
+    callers.for_each_concurrent(CALLERS_AT_ONCE, answer).await;
 }
 
 async fn record_stats(peer: &Peer, on_demand: &OnDemand, file: Option<&mut File>) -> Result<()> {

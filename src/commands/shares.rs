@@ -57,6 +57,7 @@ impl Shares {
                 "publisher": share.publisher,
                 "owners": share.owners,
                 "mirrors": share.appointments.iter().map(|(peer, _)| peer).collect::<Vec<_>>(),
+                "on_demand_mirrors": share.on_demand,
                 "unshared": share.ended,
                 "troubled_watches": TroubledWatch::of(share).collect::<Vec<_>>(),
             })
@@ -68,7 +69,10 @@ impl Shares {
                 number(share.newest.files),
                 HumanBytes(share.newest.bytes).to_string(),
                 share.publisher.to_string(),
-                number(share.appointments.len() as u64),
+                match (number(share.appointments.len() as u64), share.on_demand) {
+                    (copies, 0) => copies,
+                    (copies, more) => format!("{copies}, and {} on demand", number(more)),
+                },
             ]
         };
         let heading = ["SHARE", "VERSION", "FILES", "SIZE", "PUBLISHER", "MIRRORS"];

@@ -17,7 +17,7 @@ use crate::input::shown;
 
 const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "cluster.json";
-const DEFAULT: Shape = Shape { grantors: 3, peers: 3, agents: 2, relays: 1 };
+const DEFAULT: Shape = Shape { grantors: 3, peers: 3, agents: 2, relays: 1, caches: 1 };
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -30,6 +30,9 @@ pub struct Up {
     /// Serving peers, besides `admin` [default: 3]
     #[arg(long, value_name = "N")]
     peers: Option<u16>,
+    /// Further peers with a cache of 1 GiB, for `mirror add --on-demand` [default: 1, or 0 with --peers]
+    #[arg(long, value_name = "N")]
+    caches: Option<u16>,
     /// Devices that only read [default: 2]
     #[arg(long, value_name = "N")]
     agents: Option<u16>,
@@ -74,12 +77,15 @@ impl Up {
     /// What was asked for, or else what the folder had.
     fn shape(&self, folder: &Home) -> Result<Shape> {
         let earlier: Option<Shape> = folder.load(SHAPE_FILE)?;
-        let fallback = earlier.unwrap_or(DEFAULT);
+        // Whoever says how many peers there are gets no others.
+        let caches = if self.peers.is_some() { 0 } else { DEFAULT.caches };
+        let fallback = earlier.unwrap_or(Shape { caches, ..DEFAULT });
         let shape = Shape {
             grantors: self.grantors.unwrap_or(fallback.grantors),
             peers: self.peers.unwrap_or(fallback.peers),
             agents: self.agents.unwrap_or(fallback.agents),
             relays: self.relays.unwrap_or(fallback.relays),
+            caches: self.caches.unwrap_or(fallback.caches),
         };
         if let Some(Shape { grantors, .. }) = earlier.filter(|old| old.grantors != shape.grantors) {
             let why = format!("this cluster has {grantors} grantors; leave out --grantors");

@@ -145,16 +145,16 @@ fn small_mirror(cluster: &Cluster) -> (Disk<'_>, Process) {
 }
 
 /// 64 MiB, mounted for the commands that it runs.
-struct Disk<'a> {
+pub struct Disk<'a> {
     sandbox: &'a Sandbox,
     /// Keeps the namespace.
     holder: Process,
     /// The way in from outside.
-    outside: PathBuf,
+    pub outside: PathBuf,
 }
 
 impl<'a> Disk<'a> {
-    fn mount(sandbox: &'a Sandbox, at: &str) -> Self {
+    pub fn mount(sandbox: &'a Sandbox, at: &str) -> Self {
         fs::create_dir(sandbox.path(at)).unwrap();
         let script =
             r#"mount -t tmpfs -o size=64m,nr_inodes=2000 small "$0" && echo && exec sleep 600"#;
@@ -164,7 +164,7 @@ impl<'a> Disk<'a> {
         Self { sandbox, holder, outside }
     }
 
-    fn command(&self, device: &str, line: &str) -> Command {
+    pub fn command(&self, device: &str, line: &str) -> Command {
         let mut command = self.sandbox.command("nsenter");
         let holder = self.holder.pid().to_string();
         command.args(["--target", &holder, "--user", "--mount", "--wd", "--preserve-credentials"]);
@@ -173,14 +173,14 @@ impl<'a> Disk<'a> {
     }
 
     /// Fills all but `bytes`.
-    fn leave(&self, bytes: u64) {
+    pub fn leave(&self, bytes: u64) {
         let path = self.outside.join("filler");
         fs::write(&path, vec![1; 65 * MIB]).unwrap_err();
         let filler = fs::File::options().write(true).open(path).unwrap();
         filler.set_len(filler.metadata().unwrap().len() - bytes).unwrap();
     }
 
-    fn empty(&self) {
+    pub fn empty(&self) {
         fs::remove_file(self.outside.join("filler")).unwrap();
     }
 }

@@ -106,7 +106,22 @@ fn a_show_goes_through_a_week_of_versions() {
     assert!(!cluster.path("homes/peer-1/mirrors/show").exists());
 }
 
-fn admit(cluster: &Cluster, name: &str) {
+#[test]
+fn a_farm_goes_behind_mirrors() {
+    let cluster = Cluster::with_options("--peers 0 --agents 0 --caches 2");
+    write(cluster.path("reel/sh010/plate.1001.exr"), "a frame");
+    cluster.admin().ok("share reel --name reel7");
+    admit(&cluster, "render-1");
+
+    let guide = include_str!("../../docs/guides/farm-behind-mirrors.md");
+    let printed = follow(&cluster, guide, &["admin", "render-1", "admin", "admin"]);
+    for fact in ["cache-1 mirrors reel7 on demand", "1 of 2", "cache-2 no longer mirrors reel7"] {
+        assert!(printed.contains(fact), "{fact}: {printed}");
+    }
+    assert_eq!(fs::read_to_string(cluster.path("second.exr")).unwrap(), "a frame");
+}
+
+pub fn admit(cluster: &Cluster, name: &str) {
     write(cluster.path("invitation"), cluster.admin().ok(&format!("invite {name}")));
     cluster.device(name).ok("join invitation");
 }

@@ -43,6 +43,7 @@ pub struct Capability {
     /// The second is for reads that go aside.
     trails: Arc<Mutex<[Trail; 2]>>,
     tag: u64,
+    pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
 }
@@ -131,6 +132,7 @@ impl Capability {
             preference: Preference::Best,
             trails: Arc::default(),
             tag: 0,
+            alongside: None,
             began: None,
         }
     }
@@ -143,6 +145,11 @@ impl Capability {
     /// A handle whose requests carry `tag` to the [`crate::Observer`].
     pub fn tagged(&self, tag: u64) -> Self {
         Self { tag, ..self.clone() }
+    }
+
+    /// A handle whose downloads share their bytes with a mirror's fetches for its readers.
+    pub fn alongside(&self, fetches: Arc<dyn crate::Alongside>) -> Self {
+        Self { alongside: Some(fetches), ..self.clone() }
     }
 
     /// The capability as the group has it now. Free.

@@ -9,16 +9,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use countdown_model::command::{Command, Done};
 use countdown_model::fetching::number;
+use countdown_model::query::Role;
 use countdown_model::read::Operation;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal};
 use countdown_wire::Group;
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::failover::Failover;
 use crate::peers::Request;
-use crate::timing::FETCH_LIMIT;
+use crate::timing::{FETCH_LIMIT, FETCH_ROUTING_LIMIT};
 use crate::{Capability, Client, unexpected};
 
 /// Capabilities whose routes are kept.
@@ -31,6 +32,7 @@ pub struct Fetcher {
     client: Client,
     leaves: Arc<Leaves>,
     readers: Mutex<Lru<CapId, Capability>>,
+    is_closed: RwLock<bool>,
 }
 
 /// The mirror's own leaves, and which source each is for.
@@ -53,7 +55,12 @@ impl Fetcher {
     /// For a mirror of `share`. It asks for nothing until it is used.
     pub fn new(client: Client, share: Name) -> Self {
         let leaves = Leaves { group: client.group().clone(), share, state: Mutex::default() };
-        Self { client, leaves: Arc::new(leaves), readers: Mutex::new(lru()) }
+        Self {
+            client,
+            leaves: Arc::new(leaves),
+            readers: Mutex::new(lru()),
+            is_closed: false.into(),
+        }
     }
 
     /// Gets the leaves for this many sources ahead of any fetch.
@@ -61,17 +68,32 @@ impl Fetcher {
         drop(self.leaves.ask_for(&mut self.leaves.state.lock(), sources));
     }
 
+    /// The appointment has ended or changed.
+    pub fn close(&self) {
+        *self.is_closed.write() = true;
+    }
+
+    /// Calls `keep` unless it is closed. So nothing is kept once [`Self::close`] has returned.
+    pub fn while_open(&self, keep: impl FnOnce()) -> Result<(), Refusal> {
+        let is_closed = self.is_closed.read();
+        (!*is_closed).then(keep).ok_or(Refusal::NotHere)
+    }
+
     /// Has `operation` served in the version `root`, for a read under `reader`. Returns the first reply
-    /// that `verify` accepts, and gives up after a second without progress.
+    /// that `verify` accepts, and gives up after a second without progress. It first calls
+    /// `on_direct` if it will ask only the publisher.
     pub async fn fetch<T>(
         &self,
         (reader, root): (CapId, Hash),
         operation: Operation,
+        on_direct: impl FnOnce(),
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
         let (capability, started) = (self.reader(reader), Instant::now());
         let path = operation.path().ok_or(Refusal::NotHere)?.clone();
-        let (route, any) = tokio::try_join!(capability.route(&path), self.leaves.any())?;
+        let routing = async { tokio::try_join!(capability.route(&path), self.leaves.any()) };
+        let (route, any) =
+            timeout(FETCH_ROUTING_LIMIT, routing).await.unwrap_or(Err(Refusal::NoMajority))?;
         if route.peers.is_empty() {
             capability.route_cache().refresh(&route.table, true, started);
             return Err(Refusal::NoPeer);
@@ -81,6 +103,9 @@ impl Fetcher {
         } else {
             0
         };
+        if (0..route.peers.len()).all(|index| route.role(index) == Role::Publisher) {
+            on_direct();
+        }
         let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
         let deadline = Instant::now() + FETCH_LIMIT;
         let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);

@@ -60,8 +60,8 @@ pub use commands::Revoked;
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use described::Described;
 pub use download::{
-    Existing, Extras, KeptCopy, Progress, Shortfall, Updated, has_attributes, set_attributes,
-    timestamps, write_sparsely,
+    Alongside, Existing, Extras, KeptCopy, Progress, Reply, Shortfall, Updated, has_attributes,
+    set_attributes, timestamps, write_sparsely,
 };
 pub use fetcher::Fetcher;
 pub use invitation::Invitation;

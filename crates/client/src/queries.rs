@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_model::command::Receipt;
 use countdown_model::excludes::Basis;
-use countdown_model::fetching::Fetchable;
+use countdown_model::fetching::{Fetchable, OnDemandMirror};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{
@@ -12,6 +12,7 @@ use countdown_model::query::{
     ShareView, UnheldShare, VersionView,
 };
 use countdown_model::relay::RelayView;
+use countdown_model::upkeep::Authority;
 use countdown_model::{CapId, Name, Refusal, SharePath};
 use countdown_wire::Group;
 
@@ -47,6 +48,20 @@ impl Client {
             Ok(id) => Ok(id),
             Err(_) => ask!(self.group(), Query::Resolve(text.to_ascii_lowercase()), Resolved),
         }
+    }
+
+    /// A share's on-demand mirrors. Only owners and administrators see other devices.
+    pub async fn on_demand_mirrors(&self, share: Name) -> Result<Vec<OnDemandMirror>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::OnDemand { share: share.clone(), cursor }, OnDemand)
+    }
+
+    /// How the device with the key `device` stands to `share`.
+    pub async fn authority(
+        &self,
+        share: Name,
+        device: countdown_model::DeviceId,
+    ) -> Result<Authority, Refusal> {
+        ask!(self.group(), Query::Authority { share, device }, Authority)
     }
 
     /// What this device may fetch as a mirror.

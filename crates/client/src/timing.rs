@@ -9,6 +9,10 @@ pub use countdown_model::MIN_SILENCE;
 pub const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
 /// A mirror's fetch ends after this long without progress, since its reader can turn to a full copy.
 pub const FETCH_LIMIT: Duration = Duration::from_secs(1);
+/// A mirror's fetch ends if the grantors have not named its sources, or granted its leaves, by then.
+pub const FETCH_ROUTING_LIMIT: Duration = Duration::from_secs(3);
+/// How long a read stays with mirrors that say that they are still fetching for it. They may be lying.
+pub const FETCHING_PATIENCE: Duration = Duration::from_secs(60);
 /// A peer has this long to finish a handshake, or to make progress toward a read.
 pub const OVERDUE: Duration = Duration::from_secs(5);
 /// How long a read that no peer can serve waits for one to restart, or to rejoin the grantors.

@@ -141,7 +141,7 @@ impl Replica {
         // A capability that has named a version has done so for good.
         if matches!(query, Query::NamedRoots(_))
             && let Ok(Answer::Roots(roots)) = ask().await
-            && roots.iter().all(Option::is_some)
+            && roots.iter().all(Result::is_ok)
         {
             return Ok(Answer::Roots(roots));
         }

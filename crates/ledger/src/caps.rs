@@ -63,6 +63,8 @@ pub struct Derived {
     pub in_force: imbl::OrdMap<ShareId, u64>,
     /// How many live records name each version by themselves, by whether they are for copying. Never 0.
     live_grants: imbl::OrdMap<(ShareId, Hash, bool), u64>,
+    /// The audit rows at which each share's live followers were granted.
+    followers: imbl::OrdSet<(ShareId, u64)>,
 }
 
 impl Cap {
@@ -84,6 +86,12 @@ impl Cap {
 impl Derived {
     /// `cap` has become live, or has ceased to be.
     fn note_life(&mut self, cap: &Cap, is_live: bool) {
+        if cap.follows() && cap.parent.is_none() {
+            match is_live {
+                true => self.followers.insert((cap.share, cap.audit_row)),
+                false => self.followers.remove(&(cap.share, cap.audit_row)),
+            };
+        }
         let key = (cap.share, cap.root, cap.for_mirror);
         match self.live_grants.get(&key) {
             _ if cap.inherits_version() => {}
@@ -126,6 +134,11 @@ impl Caps {
     pub fn live_grants(&self, share: ShareId, root: Hash) -> u64 {
         let grants = self.derived.live_grants.range((share, root, false)..=(share, root, true));
         grants.map(|(_, count)| count).sum()
+    }
+
+    /// The audit row at which the share's oldest live follower was granted.
+    pub fn followed_since(&self, share: ShareId) -> Option<u64> {
+        self.derived.followers.range((share, 0)..=(share, u64::MAX)).next().map(|(_, row)| *row)
     }
 
     /// Whether a live capability that is not for copying names `root`.

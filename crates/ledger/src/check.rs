@@ -56,6 +56,7 @@ impl Ledger {
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
         ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
+        self.check_on_demand()?;
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");

@@ -318,6 +318,7 @@ impl Ledger {
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
             newest: share.newest,
+            newest_in_use: is_in_use(&&share.newest) || self.caps.followed_since(id).is_some(),
             missed: missed_versions.to_vec(),
             missed_in_use: missed_versions.iter().filter(is_in_use).copied().collect(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),

@@ -6,6 +6,7 @@
 use countdown_model::command::{Done, Issue, Version};
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::limits::{FOLLOWED_VERSIONS, PAGE_ROWS};
+use countdown_model::query::NoRoot;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, ShareId};
 use serde::{Deserialize, Serialize};
 
@@ -110,17 +111,19 @@ impl Ledger {
         &self,
         peer: DeviceRef,
         asked: &[(CapId, u64)],
-    ) -> Result<Vec<Option<Hash>>, Refusal> {
+    ) -> Result<Vec<Result<Hash, NoRoot>>, Refusal> {
         if asked.len() > PAGE_ROWS {
             return Err(Refusal::over_limit("capabilities in one question", PAGE_ROWS));
         }
         let root = |&(cap, number)| {
-            let slot = self.caps.slot(cap).ok()?;
-            let share = Some(self.caps[slot].share).filter(|it| self.answers_for(*it, peer))?;
-            match self.caps[slot].fetches() {
+            let slot = self.caps.slot(cap).map_err(|_| NoRoot::Unnamed)?;
+            let share = Some(self.caps[slot].share).filter(|it| self.answers_for(*it, peer));
+            let share = share.ok_or(NoRoot::NotAppointed)?;
+            let root = match self.caps[slot].fetches() {
                 true => self.live_root(share, number),
                 false => self.named_root(slot, number),
-            }
+            };
+            root.ok_or(NoRoot::Unnamed)
         };
         Ok(asked.iter().map(root).collect())
     }
@@ -128,8 +131,11 @@ impl Ledger {
     /// The versions that the share's followers may still read in, newest first.
     pub(crate) fn followed_roots(&self, share: ShareId) -> impl Iterator<Item = Hash> {
         let history = self.added.following.histories.get(&share);
-        let history = history.filter(|_| self.caps.live_grants(share, NEWEST) > 0);
-        history.into_iter().flat_map(|all| all.iter().rev()).map(|it| it.version.root)
+        history.zip(self.caps.followed_since(share)).into_iter().flat_map(|(all, since)| {
+            // The last that was published before that grant was the follower's first.
+            let later = all.iter().rev().take_while(|it| it.row > since).count();
+            all.iter().rev().take(later + 1).map(|it| it.version.root)
+        })
     }
 
     fn named_root(&self, slot: Slot, number: u64) -> Option<Hash> {

@@ -79,6 +79,9 @@ impl Ledger {
         let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
         let holders = self.holders(call.by, self.caps[slot].share, issue)?;
         let parent = &self.caps[slot];
+        if parent.fetches() {
+            return Err(Refusal::Denied("a mirror's right to fetch cannot be delegated".into()));
+        }
         if self.caps.lineage(slot).count() >= DEPTH {
             return Err(Refusal::over_limit("levels of delegation", DEPTH));
         }

@@ -175,7 +175,7 @@ impl Ledger {
             if !trusted(&ledger.devices[device].name) {
                 ledger.devices[device].admin = false;
                 ledger.drop_appointments(device);
-                ledger.format5.on_demand.drop_peer(device);
+                ledger.drop_on_demand(device);
                 ledger.drop_ownerships(device);
             }
         }
@@ -187,7 +187,11 @@ impl Ledger {
         let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
         let powers = |device| {
             let devices::Device { name, key, admin, .. } = self.devices[device].clone();
-            let mirrors = self.shares.mirrored_by(device).map(|s| self.shares[s].name.clone());
+            let on_demand = self.format5.on_demand.served_by(device, 0);
+            let mirrors = std::collections::BTreeSet::from_iter(
+                self.shares.mirrored_by(device).chain(on_demand),
+            );
+            let mirrors = mirrors.into_iter().map(|s| self.shares[s].name.clone());
             let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
             let owns = owned.filter(|share| share.publisher != device).map(|s| s.name.clone());
             MemberRights { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }

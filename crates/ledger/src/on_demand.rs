@@ -4,19 +4,23 @@
 //! that counts copies can count an on-demand mirror.
 
 use countdown_model::command::{Done, Receipt};
-use countdown_model::fetching::{ANY_LIVE, Fetchable, number};
+use countdown_model::fetching::{ANY_LIVE, Fetchable, OnDemandMirror, fetch_scope, number};
+use countdown_model::following::NEWEST;
 use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, PAGE_ROWS};
 use countdown_model::query::{AuditAction, Page};
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::upkeep::Authority;
+use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::audit::Row;
 use crate::caps::Cap;
+use crate::check::ensure;
 use crate::command::Call;
 use crate::devices::DeviceRef;
 use crate::query::page;
 use crate::routes::Mirrors;
+use crate::scopes::weight;
 use crate::table::Slot;
 
 /// The most leaves that one command makes, which keeps it short.
@@ -54,10 +58,6 @@ impl OnDemand {
         self.shares.get(&share).cloned().unwrap_or_default()
     }
 
-    pub fn appointment(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
-        self.shares.get(&share)?.appointments.get(&peer)
-    }
-
     /// The shares, from `first` on, that `peer` serves on demand.
     pub fn served_by(&self, peer: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
         self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
@@ -74,23 +74,9 @@ impl OnDemand {
         *self.prunings.entry(share).or_default() += 1;
     }
 
-    /// For a restored ledger, in which no peer runs and nothing is granted.
-    pub fn drop_peer(&mut self, peer: DeviceRef) {
-        Vec::from_iter(self.served_by(peer, 0)).into_iter().for_each(|it| self.remove(it, peer));
-    }
-
-    fn remove(&mut self, share: ShareId, peer: DeviceRef) {
-        let Some(Appointed { appointments, running }) = self.shares.get_mut(&share) else { return };
-        appointments.remove(&peer).inspect(|earlier| running.set(peer, earlier, false));
-        self.by_peer.remove(&(peer, share));
-    }
-
-    fn insert(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, is_running: bool) {
-        self.remove(share, peer);
-        let Appointed { appointments, running } = self.shares.entry(share).or_default();
-        running.set(peer, scope, is_running);
-        appointments.insert(peer, scope.clone());
-        self.by_peer.insert((peer, share));
+    /// What the appointments to `share` count for against its publisher's quota.
+    pub fn appointed_bytes(&self, share: ShareId) -> u64 {
+        self.of(share).appointments.values().map(|scope| u64::from(weight(scope))).sum()
     }
 }
 
@@ -98,7 +84,7 @@ impl Ledger {
     /// Whether `peer` has an appointment to `share` of either kind.
     pub(crate) fn answers_for(&self, share: ShareId, peer: DeviceRef) -> bool {
         self.shares.appointment(share, peer).is_some()
-            || self.format5.on_demand.appointment(share, peer).is_some()
+            || self.on_demand_scope(share, peer).is_some()
     }
 
     pub(crate) fn appoint_on_demand(
@@ -112,22 +98,50 @@ impl Ledger {
         self.require_shared(share)?;
         let peer = self.devices.member(peer)?;
         self.require_not_publisher(share, peer)?;
-        let is_running = self.devices[peer].address.is_some();
-        self.format5.on_demand.insert(share, peer, scope, is_running);
-        let (appointed, row) =
-            (self.scopes.intern(call.by, scope), Row::new(call, AuditAction::Appointed));
-        self.record(Row { device: Some(peer), share: Some(share), scope: Some(appointed), ..row });
+        self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
+        self.set_on_demand(share, peer, Some(scope));
+        let appointed = Some(self.scopes.intern(call.by, scope));
+        let row = Row::new(call, AuditAction::AppointedOnDemand);
+        self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
     }
 
     /// Ends the on-demand appointment of `peer`, if it has one. The caller revokes its leaves.
     pub(crate) fn end_on_demand(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
-        if self.format5.on_demand.appointment(share, peer).is_some() {
-            self.format5.on_demand.remove(share, peer);
+        if self.on_demand_scope(share, peer).is_some() {
+            self.set_on_demand(share, peer, None);
             let row = Row::new(call, AuditAction::Dismissed);
             self.record(Row { device: Some(peer), share: Some(share), ..row });
             self.on_reappointed(peer, share, call.effects);
+        }
+    }
+
+    /// For a peer that has no run, and no live capability.
+    pub(crate) fn drop_on_demand(&mut self, peer: DeviceRef) {
+        for share in Vec::from_iter(self.format5.on_demand.served_by(peer, 0)) {
+            self.set_on_demand(share, peer, None);
+        }
+    }
+
+    pub(crate) fn on_demand_scope(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
+        self.format5.on_demand.shares.get(&share)?.appointments.get(&peer)
+    }
+
+    fn set_on_demand(&mut self, share: ShareId, peer: DeviceRef, scope: Option<&Scope>) {
+        let before = self.on_demand_scope(share, peer).map_or(0, weight);
+        self.owned_mut(share).appointed_bytes -= u64::from(before);
+        self.owned_mut(share).appointed_bytes += u64::from(scope.map_or(0, weight));
+        let OnDemand { shares, by_peer, .. } = &mut self.format5.on_demand;
+        let Appointed { appointments, running } = shares.entry(share).or_default();
+        if let Some(earlier) = appointments.remove(&peer) {
+            running.set(peer, &earlier, false);
+            by_peer.remove(&(peer, share));
+        }
+        if let Some(scope) = scope {
+            running.set(peer, scope, self.devices[peer].address.is_some());
+            appointments.insert(peer, scope.clone());
+            by_peer.insert((peer, share));
         }
     }
 
@@ -145,11 +159,16 @@ impl Ledger {
         share: ShareId,
         peer: DeviceRef,
     ) -> Receipt {
+        self.end_appointments(call, share, peer);
+        self.revoke_all(call, self.held_for_mirroring(share, peer).collect())
+    }
+
+    /// Ends whichever of the two kinds `peer` has. The caller revokes its leaves.
+    pub(crate) fn end_appointments(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
         self.end_on_demand(call, share, peer);
         if self.shares.appointment(share, peer).is_some() {
             self.end_appointment(call, share, peer);
         }
-        self.revoke_all(call, self.held_for_mirroring(share, peer).collect())
     }
 
     /// Gives the caller `total` leaves for fetching, but no more than the share has other peers.
@@ -161,16 +180,23 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.shares.named(name)?;
         self.require_shared(share)?;
-        let scope = self.fetch_scope(share, call.by).cloned().ok_or_else(|| {
+        let scope = self.fetch_scope(share, call.by).ok_or_else(|| {
             Refusal::Denied(format!("this device is no mirror of `{name}`; ask an owner to add it"))
         })?;
         let peers = self.shares[share].appointments.len()
             + self.format5.on_demand.of(share).appointments.len();
-        let total = (total as usize).min(peers - 1).clamp(1, HOLDERS_PER_CALL);
-        let is_live = |slot: &Slot| self.caps[*slot].fetches() && !self.caps.is_revoked(*slot);
-        let live = self.held_for_mirroring(share, call.by).filter(is_live);
-        let mut ids = Vec::from_iter(live.map(|slot| self.caps.id(slot)));
-        let more = total.saturating_sub(ids.len()).min(LEAVES_AT_ONCE);
+        let sources = peers.saturating_sub(1).clamp(1, HOLDERS_PER_CALL);
+        // A revoked leaf keeps its place while units are out, so no receipt passes 64 for each source.
+        let is_in_force = |slot: &Slot| self.caps[*slot].fetches() && self.caps[*slot].in_force();
+        let in_force = Vec::from_iter(self.held_for_mirroring(share, call.by).filter(is_in_force));
+        let live = in_force.iter().filter(|slot| !self.caps.is_revoked(**slot));
+        let mut ids = Vec::from_iter(live.map(|slot| self.caps.id(*slot)));
+        let wanted = (total.max(1) as usize).saturating_sub(ids.len());
+        let more = wanted.min(sources.saturating_sub(in_force.len())).min(LEAVES_AT_ONCE);
+        if more + ids.len() == 0 {
+            let fault = "this mirror's earlier fetches still have units out; try later";
+            return Err(Refusal::Unavailable(fault.into()));
+        }
         if more > 0 {
             self.require_room_for_capabilities(share, more)?;
             self.scopes.require_room(call.by, &scope)?;
@@ -183,16 +209,74 @@ impl Ledger {
                 leaves: 1,
                 ..Cap::default()
             };
-            ids.extend(self.issue(call, AuditAction::Granted, &model, COUNT, &vec![call.by; more]));
+            let holders = vec![call.by; more];
+            ids.extend(self.issue(call, AuditAction::GrantedFetches, &model, COUNT, &holders));
         }
         Ok(Done::Issued(ids))
     }
 
-    /// The paths that `peer` may fetch. The publisher fetches nothing.
-    pub(crate) fn fetch_scope(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
-        let on_demand = self.format5.on_demand.appointment(share, peer);
-        let scope = on_demand.or_else(|| self.shares.appointment(share, peer));
-        scope.filter(|_| self.shares[share].publisher != peer)
+    /// The publisher fetches nothing.
+    pub(crate) fn may_fetch(&self, share: ShareId, peer: DeviceRef) -> bool {
+        self.answers_for(share, peer) && self.shares[share].publisher != peer
+    }
+
+    pub(crate) fn fetch_scope(&self, share: ShareId, peer: DeviceRef) -> Option<Scope> {
+        let (on_demand, copied) =
+            (self.on_demand_scope(share, peer), self.shares.appointment(share, peer));
+        fetch_scope(on_demand, copied).filter(|_| self.may_fetch(share, peer))
+    }
+
+    /// The on-demand mirrors of a share, from `first` on.
+    pub(crate) fn on_demand_page(
+        &self,
+        by: DeviceRef,
+        share: ShareId,
+        first: DeviceRef,
+    ) -> Page<OnDemandMirror> {
+        let sees_all = self.shares[share].is_owner(by) || self.devices[by].admin;
+        let range = if sees_all { first..=DeviceRef::MAX } else { by..=by };
+        let (all, relays) = (self.format5.on_demand.of(share).appointments, self.relays());
+        page(all.range(range).map(|(peer, scope)| {
+            let device = &self.devices[*peer];
+            let (name, endpoint) = (device.name.clone(), device.endpoint(&relays));
+            ((*peer).into(), OnDemandMirror { peer: name, endpoint, scope: scope.clone() })
+        }))
+    }
+
+    pub(crate) fn authority(&self, share: ShareId, key: DeviceId) -> Authority {
+        let device = self.member(key).ok();
+        Authority {
+            share,
+            is_owner: device.is_some_and(|it| self.shares[share].is_owner(it)),
+            is_admin: device.is_some_and(|it| self.devices[it].admin),
+        }
+    }
+
+    /// Whether the indexes are right, and every appointment and live leaf for fetching may stand.
+    pub(crate) fn check_on_demand(&self) -> Result<(), &'static str> {
+        let OnDemand { shares, by_peer, .. } = &self.format5.on_demand;
+        let mut listed = imbl::OrdSet::new();
+        for (&share, Appointed { appointments, running }) in shares {
+            ensure!(share < self.shares.count(), "an on-demand mirror has no share");
+            let mut expected = Mirrors::default();
+            for (&peer, scope) in appointments {
+                ensure!(peer < self.devices.count(), "an on-demand mirror is no device");
+                let is_barred = self.devices[peer].removed || self.shares[share].publisher == peer;
+                ensure!(!is_barred && !self.is_ended(share), "an on-demand appointment has lasted");
+                expected.set(peer, scope, self.devices[peer].address.is_some());
+                listed.insert((peer, share));
+            }
+            ensure!(*running == expected, "the running on-demand mirrors are not indexed");
+        }
+        ensure!(listed == *by_peer, "on-demand appointments are not indexed");
+        for (slot, cap) in self.caps.records().filter(|(_, cap)| cap.fetches()) {
+            ensure!(cap.for_mirror && cap.parent.is_none(), "a leaf for fetching was passed on");
+            let is_due = self.caps.is_revoked(slot)
+                || self.fetch_scope(cap.share, cap.holder).as_ref()
+                    == Some(&self.scopes[cap.scope]);
+            ensure!(is_due, "a leaf for fetching has outlived its appointment");
+        }
+        Ok(())
     }
 
     /// What `peer` may fetch, from the share `first` on.
@@ -204,13 +288,12 @@ impl Ledger {
         let shares =
             copied.take(PAGE_ROWS + 1).chain(on_demand.served_by(peer, first).take(PAGE_ROWS + 1));
         let shares = std::collections::BTreeSet::from_iter(shares).into_iter();
-        let shares =
-            shares.filter(|it| self.fetch_scope(*it, peer).is_some() && !self.is_ended(*it));
+        let shares = shares.filter(|it| self.may_fetch(*it, peer) && !self.is_ended(*it));
         page(shares.map(|share| {
             let fetchable = Fetchable {
                 share: self.shares[share].name.clone(),
                 share_id: share,
-                on_demand: on_demand.appointment(share, peer).cloned(),
+                on_demand: self.on_demand_scope(share, peer).cloned(),
                 copied: self.shares.appointment(share, peer).cloned(),
                 prunings: on_demand.prunings.get(&share).copied().unwrap_or(0),
             };
@@ -226,7 +309,9 @@ impl Ledger {
             Hash(root)
         });
         let granted = self.caps.granted_roots(share, below).take_while(|it| number(it.0) == wanted);
-        let mut pinned = granted.filter(|(_, for_mirror)| !for_mirror).map(|(root, _)| root);
+        let mut pinned = granted
+            .filter(|(root, for_mirror)| !for_mirror && *root != NEWEST)
+            .map(|(root, _)| root);
         pinned.next().or_else(|| self.followed_roots(share).find(|root| number(*root) == wanted))
     }
 }

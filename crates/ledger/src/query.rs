@@ -78,7 +78,8 @@ impl Ledger {
                 // One more than a page of each, so that the page knows where the next starts.
                 let served = self.shares.served_by(by, from(cursor)).take(PAGE_ROWS + 1);
                 let owned = self.shares.owned_by(by, from(cursor)).take(PAGE_ROWS + 1);
-                let shares = served.chain(owned).collect::<BTreeSet<_>>().into_iter();
+                let cached = self.format5.on_demand.served_by(by, from(cursor)).take(PAGE_ROWS + 1);
+                let shares = served.chain(owned).chain(cached).collect::<BTreeSet<_>>().into_iter();
                 Answer::Shares(page(shares.map(|share| (share.into(), self.share_view(by, share)))))
             }
             Query::Mirrors { share, cursor } => {
@@ -88,6 +89,12 @@ impl Ledger {
                 Answer::Appointments(self.appointments_page(by, from(cursor)))
             }
             Query::Fetchable { cursor } => Answer::Fetchable(self.fetchable_page(by, from(cursor))),
+            Query::OnDemand { share, cursor } => {
+                Answer::OnDemand(self.on_demand_page(by, self.shares.named(share)?, from(cursor)))
+            }
+            Query::Authority { share, device } => {
+                Answer::Authority(self.authority(self.shares.named(share)?, *device))
+            }
             Query::Members(keys) => {
                 let members = keys.iter().take(PAGE_ROWS).filter(|key| self.member(**key).is_ok());
                 Answer::Keys(page(members.map(|key| (0, *key))))
@@ -236,6 +243,7 @@ impl Ledger {
             ended: self.is_ended(id),
             watch_troubles: if sees_all { self.watch_troubles(id) } else { Vec::new() },
             appointments: page(rows).rows,
+            on_demand: self.format5.on_demand.of(id).appointments.len() as u64,
         }
     }
 

@@ -12,7 +12,6 @@ use crate::Ledger;
 use crate::caps::Cap;
 use crate::devices::DeviceRef;
 use crate::scopes::weight;
-use crate::shares::Share;
 
 /// What counts against one device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +65,7 @@ impl Ledger {
     pub(crate) fn move_charges(&mut self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
         self.require_room_for_share(to)?;
         let caps = self.caps.derived.in_force.get(&share).copied().unwrap_or(0);
-        let bytes = appointed_bytes(&self.shares[share]);
+        let bytes = self.appointed_bytes(share);
         let mut owned = self.devices.owned[to];
         owned.shares += 1;
         owned.capabilities += caps;
@@ -91,10 +90,10 @@ impl Ledger {
     pub(crate) fn require_room_for_appointment(
         &self,
         share: ShareId,
-        peer: DeviceRef,
+        replaced: Option<&Scope>,
         scope: &Scope,
     ) -> Result<(), Refusal> {
-        let replaced = self.shares.appointment(share, peer).map_or(0, weight);
+        let replaced = replaced.map_or(0, weight);
         let bytes = self.devices.owned[self.shares[share].publisher].appointed_bytes;
         within(bytes - u64::from(replaced) + u64::from(weight(scope)), APPOINTED_BYTES, || {
             format!(
@@ -143,10 +142,12 @@ impl Ledger {
     /// Whether every device's figures are what its shares add up to.
     pub(crate) fn owned_adds_up(&self) -> bool {
         let mut all = vec![Owned::default(); self.devices.count() as usize];
-        for share in (0..self.shares.count()).map(|share| &self.shares[share]) {
-            let Some(owned) = all.get_mut(share.publisher as usize) else { return false };
+        for share in 0..self.shares.count() {
+            let Some(owned) = all.get_mut(self.shares[share].publisher as usize) else {
+                return false;
+            };
             owned.shares += 1;
-            owned.appointed_bytes += appointed_bytes(share);
+            owned.appointed_bytes += self.appointed_bytes(share);
         }
         for (_, cap) in self.caps.records() {
             all[self.shares[cap.share].publisher as usize].capabilities +=
@@ -154,10 +155,11 @@ impl Ledger {
         }
         self.devices.owned.iter().map(|(_, owned)| owned).eq(&all)
     }
-}
 
-fn appointed_bytes(share: &Share) -> u64 {
-    share.appointments.values().map(|scope| u64::from(weight(scope))).sum()
+    fn appointed_bytes(&self, share: ShareId) -> u64 {
+        let copied = self.shares[share].appointments.values().map(|scope| u64::from(weight(scope)));
+        copied.sum::<u64>() + self.format5.on_demand.appointed_bytes(share)
+    }
 }
 
 /// Refuses with `fault` if `amount` is past `limit`.

@@ -39,6 +39,7 @@ impl Ledger {
         }
         if self.devices.mark_removed(device) {
             self.set_address(device, None);
+            self.drop_on_demand(device);
             self.record(Row { device: Some(device), ..Row::new(call, AuditAction::Removed) });
             // It knows their secrets, and could otherwise come back under a new key.
             for name in self.devices.invited_by(device) {

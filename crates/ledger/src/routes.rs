@@ -71,7 +71,7 @@ type Item = (String, Option<Frames>);
 type Peers = imbl::OrdSet<DeviceRef>;
 
 /// The running peers of one share, by each item that they are appointed to.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mirrors(#[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<Item, Peers>);
 
 impl Comparisons {
@@ -156,7 +156,7 @@ impl Ledger {
     pub fn route_table(&self, by: DeviceId, cap: CapId) -> Result<RouteTable, Refusal> {
         let (by, slot) = (self.member(by)?, self.caps.slot(cap)?);
         let Cap { holder, share, for_mirror, .. } = self.caps[slot];
-        if holder != by && self.fetch_scope(share, by).is_none() {
+        if holder != by && !self.may_fetch(share, by) {
             return Err(Refusal::NotYours);
         }
         // All mirrors are told of the same few, through which the publisher's files then pass.

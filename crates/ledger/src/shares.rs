@@ -188,6 +188,13 @@ impl Ledger {
         if last != call.by {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
+            // It has every file now, and stays a full copy once another publishes.
+            self.end_on_demand(call, share, call.by);
+            let fetches = |slot: &Slot| self.caps[*slot].fetches();
+            let leaves = Vec::from_iter(self.held_for_mirroring(share, call.by).filter(fetches));
+            if !leaves.is_empty() {
+                self.revoke_all(call, leaves);
+            }
             self.on_reappointed(call.by, share, call.effects);
             if self.shares[share].is_owner(last) {
                 let edition = self.newest_edition(share);
@@ -211,7 +218,7 @@ impl Ledger {
         self.require_shared(share)?;
         let peer = self.devices.member(peer)?;
         self.require_not_publisher(share, peer)?;
-        self.require_room_for_appointment(share, peer, scope)?;
+        self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
         self.on_reappointed(peer, share, call.effects);
         self.added.held.appointed(share, peer, scope);
@@ -250,8 +257,8 @@ impl Ledger {
     }
 
     pub(crate) fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
-        if self.shares.appointment(share, peer).is_some() {
-            self.end_appointment(call, share, peer);
+        if self.answers_for(share, peer) {
+            self.end_appointments(call, share, peer);
             self.revoke_beyond_appointment(call, share, peer);
         }
     }
@@ -264,10 +271,11 @@ impl Ledger {
         peer: DeviceRef,
     ) {
         let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
+        let fetched = self.fetch_scope(share, peer);
         let beyond = live.filter(|cap| {
             let scope = &self.scopes[self.caps[*cap].scope];
             match self.caps[*cap].fetches() {
-                true => self.fetch_scope(share, peer) != Some(scope),
+                true => fetched.as_ref() != Some(scope),
                 false => !self.shares.is_appointed_to(share, peer, scope),
             }
         });

@@ -84,6 +84,9 @@ impl Ledger {
             AuditAction::Appointed => {
                 (DeviceRole::Mirror, share?.appointments.contains_key(&device))
             }
+            AuditAction::AppointedOnDemand => {
+                (DeviceRole::Mirror, self.on_demand_scope(row.share?, device).is_some())
+            }
             _ => return None,
         };
         let (device, share) = (&self.devices[device], share.map(|share| share.name.clone()));

@@ -8,6 +8,7 @@
 mod attempt;
 mod forget;
 mod later_work;
+mod offers;
 mod pruning;
 mod records;
 mod replicator;
@@ -15,6 +16,7 @@ mod scrub;
 mod store;
 mod tended;
 mod tree;
+mod upkeep;
 mod wait;
 
 use std::ops::ControlFlow;
@@ -23,10 +25,12 @@ use std::sync::Arc;
 use countdown_model::Refusal;
 
 pub use forget::forget;
+pub use offers::offer;
 pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::is_a_mirrors_own;
+pub use upkeep::ask_what_is_held;
 pub use wait::{Wanted, is_publisher_serving, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

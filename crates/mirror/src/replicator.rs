@@ -10,6 +10,7 @@ use countdown_content::{Library, Progress};
 use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
+use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
 use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
@@ -36,6 +37,8 @@ pub struct Replicator {
     pub(crate) client: Client,
     pub(crate) library: Arc<Library>,
     pub(crate) home: Home,
+    /// What answers this device's readers while a copy is under way.
+    pub(crate) stand_in: Option<OnDemand>,
 }
 
 /// How many files of an appointment a peer has.
@@ -56,7 +59,12 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        Self { client, library, home }
+        Self { client, library, home, stand_in: None }
+    }
+
+    /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
+    pub fn beside(self, stand_in: OnDemand) -> Self {
+        Self { stand_in: Some(stand_in), ..self }
     }
 
     /// Keeps every copy whole and up to date, for ever. It looks at the ledger now, each time that

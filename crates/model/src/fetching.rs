@@ -7,6 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::group::Endpoint;
 use crate::{Hash, Name, Scope, ShareId};
 
 /// Stands for the root in the record and terms of a leaf for fetching. No version may have it.
@@ -25,11 +26,23 @@ pub struct Fetchable {
     pub prunings: u64,
 }
 
-impl Fetchable {
-    /// The paths that its leaves for fetching cover.
-    pub fn scope(&self) -> Option<&Scope> {
-        self.on_demand.as_ref().or(self.copied.as_ref())
-    }
+/// One on-demand mirror of a share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OnDemandMirror {
+    pub peer: Name,
+    /// Where the peer's latest run listens, unless that has ended.
+    pub endpoint: Option<Endpoint>,
+    pub scope: Scope,
+}
+
+/// The paths that a mirror's leaves for fetching cover: those of both its appointments. If that takes
+/// more items than a scope may have, its full copy fetches nothing for readers.
+pub fn fetch_scope(on_demand: Option<&Scope>, copied: Option<&Scope>) -> Option<Scope> {
+    let both = on_demand.zip(copied).and_then(|(one, other)| {
+        let paths = [one.paths(), other.paths()].concat();
+        Scope::new(paths, [one.frames(), other.frames()].concat()).ok()
+    });
+    both.or_else(|| on_demand.or(copied).cloned())
 }
 
 /// What a fetch calls the version with this root: its first eight bytes.

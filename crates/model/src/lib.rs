@@ -15,6 +15,7 @@ pub mod query;
 pub mod read;
 pub mod refill;
 pub mod relay;
+pub mod upkeep;
 pub mod ways;
 
 mod backoff;

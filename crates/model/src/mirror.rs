@@ -18,6 +18,8 @@ pub struct Appointment {
     pub publisher: Option<Endpoint>,
     pub scope: Scope,
     pub newest: Version,
+    /// Whether a holder's live capability names `newest`.
+    pub newest_in_use: bool,
     /// The latest versions that were replaced before the mirror had them, oldest first.
     pub missed: Vec<Version>,
     /// Those of `missed` that a holder's live capability names. Nobody would read the others.

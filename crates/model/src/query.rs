@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Holding, Receipt, Version};
 use crate::excludes::Basis;
-use crate::fetching::Fetchable;
+use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
 use crate::refill::Terms;
 use crate::relay::RelayView;
+use crate::upkeep::Authority;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId, SharePath};
 
 /// A question from a device. The comment on each names its [`Answer`]. A paged question starts at
@@ -75,6 +76,10 @@ pub enum Query {
     Basis(Name),
     /// `Fetchable`: what the caller may fetch as a mirror, in every share.
     Fetchable { cursor: u64 },
+    /// `OnDemand`: a share's on-demand mirrors. Only owners and administrators see other devices'.
+    OnDemand { share: Name, cursor: u64 },
+    /// `Authority`: what the device with this key may ask of the share's mirrors.
+    Authority { share: Name, device: DeviceId },
 }
 
 /// The reply to a [`Query`].
@@ -98,10 +103,12 @@ pub enum Answer {
     Devices(Page<DeviceView>),
     Audit(Page<AuditRecord>),
     Keys(Page<DeviceId>),
-    Roots(Vec<Option<Hash>>),
+    Roots(Vec<Result<Hash, NoRoot>>),
     Relays(Vec<RelayView>),
     Basis(Basis),
     Fetchable(Page<Fetchable>),
+    OnDemand(Page<OnDemandMirror>),
+    Authority(Authority),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -225,6 +232,8 @@ pub struct ShareView {
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.
     pub appointments: Vec<(Name, Scope)>,
+    /// How many on-demand mirrors it has.
+    pub on_demand: u64,
     /// Only for owners and administrators.
     pub watch_troubles: Vec<WatchTrouble>,
 }
@@ -375,4 +384,16 @@ pub enum AuditAction {
     Restored,
     Pruned,
     Unshared,
+    AppointedOnDemand,
+    /// A mirror took one of its leaves for [fetching](crate::fetching).
+    GrantedFetches,
+}
+
+/// Why a peer is not told the root of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoRoot {
+    /// The capability has not named it.
+    Unnamed,
+    /// The peer does not serve the share, though it may still hold units.
+    NotAppointed,
 }

@@ -3,7 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CapId, Refusal, RunId, SharePath};
+use crate::upkeep::Upkeep;
+use crate::{CapId, Name, Refusal, RunId, SharePath};
 
 /// One frame from a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub enum ToPeer {
     /// of this number. Refused as replaced unless the capability has named that. A mirror that
     /// [fetches](crate::fetching) names a version in the same way.
     RequestIn { id: u64, cap: CapId, operation: Operation, version: u64 },
+    /// An owner's [request](crate::upkeep) to a mirror. Only as a connection's first frame.
+    Upkeep { share: Name, request: Upkeep },
 }
 
 /// What one unit pays for.

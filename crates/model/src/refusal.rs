@@ -89,6 +89,9 @@ pub enum Refusal {
     /// The grantors have a majority, but did not get to the request in time.
     #[error("the grantors are overloaded; try later")]
     Overloaded,
+    /// The mirror's fetch for this read is slow, but is getting on. The client asks again.
+    #[error("a mirror is still fetching this over a slow link; try later")]
+    Fetching,
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -140,6 +143,7 @@ impl Refusal {
             Self::Exhausted | Self::TooFewLeft { .. } => Outcome::Exhausted,
             Self::NoMajority
             | Self::Overloaded
+            | Self::Fetching
             | Self::NoPeer
             | Self::WindowHeld(_)
             | Self::Unavailable(_)

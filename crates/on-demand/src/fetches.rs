@@ -10,20 +10,39 @@ use countdown_content::{Arrived, PIECE_BYTES, PieceCache};
 use countdown_model::read::Operation;
 use countdown_model::{CapId, Hash, Refusal, ShareId, SharePath};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::habits::REGION_PIECES;
 use crate::readers::Reader;
 
 type Flight = Shared<BoxFuture<'static, Result<(), Refusal>>>;
-type Flights = HashMap<(ShareId, Hash, SharePath), Vec<(Part, Sources, Flight)>>;
+/// A path in one version.
+type Key = (ShareId, Hash, SharePath);
+type Flights = HashMap<Key, Vec<UnderWay>>;
 
 pub struct Fetches {
     pub cache: PieceCache,
     pub count: AtomicU64,
     pub bytes: AtomicU64,
     flights: Mutex<Flights>,
+    begun: AtomicU64,
+}
+
+struct UnderWay {
+    number: u64,
+    part: Part,
+    sources: Sources,
+    flight: Flight,
+}
+
+/// Pieces that the mirror's own copy is fetching. Reads wait for them until this is dropped.
+pub struct Claim<'a> {
+    fetches: &'a Fetches,
+    key: Key,
+    number: u64,
+    _ended: oneshot::Sender<()>,
 }
 
 /// A path in one version, and for whom it is fetched.
@@ -60,7 +79,7 @@ struct Plan {
 
 impl Fetches {
     pub fn new(cache: PieceCache) -> Self {
-        Self { cache, count: 0.into(), bytes: 0.into(), flights: Mutex::default() }
+        Self { cache, count: 0.into(), bytes: 0.into(), flights: Mutex::default(), begun: 0.into() }
     }
 
     /// Returns once the cache has had all that `operation` needs.
@@ -70,23 +89,61 @@ impl Fetches {
         operation: &Operation,
         reader: &Arc<Reader>,
     ) -> Result<(), Refusal> {
-        let wanted = match *operation {
-            Operation::Read { offset, length, .. } => Part::Pieces(touched(offset, length)),
-            Operation::List { cursor, .. } => Part::Page(cursor),
-            Operation::Manifest { .. } => return Err(Refusal::NotHere),
-        };
-        let permit = reader.permit().await;
-        let awaited = {
-            let flights = &mut *self.flights.lock();
-            let plan = self.plan(flights, subject, &wanted, REGION_PIECES);
-            let payer = (!plan.new.is_empty()).then(|| reader.clone());
-            match &payer {
-                Some(payer) => payer.charge(permit),
-                None => drop(permit),
+        let (wanted, mut permit) = (Part::of(operation).ok_or(Refusal::NotHere)?, None);
+        // Waiting for another's fetch needs no permit.
+        let awaited = loop {
+            {
+                let flights = &mut *self.flights.lock();
+                let plan = self.plan(flights, subject, &wanted, REGION_PIECES);
+                if plan.new.is_empty() {
+                    break plan.joined;
+                } else if let Some(permit) = permit.take() {
+                    reader.charge(permit);
+                    break self.carry_out(plan, flights, subject, Some(reader.clone()));
+                }
             }
-            self.carry_out(plan, flights, subject, payer)
+            permit = Some(reader.permit().await?);
         };
+        drop(permit);
         try_join_all(awaited).await.map(drop)
+    }
+
+    /// Whether anything of `path` is held or on its way.
+    pub fn knows(&self, version: (ShareId, Hash), path: &SharePath) -> bool {
+        self.cache.entry(version, path).is_some()
+            || self.flights.lock().contains_key(&(version.0, version.1, path.clone()))
+    }
+
+    /// Whether the cache has all that a read needs.
+    pub fn holds(&self, version: (ShareId, Hash), read: &Operation) -> bool {
+        let file = read.path().and_then(|path| self.cache.entry(version, path));
+        matches!((file, Part::of(read)), (Some(file), Some(Part::Pieces(pieces)))
+            if self.cache.lacking(version.0, &file, pieces.clone()).is_empty())
+    }
+
+    /// Waits for the fetches that bring a part of what `read` needs.
+    pub async fn awaited(&self, (share, root): (ShareId, Hash), read: &Operation) {
+        let (Some(path), Some(Part::Pieces(wanted))) = (read.path(), Part::of(read)) else {
+            return;
+        };
+        let meets = |it: &&UnderWay| matches!(&it.part, Part::Pieces(it) if it.start < wanted.end && wanted.start < it.end);
+        let awaited = {
+            let flights = self.flights.lock();
+            let under_way = flights.get(&(share, root, path.clone())).into_iter().flatten();
+            Vec::from_iter(under_way.filter(meets).map(|it| it.flight.clone()))
+        };
+        join_all(awaited).await;
+    }
+
+    /// No source fetches for a copy, so any read may wait for one.
+    pub fn claim(&self, (share, root): (ShareId, Hash), read: &Operation) -> Option<Claim<'_>> {
+        let (key, part) = ((share, root, read.path()?.clone()), Part::of(read)?);
+        let (number, (_ended, end)) = (self.begun.fetch_add(1, Relaxed), oneshot::channel());
+        // If the copy fails, the read misses again and has a fetch of its own.
+        let flight = end.map(|_| Ok(())).boxed().shared();
+        let under_way = UnderWay { number, part, sources: Sources::Publisher, flight };
+        self.flights.lock().entry(key.clone()).or_default().push(under_way);
+        Some(Claim { fetches: self, key, number, _ended })
     }
 
     /// Like [`Self::for_read`], for what no read waits for.
@@ -121,7 +178,7 @@ impl Fetches {
         let is_safe =
             |sources: Sources| sources == subject.sources || sources == Sources::Publisher;
         let under_way = flights.get(&subject.key()).into_iter().flatten();
-        let under_way = under_way.filter(|(_, sources, _)| is_safe(*sources));
+        let under_way = under_way.filter(|it| is_safe(it.sources));
         let file = self.cache.entry(subject.version, &subject.path);
         let mut lacking = match (wanted, file) {
             (Part::Pieces(pieces), Some(file)) => {
@@ -134,16 +191,16 @@ impl Fetches {
                 Vec::new()
             }
             _ => {
-                let same = under_way.clone().find(|(part, ..)| part == wanted);
+                let same = under_way.clone().find(|it| it.part == *wanted);
                 let new = same.is_none().then(|| wanted.clone());
                 return Plan {
-                    joined: Vec::from_iter(same.map(|it| it.2.clone())),
+                    joined: Vec::from_iter(same.map(|it| it.flight.clone())),
                     new: Vec::from_iter(new),
                 };
             }
         };
         let mut plan = Plan::default();
-        for (part, _, flight) in under_way {
+        for UnderWay { part, flight, .. } in under_way {
             if let Part::Pieces(coming) = part
                 && lacking.extract_if(.., |piece| coming.contains(piece)).count() > 0
             {
@@ -163,27 +220,36 @@ impl Fetches {
         payer: Option<Arc<Reader>>,
     ) -> Flight {
         let (fetches, theirs, own) = (self.clone(), subject.clone(), part.clone());
+        let number = self.begun.fetch_add(1, Relaxed);
         let task = tokio::spawn(async move {
-            let fetched = fetches.fetch(&theirs, &own).await;
-            payer.iter().filter(|_| fetched.is_err()).for_each(|payer| payer.repay());
-            fetches.end(&theirs, &own);
+            let fetched = fetches.fetch(&theirs, &own, number).await;
+            payer.iter().for_each(|payer| payer.on_fetched(&fetched));
+            fetches.end(&theirs.key(), number);
             fetched
         });
         let flight = task.map(|joined| joined.unwrap_or(Err(Refusal::NotHere))).boxed().shared();
-        flights.entry(subject.key()).or_default().push((part, subject.sources, flight.clone()));
+        let under_way = UnderWay { number, part, sources: subject.sources, flight: flight.clone() };
+        flights.entry(subject.key()).or_default().push(under_way);
         flight
     }
 
-    fn end(&self, subject: &Subject, part: &Part) {
-        let (flights, key) = (&mut *self.flights.lock(), subject.key());
-        let Some(of_path) = flights.get_mut(&key) else { return };
-        of_path.retain(|(other, sources, _)| (other, *sources) != (part, subject.sources));
+    fn end(&self, key: &Key, number: u64) {
+        let flights = &mut *self.flights.lock();
+        let Some(of_path) = flights.get_mut(key) else { return };
+        of_path.retain(|it| it.number != number);
         if of_path.is_empty() {
-            flights.remove(&key);
+            flights.remove(key);
         }
     }
 
-    async fn fetch(&self, subject: &Subject, part: &Part) -> Result<(), Refusal> {
+    /// The fetch asks only the publisher, so other mirrors' reads may wait for it.
+    fn on_direct(&self, key: &Key, number: u64) {
+        let flights = &mut *self.flights.lock();
+        let fetch = flights.get_mut(key).into_iter().flatten().filter(|it| it.number == number);
+        fetch.for_each(|it| it.sources = Sources::Publisher);
+    }
+
+    async fn fetch(&self, subject: &Subject, part: &Part, number: u64) -> Result<(), Refusal> {
         let Subject { fetcher, reader, version, path, .. } = subject;
         let (path, known) = (path.clone(), self.cache.entry(*version, path));
         let operation = match part {
@@ -200,14 +266,31 @@ impl Fetches {
             self.bytes.fetch_add(body.len() as u64, Relaxed);
             Arrived::verify(*version, &operation, known, body).ok()
         };
-        let arrived = fetcher.fetch((*reader, version.1), operation.clone(), verify).await?;
-        self.cache.keep(arrived);
-        Ok(())
+        let on_direct = || self.on_direct(&subject.key(), number);
+        let arrived =
+            fetcher.fetch((*reader, version.1), operation.clone(), on_direct, verify).await?;
+        fetcher.while_open(|| self.cache.keep(arrived))
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.fetches.end(&self.key, self.number);
+    }
+}
+
+impl Part {
+    fn of(operation: &Operation) -> Option<Self> {
+        match *operation {
+            Operation::Read { offset, length, .. } => Some(Self::Pieces(touched(offset, length))),
+            Operation::List { cursor, .. } => Some(Self::Page(cursor)),
+            Operation::Manifest { .. } => None,
+        }
     }
 }
 
 impl Subject {
-    fn key(&self) -> (ShareId, Hash, SharePath) {
+    fn key(&self) -> Key {
         (self.version.0, self.version.1, self.path.clone())
     }
 }

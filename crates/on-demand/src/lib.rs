@@ -3,6 +3,7 @@
 
 mod ahead;
 mod appointments;
+mod copying;
 mod fetches;
 mod habits;
 mod readers;
@@ -12,12 +13,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ahead::Ahead;
-use appointments::{Appointments, Duty};
+use appointments::{Activity, Appointments, Duty};
 use countdown_client::Client;
 use countdown_content::{Fetching, PieceCache, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Refusal};
+use countdown_model::upkeep::Held;
+use countdown_model::{CapId, Refusal, ShareId};
 use fetches::{Fetches, Sources, Subject};
 use readers::{Reader, Readers};
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,8 @@ use tokio::time::timeout;
 
 /// A read waits no longer for its fetch, so that it is told before its reader gives up on this peer.
 const WAIT_LIMIT: Duration = Duration::from_secs(4);
+/// The same for a read by another mirror, which gives up after a second.
+const MIRRORS_WAIT_LIMIT: Duration = Duration::from_millis(500);
 
 /// A peer's own content, and behind that a cache of what it has fetched. Clones share everything.
 #[derive(Clone)]
@@ -58,7 +62,7 @@ pub struct CacheStats {
 }
 
 impl OnDemand {
-    /// Until [`Self::run`] has read the device's appointments, it answers as `own` does.
+    /// It fetches nothing until [`Self::run`] has read the device's appointments.
     pub fn new(own: Arc<dyn Source>, cache: PieceCache, client: Client) -> Self {
         let fetches = Arc::new(Fetches::new(cache));
         Self(Arc::new(Inner {
@@ -81,6 +85,20 @@ impl OnDemand {
     /// The device's appointments may have changed.
     pub fn nudge(&self) {
         self.0.appointments.nudge();
+    }
+
+    /// Returns once it has read its appointments, and has deleted what they no longer cover.
+    pub async fn refresh(&self) -> Result<(), Refusal> {
+        self.0.appointments.refresh(&self.0.fetches).await.map(drop)
+    }
+
+    /// Figures for the owners of `share`.
+    pub fn held(&self, share: ShareId) -> Held {
+        let counts = |it: &Activity| (it.answered.load(Relaxed), it.fetched_for.load(Relaxed));
+        let (answered, misses) =
+            self.0.appointments.with_activity(share, counts).unwrap_or_default();
+        let bytes = self.0.fetches.cache.bytes_of(share);
+        Held { bytes, hits: answered.saturating_sub(misses), misses }
     }
 
     /// Figures for operators.
@@ -144,10 +162,15 @@ impl Source for OnDemand {
         let Some(path) = operation.path().filter(|path| terms.scope.covers(path)) else {
             return own.answer(terms, operation, wait, out);
         };
-        let duty = appointments.duty(terms.share, path);
+        let (are_known, duty) = (appointments.are_known(), appointments.duty(terms.share, path));
         if duty != Some(Duty::OnDemand) {
             match own.answer(terms, operation, wait, out) {
-                Err(Unserved::Refused(Refusal::NotHere)) if duty == Some(Duty::Copy) => {}
+                Err(Unserved::Refused(Refusal::NotHere)) if duty == Some(Duty::Copy) => {
+                    appointments.with_activity(terms.share, |it| it.stands_in.store(true, Relaxed));
+                }
+                Err(Unserved::Refused(Refusal::NotHere)) if !are_known => {
+                    return Err(Unserved::Missing);
+                }
                 lacking @ Err(Unserved::Refused(Refusal::NotHere)) => {
                     appointments.nudge();
                     return lacking;
@@ -157,23 +180,39 @@ impl Source for OnDemand {
         }
         fetches.cache.answer((terms.share, terms.root), operation, wait, out)?;
         answered.fetch_add(1, Relaxed);
+        appointments.with_activity(terms.share, |it| it.answered.fetch_add(1, Relaxed));
         Ok(())
     }
 
     /// Whatever goes wrong is "not here": only a full copy may say what does not exist.
     fn fetch(&self, cap: CapId, terms: Terms, operation: Operation) -> Fetching {
         let inner = self.0.clone();
+        if !inner.appointments.are_known() {
+            return Box::pin(async move {
+                let known = timeout(MIRRORS_WAIT_LIMIT, inner.appointments.known()).await;
+                known.map_err(|_| Refusal::NotHere)
+            });
+        }
         inner.misses.fetch_add(1, Relaxed);
         Box::pin(async move {
             let fetched = async {
-                let subject = inner.subject(cap, &terms, &operation).ok_or(Refusal::NotHere)?;
+                let is_due =
+                    |it: &Subject| inner.appointments.duty(terms.share, &it.path).is_some();
+                let subject = inner.subject(cap, &terms, &operation).filter(is_due);
+                let subject = subject.ok_or(Refusal::NotHere)?;
                 let reader = inner.readers.get(cap);
                 // The read's own fetch leaves first.
                 let read_ahead =
                     async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
                 tokio::join!(biased; inner.fetches.for_read(&subject, &operation, &reader), read_ahead).0
             };
-            let fetched = timeout(WAIT_LIMIT, fetched).await.unwrap_or(Err(Refusal::NoPeer));
+            // A fetch that makes no progress soon fails, so one that lasts is worth waiting for.
+            let limit = if terms.for_mirror { MIRRORS_WAIT_LIMIT } else { WAIT_LIMIT };
+            let fetched = timeout(limit, fetched).await.map_err(|_| Refusal::Fetching)?;
+            let count = u64::from(fetched.is_ok());
+            inner
+                .appointments
+                .with_activity(terms.share, |it| it.fetched_for.fetch_add(count, Relaxed));
             fetched.map_err(|refusal| {
                 tracing::debug!(?operation, %refusal, "a read is left to a full copy");
                 inner.refused.fetch_add(1, Relaxed);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, NoRoot, Query};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, MIN_SILENCE, Refusal, RoundTrip, ShareId};
 use countdown_wire::Group;
@@ -29,7 +29,7 @@ pub type Key = (CapId, u64);
 /// The capabilities of a share that number its versions alike: its followers, or else its mirrors'
 /// leaves for fetching.
 type Series = (ShareId, bool);
-type Reply = oneshot::Sender<bool>;
+type Reply = oneshot::Sender<Result<bool, Refusal>>;
 
 pub struct Followers {
     state: Mutex<State>,
@@ -101,7 +101,7 @@ impl Followers {
         self.state.lock().waiting.push((key, reply));
         self.wanted.notify_one();
         let answer = timeout(WAIT_LIMIT, replied).await;
-        answer.ok().and_then(Result::ok).ok_or(Refusal::NoMajority)
+        answer.ok().and_then(Result::ok).unwrap_or(Err(Refusal::NoMajority))
     }
 
     /// Sends the questions, for as long as the peer runs.
@@ -150,17 +150,22 @@ impl State {
 
     fn on_answer(
         &mut self,
-        roots: impl Iterator<Item = (Key, Option<Hash>)>,
+        roots: impl Iterator<Item = (Key, Result<Hash, NoRoot>)>,
         askers: Vec<(Key, Reply)>,
     ) {
+        let mut not_served = BTreeSet::new();
         for (key, root) in roots {
+            not_served.extend((root == Err(NoRoot::NotAppointed)).then_some(key));
             match root {
-                Some(root) => _ = self.roots.put(key, root),
+                Ok(root) => _ = self.roots.put(key, root),
                 // It is probably revoked, and each "no" costs the grantors a round among themselves.
-                None => _ = self.readers.pop(&key.0),
+                Err(_) => _ = self.readers.pop(&key.0),
             }
         }
-        askers.into_iter().for_each(|(key, reply)| _ = reply.send(self.roots.contains(&key)));
+        for (key, reply) in askers {
+            let is_here = !not_served.contains(&key);
+            _ = reply.send(is_here.then(|| self.roots.contains(&key)).ok_or(Refusal::NotHere));
+        }
         self.wake();
         while self.roots.len() > MAX_ROOTS {
             self.roots.pop_lru();
@@ -171,7 +176,7 @@ impl State {
     fn wake(&mut self) {
         let is_over =
             |(key, reply): &mut (Key, Reply)| reply.is_closed() || self.roots.contains(key);
-        self.waiting.extract_if(.., is_over).for_each(|(_, reply)| _ = reply.send(true));
+        self.waiting.extract_if(.., is_over).for_each(|(_, reply)| _ = reply.send(Ok(true)));
     }
 }
 
@@ -187,7 +192,9 @@ mod tests {
         }
         let state = &mut followers.state.lock();
         let (asked, askers) = state.next_question();
-        let roots = asked.iter().map(|key| (*key, (key.0.0[0] != 9).then(Hash::default)));
+        let roots = asked
+            .iter()
+            .map(|key| (*key, (key.0.0[0] != 9).then(Hash::default).ok_or(NoRoot::Unnamed)));
         state.on_answer(roots, askers);
         asked.into_iter().map(|(cap, number)| (cap.0[0], number)).collect()
     }

@@ -55,8 +55,16 @@ pub struct Peer {
     group: Group,
     shared: Arc<Shared>,
     entrance: mpsc::Sender<Connection>,
+    callers: Mutex<Option<mpsc::Receiver<Caller>>>,
     serving: JoinSet<()>,
     _refilling: JoinSet<()>,
+}
+
+/// A connection that began with a request for [upkeep](countdown_model::upkeep). Anyone may send one.
+pub struct Caller {
+    pub connection: Connection,
+    pub share: countdown_model::Name,
+    pub request: countdown_model::upkeep::Upkeep,
 }
 
 /// Totals since the run began, and some gauges.
@@ -84,6 +92,7 @@ struct Shared {
     budget: SharedBudget,
     source: Arc<dyn Source>,
     nudge: Notify,
+    callers: mpsc::Sender<Caller>,
     removals: Removals,
     strangers: Strangers,
     followers: Followers,
@@ -125,7 +134,9 @@ impl Peer {
         };
         let (run, took) = register(&group, location, advertised).await?;
         let budget = Budget::new(run, took);
+        let (calling, callers) = mpsc::channel(1);
         let shared = Arc::new(Shared {
+            callers: calling,
             group: group.clone(),
             budget: SharedBudget::new(budget),
             source,
@@ -152,7 +163,8 @@ impl Peer {
         serving.spawn(async move { guarded.strangers.drop_all(&guarded.group).await });
         let (entrance, entering) = mpsc::channel(1);
         serving.spawn(accept(listener, entering, shared.clone()));
-        Ok(Self { address, run, group, shared, entrance, serving, _refilling: refilling })
+        let callers = Mutex::new(Some(callers));
+        Ok(Self { address, run, group, shared, entrance, callers, serving, _refilling: refilling })
     }
 
     /// The address that was bound.
@@ -163,6 +175,11 @@ impl Peer {
     /// Takes the connections of holders that came by way of a relay.
     pub fn entrance(&self) -> mpsc::Sender<Connection> {
         self.entrance.clone()
+    }
+
+    /// Gives the requests for upkeep, to the first who asks.
+    pub fn callers(&self) -> Option<mpsc::Receiver<Caller>> {
+        self.callers.lock().take()
     }
 
     /// The run's id in the ledger.

@@ -83,7 +83,7 @@ impl Request {
 }
 
 impl Session {
-    /// Serves a holder, or hands a merger's member over.
+    /// Serves a holder, or hands over a merger's member or an owner's request.
     pub async fn serve(
         mut connection: Connection,
         shared: Arc<Shared>,
@@ -95,6 +95,9 @@ impl Session {
             Ok((ToPeer::Merge { run }, _)) => {
                 connection.reader.set_limit(limits::FRAME_BYTES);
                 shared.group.adopt(run, connection);
+            }
+            Ok((ToPeer::Upkeep { share, request }, _)) => {
+                shared.callers.send(crate::Caller { connection, share, request }).await.ok();
             }
             _ => Self::new(connection, shared, was_served).run(&first).await,
         }
@@ -220,7 +223,7 @@ impl Session {
                         budget.release(now, Leaf { cap, reader });
                     }
                     ToPeer::Nudge => shared.nudge.notify_one(),
-                    ToPeer::Merge { .. } => {}
+                    ToPeer::Merge { .. } | ToPeer::Upkeep { .. } => {}
                 }
             }
             Ok(())

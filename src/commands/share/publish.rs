@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{
     Catalog, Excludes, Library, LibraryError, Loss, ShareOptions, Shared, Watched,
 };
-use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning};
+use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning, offer};
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, ShareView};
@@ -234,6 +235,10 @@ impl Share {
         // Publishing comes last, so that no kill leaves a newest version that nobody serves.
         bind(share.id).await?;
         let is_new = start.newest() != Some(version) || start.is_by_another();
+        if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
+        {
+            offer(client, Arc::new(context.library()?), name, version.root).await;
+        }
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() {
             publish.await?;
         }

@@ -25,10 +25,14 @@ impl Cluster {
     }
 
     pub fn with(peers: usize, agents: usize) -> Self {
+        Self::with_options(&format!("--peers {peers} --agents {agents}"))
+    }
+
+    pub fn with_options(options: &str) -> Self {
         let sandbox = Sandbox::new();
         // An address of its own, so that no other test takes a killed node's port.
         let ip = std::net::Ipv4Addr::from(rand::random_range(0x7f80_0000..0x7fff_0000));
-        let up = up(&sandbox, &format!("up homes --peers {peers} --agents {agents} --ip {ip}"));
+        let up = up(&sandbox, &format!("up homes {options} --ip {ip}"));
         Self { restarted: RefCell::default(), up: RefCell::new(up), sandbox }
     }
 

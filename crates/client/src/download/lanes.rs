@@ -221,7 +221,7 @@ async fn store(
     disk: Arc<Semaphore>,
 ) -> Result<Stored, Refusal> {
     lane.remember_entry(&file.path, file.entry);
-    let block = lane.read_once(&file.path, index * BLOCK_BYTES, BLOCK_BYTES).await?.bytes;
+    let block = lane.block(&file.path, index * BLOCK_BYTES).await?;
     let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
     blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }

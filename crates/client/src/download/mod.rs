@@ -1,5 +1,6 @@
 //! Copies files out of a share: in parallel, resumably, and never over something of the user's.
 
+mod alongside;
 mod attributes;
 mod destination;
 mod drift;
@@ -15,6 +16,7 @@ mod reuse;
 mod shortfall;
 mod sweep;
 
+pub use alongside::{Alongside, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::io;

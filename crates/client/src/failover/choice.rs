@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::query::Role;
 use tokio::time::Instant;
 
 use super::Failover;
@@ -41,6 +42,11 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// A peer that has told the read to ask again.
+    pub fn again(peer: Arc<Peer>, standing: Standing) -> Self {
+        Self { peer, standing, has_refused: false, distance: None }
+    }
+
     pub fn is_promising(&self) -> bool {
         self.standing.is_serving() && !self.has_refused
     }
@@ -129,6 +135,16 @@ impl Failover<'_> {
         }
         // All are probed together, so that a second silent peer adds no wait.
         all.into_iter().find(|candidate| self.capability.pool().probe(&candidate.peer, since, now))
+    }
+
+    /// Whether a full copy besides `asked` and the publisher is serving, and has not refused the read.
+    pub(super) fn has_unasked_copy(&self, asked: &Arc<Peer>, now: Instant) -> bool {
+        self.route.peers.iter().enumerate().any(|(index, peer)| {
+            self.route.role(index) == Role::Copy
+                && !Arc::ptr_eq(peer, asked)
+                && self.may_retry(peer, now) == Retry::Freely
+                && self.capability.pool().standing(peer, now).is_serving()
+        })
     }
 
     /// Pings the mirrors that were unable to serve. An election makes all peers so for a moment, and

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Capability;
 use crate::peers::{Event, Fault, Lateness, Owed, Peer, Phase, Request, Standing, Ticket};
 use crate::routes::Route;
-use crate::timing::{OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
+use crate::timing::{FETCHING_PATIENCE, OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
 use choice::{Candidate, FIRST_CANDIDATES};
 use refusals::Refused;
@@ -47,6 +47,8 @@ pub(crate) struct Failover<'a> {
     refusals: Vec<Refused>,
     /// The on-demand mirror that could not get it. From then on only full copies are asked.
     unfetched_by: Option<Arc<Peer>>,
+    /// When a mirror first said that it is still fetching.
+    fetching_since: Option<Instant>,
     losses: usize,
     /// How many of the route's peers that answer are considered.
     max_candidates: usize,
@@ -67,6 +69,7 @@ struct Attempt {
     chosen_as: Standing,
     /// How long the read had left when it came to this peer.
     time_left: Duration,
+    sent_at: Instant,
     late: Option<Lateness>,
     /// Its connection was silent or slow to open at some time, which may be this machine's fault.
     stalled: bool,
@@ -93,6 +96,7 @@ impl<'a> Failover<'a> {
             earlier: Vec::new(),
             refusals: Vec::new(),
             unfetched_by: None,
+            fetching_since: None,
             losses: 0,
             max_candidates: FIRST_CANDIDATES,
             signs_of_life: None,
@@ -202,6 +206,7 @@ impl<'a> Failover<'a> {
             peer,
             chosen_as,
             time_left,
+            sent_at: now,
             late: None,
             stalled: false,
             withdrawn: false,
@@ -219,6 +224,24 @@ impl<'a> Failover<'a> {
         self.route.on_served(pool);
         // So it was there to be had.
         self.unfetched_by.iter().for_each(|it| it.avoid(Fault::Lacking, Instant::now()));
+    }
+
+    /// The mirror's source is slow, and more readers there would make it slower. So the read asks the
+    /// mirror again, unless it can still turn to a full copy other than the publisher.
+    fn on_fetching(&mut self, attempt: &Attempt) -> Result<(), Refusal> {
+        let (now, Attempt { peer, chosen_as, time_left, sent_at, .. }) = (Instant::now(), attempt);
+        // No honest mirror says it so soon.
+        if now < *sent_at + REVIEW_INTERVAL {
+            return self.on_refusal(peer, Refusal::NotHere);
+        }
+        let is_patient = now < *self.fetching_since.get_or_insert(now) + FETCHING_PATIENCE;
+        if is_patient {
+            self.deadline = self.deadline.max(now + OVERDUE.min(*time_left));
+        }
+        if !is_patient || self.has_unasked_copy(peer, now) {
+            return self.on_refusal(peer, Refusal::NotHere);
+        }
+        self.send(&Candidate::again(peer.clone(), *chosen_as), now)
     }
 
     fn leave_out_on_demand(&mut self) {
@@ -246,6 +269,7 @@ impl<'a> Failover<'a> {
             {
                 self.capability.pool().on_unable(&attempt.peer, Instant::now());
             }
+            Event::Answered(Err(Refusal::Fetching)) => return self.on_fetching(&attempt),
             Event::Answered(Err(refusal)) => return self.on_refusal(&attempt.peer, refusal),
             Event::Stalled => self.current = Some(Attempt { stalled: true, ..attempt }),
             Event::Late(lateness) => {

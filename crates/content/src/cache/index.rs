@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use countdown_model::ShareId;
 use parking_lot::{Condvar, Mutex};
 
 use super::record::{Key, Place, Record};
@@ -20,7 +21,7 @@ pub struct Index {
 #[derive(Default)]
 struct State {
     records: HashMap<Key, Arc<Record>>,
-    bytes: u64,
+    bytes: HashMap<ShareId, u64>,
     /// Oldest first. While the disk is full or slow, this is all the cache that grows.
     unwritten: VecDeque<Arc<Record>>,
     unwritten_weight: u64,
@@ -41,7 +42,11 @@ impl Index {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.state.lock().bytes
+        self.state.lock().bytes.values().sum()
+    }
+
+    pub fn bytes_of(&self, share: ShareId) -> u64 {
+        self.state.lock().bytes.get(&share).copied().unwrap_or(0)
     }
 
     pub fn records(&self) -> Vec<Arc<Record>> {
@@ -106,7 +111,7 @@ impl State {
         if let Some(older) = self.records.get(&record.key).cloned() {
             self.forget(&older);
         }
-        self.bytes += u64::from(record.length);
+        *self.bytes.entry(record.key.share).or_default() += u64::from(record.length);
         self.records.insert(record.key, record.clone());
     }
 
@@ -114,7 +119,7 @@ impl State {
         record.move_to(Place::Gone);
         if self.records.get(&record.key).is_some_and(|held| Arc::ptr_eq(held, record)) {
             self.records.remove(&record.key);
-            self.bytes -= u64::from(record.length);
+            *self.bytes.entry(record.key.share).or_default() -= u64::from(record.length);
         }
     }
 

@@ -40,6 +40,7 @@ const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// Parts of the files and listings of any number of shares, up to a size.
 pub struct PieceCache {
     index: Arc<Index>,
+    max_bytes: u64,
     disk: Option<(Arc<Mutex<Segments>>, JoinHandle<()>)>,
     entries: Cache<(ShareId, Hash, SharePath), (FileEntry, Arc<Record>)>,
     pieces: Cache<Key, Arc<(Piece, Arc<Record>)>>,
@@ -72,7 +73,7 @@ impl Arrived {
                 let (file, proof, body) = match known {
                     Some(file) => (file, None, body),
                     None => split_entry(root, path, body)
-                        .map(|(file, proof, rest)| (file, Some(copied(&proof)), rest))?,
+                        .map(|(file, proof, rest)| (file, Some(labelled(path, &proof)), rest))?,
                 };
                 let pieces = verify_pieces(&file, pieces_touched(&file, offset, length), &body)?;
                 let stored = |(piece, at): (Piece, _)| {
@@ -84,7 +85,7 @@ impl Arrived {
             }
             Operation::List { ref path, cursor } => {
                 verify_page(root, &Scope::everything(), path, cursor, &body)?;
-                Ok(Self { page: Some((cursor, copied(&body))), ..empty })
+                Ok(Self { page: Some((cursor, labelled(path, &body))), ..empty })
             }
             Operation::Manifest { .. } => Ok(empty),
         }
@@ -112,7 +113,7 @@ impl PieceCache {
         })?;
         // Otherwise `retain` could pass over the files that have yet to be found.
         locked.recv().ok();
-        cache.disk = Some((segments, writer));
+        (cache.disk, cache.max_bytes) = (Some((segments, writer)), max_bytes);
         Ok(cache)
     }
 
@@ -120,6 +121,7 @@ impl PieceCache {
     pub fn in_memory(max_bytes: u64) -> Self {
         Self {
             index: Arc::new(Index::new(max_bytes)),
+            max_bytes,
             disk: None,
             entries: Cache::new(CHECKED_ENTRIES),
             pieces: Cache::new(CHECKED_PIECES),
@@ -182,7 +184,7 @@ impl PieceCache {
 
     /// The start of the listing of `path`, if that can be had without waiting.
     pub fn first_page(&self, (share, root): (ShareId, Hash), path: &SharePath) -> Option<Listing> {
-        let check = |page| verify_page(root, &Scope::everything(), path, 0, page);
+        let check = |page| verify_page(root, &Scope::everything(), path, 0, unlabelled(page)?.1);
         Some(self.checked(&Key::of_page(share, root, path, 0), Wait::No, check).ok()?.0.listing)
     }
 
@@ -202,20 +204,39 @@ impl PieceCache {
         self.index.bytes()
     }
 
-    /// Deletes all but what belongs to the versions that `is_kept` accepts. Waits for the disk.
-    pub fn retain(&self, is_kept: impl Fn(ShareId, Hash) -> bool) {
+    /// The bytes that it holds of one share.
+    pub fn bytes_of(&self, share: ShareId) -> u64 {
+        self.index.bytes_of(share)
+    }
+
+    /// The most that it may hold.
+    pub fn max_bytes(&self) -> u64 {
+        self.max_bytes
+    }
+
+    /// Deletes all but what belongs to the paths, each in a version, that `is_kept` accepts. Waits for
+    /// the disk.
+    pub fn retain(&self, is_kept: impl Fn(ShareId, Hash, &SharePath) -> bool) {
         let mut segments = self.disk.as_ref().map(|(segments, _)| segments.lock());
-        let records = self.index.records();
-        let is_kept_entry = |key: &Key| key.kind == Kind::Entry && is_kept(key.share, key.within);
-        let file_of = |record: &Arc<Record>| {
-            let file = FileEntry::read(&mut Reader(&record.read_all(Wait::Yes).ok()?)).ok()?;
-            Some((record.key.share, file.hash))
-        };
-        let files: HashSet<_> =
-            records.iter().filter(|it| is_kept_entry(&it.key)).filter_map(file_of).collect();
+        let (records, mut names, mut files) =
+            (self.index.records(), HashSet::new(), HashSet::new());
+        for record in records.iter().filter(|it| it.key.kind != Kind::Piece) {
+            let Key { share, within: root, kind, .. } = record.key;
+            let read = || {
+                let (path, body) = unlabelled(record.read_all(Wait::Yes).ok()?).ok()?;
+                Some((SharePath::canonical(str::from_utf8(&path).ok()?).ok()?, body))
+            };
+            let Some((_, body)) = read().filter(|(path, _)| is_kept(share, root, path)) else {
+                continue;
+            };
+            names.insert(record.key);
+            if kind == Kind::Entry {
+                files.extend(FileEntry::read(&mut Reader(&body)).map(|file| (share, file.hash)));
+            }
+        }
         let keep = |key: &Key| match key.kind {
             Kind::Piece => files.contains(&(key.share, key.within)),
-            Kind::Entry | Kind::Page => is_kept(key.share, key.within),
+            Kind::Entry | Kind::Page => names.contains(key),
         };
         records.iter().filter(|it| !keep(&it.key)).for_each(|it| self.index.forget(it));
         segments.iter_mut().for_each(|segments| segments.erase_unless(keep, &self.index));
@@ -237,7 +258,7 @@ impl PieceCache {
                 file
             }
             None => {
-                let check = |body| split_entry(root, path, body);
+                let check = |body| split_entry(root, path, unlabelled(body)?.1);
                 let ((file, proof, _), record) =
                     self.checked(&Key::of_entry(share, root, path), wait, check)?;
                 out.extend_from_slice(if known_entry { &[] } else { &proof });
@@ -272,12 +293,15 @@ impl PieceCache {
     ) -> Result<(), Unserved> {
         let key = Key::of_page(share, root, path, cursor);
         let page = match self.index.get(&key).ok_or(Unserved::Missing)?.place() {
-            Place::Memory(page) => page,
+            Place::Memory(page) => unlabelled(page).map_err(|_| Unserved::Missing)?.1,
             // Checking a page takes milliseconds, too long for a thread of reads.
             _ if wait == Wait::No => return Err(Unserved::WouldBlock),
             _ => {
                 let all = Scope::everything();
-                let check = |page| verify_page(root, &all, path, cursor, &page).map(|_| page);
+                let check = |page| {
+                    let (_, page) = unlabelled(page)?;
+                    verify_page(root, &all, path, cursor, &page).map(|_| page)
+                };
                 self.checked(&key, wait, check)?.0
             }
         };
@@ -355,7 +379,16 @@ fn write_all(index: &Index, segments: &Mutex<Segments>) {
     }
 }
 
-/// A slice of a frame would keep all of that frame's buffer.
-fn copied(bytes: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(bytes)
+/// The record of an entry or a page starts with its path, so that [`PieceCache::retain`] can judge it.
+fn labelled(path: &SharePath, reply: &[u8]) -> Bytes {
+    let path = path.as_str().as_bytes();
+    [&(path.len() as u32).to_le_bytes(), path, reply].concat().into()
+}
+
+/// The path and the reply.
+fn unlabelled(record: Bytes) -> Result<(Bytes, Bytes), BadProof> {
+    let mut reader = Reader(&record);
+    let length = reader.u32()?;
+    let path = reader.take(length as usize)?;
+    Ok((record.slice_ref(path), record.slice_ref(reader.0)))
 }

@@ -1,7 +1,7 @@
 //! One reply that the cache keeps, and where its bytes are.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use bytes::Bytes;
 use countdown_model::{Hash, ShareId, SharePath};
@@ -38,8 +38,8 @@ pub struct Record {
     pub key: Key,
     pub length: u32,
     place: Mutex<Place>,
-    /// It has been read since it was last written.
-    used: AtomicBool,
+    /// How often it has been read, up to 2. Once does not count, as that is what it was fetched for.
+    reads: AtomicU8,
 }
 
 #[derive(Clone)]
@@ -71,7 +71,8 @@ impl Key {
 
 impl Record {
     pub fn new(key: Key, length: u32, place: Place) -> Arc<Self> {
-        Arc::new(Self { key, length, place: Mutex::new(place), used: false.into() })
+        let reads = u8::from(matches!(place, Place::Disk(..))).into();
+        Arc::new(Self { key, length, place: Mutex::new(place), reads })
     }
 
     pub fn head(&self) -> Vec<u8> {
@@ -128,10 +129,11 @@ impl Record {
     }
 
     pub fn mark_used(&self) {
-        self.used.store(true, Relaxed);
+        self.reads.store(2.min(self.reads.load(Relaxed) + 1), Relaxed);
     }
 
+    /// Whether it has been read again since it was last written.
     pub fn take_used(&self) -> bool {
-        self.used.swap(false, Relaxed)
+        self.reads.swap(1, Relaxed) > 1
     }
 }

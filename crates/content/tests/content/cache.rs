@@ -65,7 +65,7 @@ impl Origin {
 /// Once it has found its files.
 fn open(folder: &TempDir, max_bytes: usize) -> PieceCache {
     let cache = PieceCache::open(folder.path().into(), Some(max_bytes as u64)).unwrap();
-    cache.retain(|_, _| true);
+    cache.retain(|_, _, _| true);
     cache
 }
 
@@ -139,7 +139,7 @@ fn a_version_that_is_not_retained_leaves_the_disk() {
     [&kept, &ended].iter().for_each(|origin| origin.fill(&open(&folder, 1 << 30), 2));
     assert!(is_stored(&ended));
     let cache = open(&folder, 1 << 30);
-    cache.retain(|_, root| root == kept.terms.root);
+    cache.retain(|_, root, _| root == kept.terms.root);
     assert!(kept.is_in(&cache, &read(0, 2 * PIECE, false)) && is_stored(&kept));
     assert!(!ended.is_in(&cache, &read(0, 9, false)) && !is_stored(&ended));
 }

@@ -29,6 +29,7 @@ fn pin(world: &mut World, parent: CapId) -> CapId {
 fn served_by(world: &World, peer: &str, cap: CapId) -> Vec<u64> {
     let asked = (0..2_000).map(|number| (cap, number)).collect();
     let Ok(Answer::Roots(roots)) = world.query(peer, Query::NamedRoots(asked)) else { panic!() };
+    let roots = Vec::from_iter(roots.into_iter().map(Result::ok));
     let named = (0..).zip(roots).filter_map(|(number, root)| Some((number, root?)));
     let checked = named.inspect(|(number, root)| assert_eq!(*root, version(*number as u8).root));
     checked.map(|(number, _)| number).collect()

@@ -12,6 +12,7 @@ mod following;
 mod histories;
 mod late_claims;
 mod liars;
+mod on_demand;
 mod owners;
 mod partial_mirrors;
 mod peer;

@@ -133,6 +133,7 @@ impl<'a> Attempt<'a> {
             () = self.copy_missed() => true,
         };
         copied?;
+        self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
         // The next attempt carries on with the capabilities that are left.
         self.revoke(|cap| has_copied_missed || cap.root == newest.root).await?;
         // Again, for what the copy was built on.
@@ -189,7 +190,7 @@ impl<'a> Attempt<'a> {
 
     /// Returns the bytes of disk that came back.
     async fn prune(&self) -> Result<u64, Refusal> {
-        let Replicator { client, library, home } = self.replicator;
+        let Replicator { client, library, home, .. } = self.replicator;
         let Appointment { share, share_id, must_prune, .. } = self.appointment;
         if !must_prune {
             return Ok(0);
@@ -295,6 +296,12 @@ impl<'a> Attempt<'a> {
     ) -> Result<(), Refusal> {
         let bytes = files.iter().map(|(_, entry)| entry.size).sum();
         let (mut left, mut skipped) = (Missing { files: files.len() as u64, bytes }, Ok(()));
+        let Appointment { share_id, newest, newest_in_use, .. } = *self.appointment;
+        let is_in_use = newest_in_use && root == newest.root;
+        let capability = match &self.replicator.stand_in {
+            Some(it) => capability.alongside(it.beside_copy((share_id, root), bytes, is_in_use)),
+            None => capability.clone(),
+        };
         for batch in files.chunks(FILES_PER_DOWNLOAD) {
             let inventory = Inventory { files: batch.to_vec(), ..Inventory::default() };
             let (before, lacked) = (self.bytes_done.load(Ordering::Relaxed), left);

@@ -5,7 +5,8 @@ use countdown_model::CapId;
 use countdown_model::command::{Command, Done, Issue};
 
 use super::History;
-use super::events::Order;
+use super::events::{Order, Role};
+use crate::on_demand::take_leaves;
 use crate::world::*;
 
 /// What the issuers and the peers know of a capability.
@@ -49,13 +50,22 @@ impl History {
             Order::TopUp { reads, .. } => ("owner", Command::TopUp { cap, reads }),
             Order::Renew { .. } => ("owner", Command::Renew { cap }),
             Order::Revoke { .. } => ("owner", Command::Revoke { cap }),
-            Order::Reappoint { peer, folder } => {
+            Order::Reappoint { peer, folder, role } => {
                 let (share, peer) = (name("reel"), name(PEERS[peer.index(PEERS.len())]));
                 let dismiss = Command::Dismiss { share: share.clone(), peer: peer.clone() };
                 if folder.is_empty() {
                     self.world.submit("owner", self.world.next_request(), dismiss).1.ok();
                 }
-                ("owner", Command::Appoint { share, peer, scope: scope(&[folder]) })
+                for is_owner in [true, false].into_iter().filter(|_| role == Role::FormerOwner) {
+                    let (add, remove) = [peer.clone()].into_iter().partition(|_| is_owner);
+                    let change = Command::ChangeOwners { share: share.clone(), add, remove };
+                    self.world.submit("owner", self.world.next_request(), change).1.ok();
+                }
+                let scope = scope(&[folder]);
+                match role {
+                    Role::Copy => ("owner", Command::Appoint { share, peer, scope }),
+                    _ => ("owner", Command::AppointOnDemand { share, peer, scope }),
+                }
             }
         };
         let leak = (at < self.caps.len()).then(|| view(self.world.leader.ledger(), cap).worst_leak);
@@ -67,6 +77,10 @@ impl History {
         };
         if let Done::Revoked(receipt) = &done {
             assert!(Some(receipt.outstanding) <= leak);
+        }
+        if let Order::Reappoint { peer, .. } = order {
+            let (peer, leaves) = (PEERS[peer.index(PEERS.len())], take_leaves(2));
+            self.world.submit(peer, self.world.next_request(), leaves).1.unwrap();
         }
         self.pending.push_back(Pending { serial, order, at, done });
     }

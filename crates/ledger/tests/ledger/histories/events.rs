@@ -51,7 +51,16 @@ pub enum Order {
     TopUp { cap: usize, reads: u64 },
     Renew { cap: usize },
     Revoke { cap: usize },
-    Reappoint { peer: Index, folder: &'static str },
+    Reappoint { peer: Index, folder: &'static str, role: Role },
+}
+
+/// What a peer is appointed as. It then takes its leaves for fetching.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Copy,
+    OnDemand,
+    /// An on-demand mirror that has just been an owner, which ended its earlier appointments.
+    FormerOwner,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +117,7 @@ pub fn event() -> impl Strategy<Value = Event> {
 
 fn order() -> impl Strategy<Value = Order> {
     let reads = || prop_oneof![1..4u64, 1..80u64, 63..66u64, 256..600u64];
+    let role = select(vec![Role::Copy, Role::Copy, Role::OnDemand, Role::FormerOwner]);
     prop_oneof![
         1 => reads().prop_map(|reads| Order::Grant { reads }),
         4 => (cap(), reads(), any::<bool>())
@@ -115,7 +125,8 @@ fn order() -> impl Strategy<Value = Order> {
         2 => (cap(), reads()).prop_map(|(cap, reads)| Order::TopUp { cap, reads }),
         1 => any::<usize>().prop_map(|cap| Order::Renew { cap }),
         1 => any::<usize>().prop_map(|cap| Order::Revoke { cap }),
-        1 => (any::<Index>(), select(vec!["", "a", "b"])).prop_map(|(peer, folder)| Order::Reappoint { peer, folder }),
+        2 => (any::<Index>(), select(vec!["", "a", "b"]), role)
+            .prop_map(|(peer, folder, role)| Order::Reappoint { peer, folder, role }),
     ]
 }
 

@@ -1,0 +1,84 @@
+//! What owners ask of a mirror directly. See [`countdown_model::upkeep`].
+
+use std::time::Duration;
+
+use countdown_client::Client;
+use countdown_model::group::Endpoint;
+use countdown_model::read::ToPeer;
+use countdown_model::upkeep::{Authority, FromMirror, Held, Upkeep};
+use countdown_model::{Name, Refusal};
+use countdown_wire::Connection;
+use tokio::time::timeout;
+
+use crate::Replicator;
+
+/// How long either side waits for the other's next frame.
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(9);
+
+/// What `mirror` holds of `share` on demand. With `refresh`, it first reads its appointments and
+/// deletes what they no longer cover. Fails with [`Refusal::NoPeer`] if it is not serving.
+pub async fn ask_what_is_held(
+    client: &Client,
+    mirror: &Endpoint,
+    share: &Name,
+    refresh: bool,
+) -> Result<Held, Refusal> {
+    let dialled = timeout(ANSWER_LIMIT, client.group().network().dial(mirror)).await;
+    let request = if refresh { Upkeep::Refresh } else { Upkeep::Report };
+    match call(&mut dialled.map_err(lost)?.map_err(lost)?, share, request).await? {
+        FromMirror::Holds(held) => Ok(held),
+        FromMirror::Refused(refusal) => Err(refusal),
+        _ => Err(Refusal::NoPeer),
+    }
+}
+
+/// Sends a request on a new connection, and returns the first answer.
+pub(crate) async fn call(
+    connection: &mut Connection,
+    share: &Name,
+    request: Upkeep,
+) -> Result<FromMirror, Refusal> {
+    let exchange = async {
+        connection.writer.send(&ToPeer::Upkeep { share: share.clone(), request }).await?;
+        connection.reader.message().await
+    };
+    let late = |_| Refusal::Unavailable("it has not answered in time".into());
+    timeout(ANSWER_LIMIT, exchange).await.map_err(late)?.map_err(lost)
+}
+
+pub(crate) fn lost<E>(_: E) -> Refusal {
+    Refusal::NoPeer
+}
+
+impl Replicator {
+    /// Answers one request, if the grantors say that its sender may make it.
+    pub async fn answer(&self, mut connection: Connection, share: Name, request: Upkeep) {
+        let answer = self.carry_out(&mut connection, share, request).await;
+        let answer = answer.unwrap_or_else(FromMirror::Refused);
+        timeout(ANSWER_LIMIT, connection.writer.send(&answer)).await.ok();
+    }
+
+    async fn carry_out(
+        &self,
+        connection: &mut Connection,
+        name: Name,
+        request: Upkeep,
+    ) -> Result<FromMirror, Refusal> {
+        let Authority { share, is_owner, is_admin } =
+            self.client.authority(name.clone(), connection.remote).await?;
+        let is_itself = connection.remote == self.client.group().network().device();
+        match request {
+            Upkeep::Offer(root) if is_owner => {
+                self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
+            }
+            Upkeep::Report | Upkeep::Refresh if is_owner || is_admin || is_itself => {
+                let cache = self.stand_in.as_ref().ok_or(Refusal::NotHere)?;
+                if request == Upkeep::Refresh {
+                    cache.refresh().await?;
+                }
+                Ok(FromMirror::Holds(cache.held(share)))
+            }
+            _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What goes wrong at a mirror that fetches costs only time. The simulation has the sources that lie.
+
+use std::fs;
+use std::process::Stdio;
+
+use countdown_client::RawPeer;
+use countdown_model::group::Endpoint;
+use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_wire::{Home, Tls};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::{Counted, FILES, behind_a_mirror, bytes_held, cache_of, fill, read_all};
+use crate::common::internet::{Internet, Router, STUDIO};
+use crate::common::{Cluster, MIB, Process, eventually, noise, write};
+use crate::full_disk::Disk;
+use crate::guides::admit;
+
+const PIECE: u64 = 64 << 10;
+
+#[test]
+fn a_mirror_whose_pieces_are_damaged_fetches_them_again() {
+    let (cluster, cap) = behind_a_mirror();
+    fill(&cluster, &cap);
+    for file in fs::read_dir(cluster.path("homes/peer-1/fetched")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().step_by(10_000).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    fill(&cluster, &cap);
+    cluster.stop("admin");
+    read_all(&cluster, &cap);
+}
+
+#[test]
+fn a_mirror_with_a_full_disk_serves_from_memory_and_writes_once_there_is_room() {
+    let (cluster, cap) = behind_a_mirror();
+    cluster.stop("peer-1");
+    let disk = Disk::mount(&cluster, "homes/peer-1/fetched");
+    disk.leave(MIB as u64);
+    let _peer = Process::start(&mut disk.command("peer-1", "serve --cache-size 1GiB"));
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    read_all(&cluster, &cap);
+    // It gives up what it had written, to make room.
+    read_all(&cluster, &cap);
+    assert!(cache_of(&cluster, "peer-1")["misses"].as_u64().unwrap() > 0);
+    disk.empty();
+    eventually("the pieces are on the disk", || {
+        read_all(&cluster, &cap);
+        let files = fs::read_dir(&disk.outside).unwrap().flatten();
+        let bytes: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        (bytes > 3 * MIB as u64).then_some(())
+    });
+    cluster.stop("admin");
+    read_all(&cluster, &cap);
+}
+
+#[test]
+fn a_mirror_that_is_killed_while_it_writes_loses_only_what_it_can_fetch_again() {
+    const SIZE: usize = 48 * MIB;
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", SIZE)]);
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let cat = format!("cat {} plate", cluster.grant(1_000));
+    let mut reader = cluster.agent(1).command(&cat).stdout(Stdio::piped()).spawn().unwrap();
+    // The reader takes a third, and so leaves the rest to come after the kill.
+    let mut bytes = vec![0; SIZE / 3];
+    std::io::Read::read_exact(reader.stdout.as_mut().unwrap(), &mut bytes).unwrap();
+    eventually("it has begun to write", || (bytes_held(&cluster) > MIB).then_some(()));
+    cluster.kill("peer-1");
+    // As if the last write had been cut short.
+    let files = fs::read_dir(cluster.path("homes/peer-1/fetched")).unwrap();
+    let last = files.map(|file| file.unwrap().path()).max().unwrap();
+    let last = fs::File::options().write(true).open(last).unwrap();
+    last.set_len(last.metadata().unwrap().len().saturating_sub(1_000)).unwrap();
+    cluster.restart("peer-1");
+    let rest = reader.wait_with_output().unwrap();
+    assert!(rest.status.success() && [bytes, rest.stdout].concat() == noise("plate", SIZE));
+
+    assert!(cluster.agent(1).bytes(&cat) == noise("plate", SIZE));
+    cluster.stop("admin");
+    assert!(cluster.agent(1).bytes(&cat) == noise("plate", SIZE));
+}
+
+#[test]
+fn a_mirror_fetches_from_another_copy_while_one_is_down_and_says_so_when_all_are() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("a", MIB), ("b/b", MIB), ("c/c", MIB)]);
+    cluster.admin().ok("mirror add reel --to peer-2");
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let (cap, agent) = (cluster.grant(100), cluster.agent(1));
+    cluster.pause("peer-2");
+    assert!(agent.bytes(&format!("cat {cap} a")) == noise("a", MIB));
+    cluster.signal("peer-2", Signal::CONT);
+    cluster.kill("admin");
+    assert!(agent.bytes(&format!("cat {cap} b/b")) == noise("b/b", MIB));
+    cluster.kill("peer-2");
+    agent.refused(6, &format!("cat {cap} c/c"));
+    assert!(agent.bytes(&format!("cat {cap} a")) == noise("a", MIB));
+}
+
+#[test]
+fn the_readers_of_a_mirror_that_is_cut_off_from_its_sources_go_to_a_full_copy() {
+    let internet = Internet::new();
+    let cluster = Cluster::inside(&internet.studio, &format!("--peers 0 --relays 0 --ip {STUDIO}"));
+    let (host, _site) = internet.host(Router::Public);
+    cluster.share(&FILES);
+    let source = cluster.admin().json("status")["peers"][0]["address"].take();
+    let (_, port) = source.as_str().unwrap().rsplit_once(':').unwrap();
+    host.nft(&format!(
+        "table ip cut {{ chain out {{ type filter hook output priority 0; tcp dport {port} drop; }}; }}"
+    ));
+    admit(&cluster, "cache");
+    let mirror = Counted::start(cluster.device("cache").inside(&host), " --listen 198.19.0.2:7000");
+    cluster.admin().ok("mirror add reel --to cache --on-demand");
+    read_all(&cluster, &cluster.grant(100));
+    eventually("it has sent readers on", || (mirror.count("/cache/refused") > 0).then_some(()));
+    assert_eq!(mirror.count("/cache/bytes_fetched"), 0);
+}
+
+#[test]
+fn two_mirrors_that_lack_a_file_do_not_wait_for_each_other() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&FILES);
+    // Neither can store its own copy, so each is the other's first source and lacks everything.
+    for peer in ["peer-1", "peer-2"] {
+        write(cluster.path(format!("homes/{peer}/mirrors")), "not a folder");
+    }
+    let publisher = Counted::restart(&cluster, "admin");
+    let mirrors = ["peer-1", "peer-2"].map(|peer| Counted::restart(&cluster, peer));
+    cluster.admin().ok("mirror add reel --to peer-1,peer-2 --no-wait");
+    let cap = eventually("both have fetched for readers", || {
+        let cap = cluster.grant(100);
+        read_all(&cluster, &cap);
+        mirrors.iter().all(|it| it.count("/cache/bytes_held") > 3 * MIB as u64).then_some(cap)
+    });
+    drop(publisher);
+    read_all(&cluster, &cap);
+    cluster.agent(1).refused(6, &format!("cat {cap} sh010/absent"));
+}
+
+/// Shares a file of `pieces`, and gives the counters of its on-demand mirror.
+fn with_pieces(cluster: &Cluster, pieces: u64) -> Counted<'_> {
+    cluster.share(&[("plate", (pieces * PIECE) as usize)]);
+    let mirror = Counted::restart(cluster, "peer-1");
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    mirror
+}
+
+/// Asks `peer-1` for a byte of each of `pieces`, all at once.
+async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) -> RawPeer {
+    let identity = |name| Home::new(cluster.device(name).home).identity().unwrap();
+    let listening: Value =
+        serde_json::from_slice(&fs::read(cluster.path("homes/peer-1/peer.json")).unwrap()).unwrap();
+    let address = listening["listen"].as_str().unwrap().into();
+    let endpoint = Endpoint { device: identity("peer-1").device(), address };
+    let mut peer = RawPeer::dial(&Tls::new(&identity("agent-1")), &endpoint).await.unwrap();
+    for id in pieces {
+        let (path, offset) = ("plate".parse().unwrap(), id * PIECE);
+        let operation = Operation::Read { path, offset, length: 1, known_entry: false };
+        peer.send(&ToPeer::Request { id, cap: cap.parse().unwrap(), operation }).await.unwrap();
+    }
+    peer
+}
+
+#[tokio::test]
+async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
+    const ASKED: u64 = 40;
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_pieces(&cluster, 4 * ASKED), cluster.grant(1_000));
+    for round in 0.. {
+        // No fetch ends until the holder has gone.
+        cluster.pause("admin");
+        let (first, before) = (round % 4 * ASKED, mirror.count("/cache/misses"));
+        let peer = ask(&cluster, &cap, first..first + ASKED).await;
+        eventually("a read has missed", || (mirror.count("/cache/misses") > before).then_some(()));
+        drop(peer);
+        cluster.signal("admin", Signal::CONT);
+        cluster.agent(1).settled(&cap);
+        if round >= 4 && mirror.count("/cache/bytes_held") > 0 {
+            break;
+        }
+        assert!(round < 100, "no fetch has succeeded");
+    }
+    let served = cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
+    let pieces = cache_of(&cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
+    assert!(pieces <= 16 + served, "{pieces} pieces for {served} reads");
+}
+
+#[tokio::test]
+async fn misses_that_wait_through_a_revocation_are_served_no_more_than_its_receipt_says() {
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_pieces(&cluster, 200), cluster.grant(1_000));
+    cluster.pause("admin");
+    let mut peer = ask(&cluster, &cap, 0..200).await;
+    eventually("the reads have missed", || (mirror.count("/cache/misses") >= 200).then_some(()));
+    let outstanding = cluster.admin().json(&format!("revoke {cap}"))["outstanding"].take();
+    cluster.signal("admin", Signal::CONT);
+    let mut served = 0;
+    for _ in 0..200 {
+        served += u64::from(!matches!(peer.next().await.unwrap().0, FromPeer::Refused { .. }));
+    }
+    assert!(served <= outstanding.as_u64().unwrap().min(64), "{served} of {outstanding}");
+}

@@ -1,0 +1,154 @@
+//! Mirrors that fetch what they lack.
+
+mod commands;
+mod faults;
+mod offers;
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::common::{Cluster, Device, MIB, Process, Ran, assert_same_folders, eventually, noise};
+
+const FILES: [(&str, usize); 3] = [("sh010/plate", 3 * MIB + 5), ("sh010/note", 10), ("empty", 0)];
+
+/// What they cost.
+const READS: u64 = 6;
+
+/// A cluster whose `peer-1` is an on-demand mirror, and a capability.
+fn behind_a_mirror() -> (Cluster, String) {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&FILES);
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let cap = cluster.grant(1_000);
+    (cluster, cap)
+}
+
+fn read_all(cluster: &Cluster, cap: &str) {
+    for (path, size) in FILES {
+        assert!(
+            cluster.agent(1).bytes(&format!("cat {cap} {path}")) == noise(path, size),
+            "{path}"
+        );
+    }
+}
+
+/// Reads until all the files are on the disk of `peer-1`. On a busy machine, a reader whose handshake
+/// with the mirror is slow goes to the publisher.
+fn fill(cluster: &Cluster, cap: &str) {
+    eventually("the mirror has answered every read at once", || {
+        let before = cache_of(cluster, "peer-1")["hits"].as_u64().unwrap();
+        read_all(cluster, cap);
+        let after = cache_of(cluster, "peer-1");
+        let is_stored = bytes_held(cluster) as u64 >= after["bytes"].as_u64().unwrap();
+        (after["hits"].as_u64().unwrap() >= before + READS && is_stored).then_some(())
+    });
+}
+
+fn bytes_held(cluster: &Cluster) -> usize {
+    let files = fs::read_dir(cluster.path("homes/peer-1/fetched")).into_iter().flatten().flatten();
+    files.filter_map(|file| Some(file.metadata().ok()?.len() as usize)).sum()
+}
+
+/// What `mirror list` says of the cache of `peer`.
+fn cache_of(cluster: &Cluster, peer: &str) -> Value {
+    let rows = cluster.admin().json("mirror list reel");
+    let is_it = |row: &&Value| row["peer"] == peer && row["state"] == "on_demand";
+    rows.as_array().unwrap().iter().find(is_it).unwrap()["cache"].clone()
+}
+
+/// A `serve` whose counters can be read.
+struct Counted<'a> {
+    device: Device<'a>,
+    process: Process,
+}
+
+impl<'a> Counted<'a> {
+    fn start(device: Device<'a>, options: &str) -> Self {
+        let stats = device.home.join("stats");
+        let process = device.start(&format!("serve --stats {}{options}", stats.display()));
+        Self { device, process }
+    }
+
+    fn restart(cluster: &'a Cluster, node: &str) -> Self {
+        cluster.stop(node);
+        Self::start(cluster.device(node), "")
+    }
+
+    /// As of the last line that it has written.
+    fn count(&self, pointer: &str) -> u64 {
+        let lines = fs::read_to_string(self.device.home.join("stats")).unwrap();
+        let last = lines.lines().rev().find_map(|line| serde_json::from_str::<Value>(line).ok());
+        last.map_or(0, |line| line.pointer(pointer).unwrap().as_u64().unwrap())
+    }
+
+    /// Stops it.
+    fn bytes_sent(mut self) -> usize {
+        assert!(self.process.stop());
+        self.count("/stats/bytes_sent") as usize
+    }
+}
+
+#[test]
+fn what_was_read_through_a_mirror_is_served_without_the_owner_even_after_a_restart() {
+    let (cluster, cap) = behind_a_mirror();
+    assert_eq!(bytes_held(&cluster), 0);
+    fill(&cluster, &cap);
+    cluster.agent(1).refused(3, &format!("cat {cap} sh010/absent"));
+    cluster.stop("admin");
+    read_all(&cluster, &cap);
+    // It cannot say that a name does not exist.
+    cluster.agent(1).refused(6, &format!("cat {cap} sh010/absent"));
+
+    cluster.stop("peer-1");
+    cluster.restart("peer-1");
+    let again = cluster.agent(1).once_available(&format!("cat {cap} sh010/note"));
+    assert_eq!(again.stdout, noise("sh010/note", 10));
+    read_all(&cluster, &cap);
+}
+
+#[test]
+fn get_the_mount_and_the_gateway_read_through_a_mirror() {
+    let cluster = Cluster::with(1, 1);
+    let files = ["got/plate", "mounted/plate", "served/plate"].map(|path| (path, 2 * MIB + 1));
+    cluster.share(&files);
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let (cap, agent) = (cluster.grant(1_000), cluster.agent(1));
+    let holds = |files: usize| {
+        let cache = cache_of(&cluster, "peer-1");
+        assert!(cache["bytes"].as_u64().unwrap() as usize > files * 2 * MIB, "{cache}");
+    };
+
+    agent.ok(&format!("get {cap} out --path got"));
+    assert_same_folders(&cluster.path("reel/got"), &cluster.path("out/got"));
+    holds(1);
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    assert_same_folders(&cluster.path("reel/mounted"), &cluster.path("mnt/mounted"));
+    holds(2);
+    let gateway = agent.start(&format!("gateway {cap}"));
+    let url = format!("{}served/plate", gateway.first_line);
+    let ran = Ran::of(cluster.command("curl").args(["-qsSf", "--noproxy", "*", &url]), "");
+    assert!(ran.stdout == noise("served/plate", 2 * MIB + 1), "{}", ran.stderr);
+    holds(3);
+}
+
+#[test]
+fn a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors() {
+    const SIZE: usize = 12 * MIB;
+    let cluster = Cluster::with(4, 1);
+    cluster.share(&[("plate", SIZE)]);
+    let publisher = Counted::restart(&cluster, "admin");
+    cluster.admin().ok("mirror add reel --to peer-1,peer-2,peer-3,peer-4 --on-demand");
+    // Capabilities lean toward different mirrors.
+    let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
+    let cat = |cap| cluster.agent(1).command(&format!("cat {cap} plate"));
+    std::thread::scope(|threads| {
+        for mut cat in caps.iter().map(cat) {
+            threads.spawn(move || assert!(Ran::of(&mut cat, "").stdout == noise("plate", SIZE)));
+        }
+    });
+    let holds = |peer| cache_of(&cluster, &format!("peer-{peer}"))["bytes"] != 0;
+    assert!((1..=4).filter(|peer| holds(*peer)).count() > 1);
+    let sent = publisher.bytes_sent();
+    assert!(sent < SIZE * 3 / 2, "{sent}");
+}

@@ -1,0 +1,61 @@
+//! A version whose publisher goes off before any mirror has copied it.
+
+use countdown_model::Refusal;
+use countdown_model::group::Endpoint;
+use countdown_model::read::ToPeer;
+use countdown_model::upkeep::{FromMirror, Upkeep};
+use countdown_wire::{Home, Network, Tls};
+
+use crate::common::{Cluster, eventually, noise, write};
+
+#[test]
+fn its_unchanged_files_are_served_and_its_changed_ones_never_from_an_earlier_version() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let unchanged = [("sh010/same", 70_000), ("sh020/same", 9)];
+    cluster.share(&[unchanged[0], unchanged[1], ("sh010/take", 100)]);
+    admin.ok("mirror add reel --to peer-1,peer-2");
+    admin.ok("mirror add reel --to peer-3 --on-demand");
+    let cap = admin.ok("grant reel --to agent-1 --reads 1000 --follow");
+    ["admin", "peer-2"].into_iter().for_each(|node| cluster.stop(node));
+
+    for take in ["second", "third"] {
+        write(cluster.path("reel/sh010/take"), noise(take, 100));
+        cluster.share(&[(&format!("sh010/{take}"), 5)]);
+        for (path, size) in unchanged {
+            assert!(agent.bytes(&format!("cat {cap} {path}")) == noise(path, size));
+        }
+        assert!(agent.ok(&format!("ls {cap} sh010")).contains(take));
+        agent.refused(6, &format!("cat {cap} sh010/take"));
+    }
+
+    // A mirror that was off gets the manifest from the one that was not.
+    cluster.restart("peer-2");
+    eventually("it has compared its disk with the version", || {
+        let rows = admin.json("mirror list reel");
+        (rows[1]["peer"] == "peer-2" && rows[1]["missing_files"] == 3).then_some(())
+    });
+    ["peer-1", "peer-3"].into_iter().for_each(|node| cluster.stop(node));
+    assert!(agent.bytes(&format!("cat {cap} sh020/same")) == noise("sh020/same", 9));
+    cluster.restart("admin");
+    assert_eq!(agent.once_available(&format!("cat {cap} sh010/take")).stdout, noise("third", 100));
+}
+
+#[tokio::test]
+async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let identity = |name| Home::new(cluster.device(name).home).identity().unwrap();
+    let status = cluster.admin().json("status");
+    let peer = status["peers"].as_array().unwrap().iter().find(|it| it["name"] == "peer-1");
+    let address = peer.unwrap()["address"].as_str().unwrap().into();
+    let mirror = Endpoint { device: identity("peer-1").device(), address };
+    for request in [Upkeep::Offer(Default::default()), Upkeep::Report, Upkeep::Refresh] {
+        let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
+        let share = "reel".parse().unwrap();
+        connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();
+        let answer = connection.reader.message().await.unwrap();
+        assert!(matches!(answer, FromMirror::Refused(Refusal::Denied(_))), "{answer:?}");
+    }
+}
