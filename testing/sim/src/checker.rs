@@ -40,6 +40,7 @@ pub struct Checker {
     pub liar_is_mirror: bool,
     pub advances: Advances,
     pub published: Published,
+    pub dismissed: crate::caches::Dismissed,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,
     outages: u64,
@@ -281,7 +282,7 @@ impl Checker {
         Ok(())
     }
 
-    fn count_in_outage(&mut self, leaf: CapId) -> Verdict {
+    pub fn count_in_outage(&mut self, leaf: CapId) -> Verdict {
         let Some(outage) = &mut self.outage else { return Ok(()) };
         self.tally.count("served with no majority", 1);
         let served = outage.served.entry(leaf).or_default();

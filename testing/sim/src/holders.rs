@@ -32,6 +32,9 @@ const READ_LIMIT: Duration = Duration::from_secs(10);
 pub struct Cast {
     pub grantors: Vec<HostId>,
     pub peers: Vec<HostId>,
+    /// Those of the peers that serve the common files on demand. If there is one, every peer fetches
+    /// what it lacks.
+    pub caches: Vec<HostId>,
     pub holders: Vec<HostId>,
     /// A peer that lies in every message.
     pub liar: Option<HostId>,
@@ -103,8 +106,7 @@ impl Holders {
             checker.lock().slices = cast.slices;
             checker.lock().published = Published { roots, acknowledged: 1 };
             for &peer in &cast.peers {
-                let scope = Scope::parse(["shot", name(peer).as_str()]).expect("plain paths");
-                admin.appoint(share(), name(peer), scope).await?;
+                crate::caches::appoint(&admin, peer, cast.caches.contains(&peer)).await?;
             }
             if let Some(liar) = cast.liar.filter(|_| !dice.one_in(4)) {
                 checker.lock().liar_is_mirror = true;

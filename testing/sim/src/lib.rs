@@ -10,6 +10,7 @@
 //! cluster works and that every unit is accounted for and can be spent.
 
 mod advances;
+mod caches;
 mod checker;
 mod dice;
 mod faults;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use countdown_content::Source;
+use countdown_client::Client;
+use countdown_content::{PieceCache, Source};
 use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
+use countdown_on_demand::OnDemand;
 use countdown_peer::{Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::{Group, GroupStore, Network};
@@ -17,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
+use crate::caches::{AMPLE_CACHE, TINY_CACHE};
 use crate::dice::Dice;
 use crate::net::{HostId, Net, Trouble};
 use crate::process::Process;
@@ -71,6 +74,8 @@ pub struct Backup {
 
 pub struct PeerJob {
     pub source: Arc<dyn Source>,
+    /// Set if it fetches what it lacks. Each of its processes starts with an empty cache.
+    pub cache_bytes: Option<u64>,
     /// The machine whose peer this one runs copies of. Such a machine starts nothing by itself.
     pub copy_of: Option<usize>,
     /// A copy's machine has the original's id and boot, but not its lock, as a container would.
@@ -174,7 +179,12 @@ impl Machine {
             }
             Job::Peer(job) => {
                 let config = job.config(network, self.home.clone(), self.location(job));
-                process.runtime.spawn(run_peer(config, ready.clone(), stop.clone()))
+                process.runtime.spawn(run_peer(
+                    config,
+                    job.cache_bytes,
+                    ready.clone(),
+                    stop.clone(),
+                ))
             }
         };
         (self.start_at, self.starts) = (None, self.starts + 1);
@@ -186,6 +196,14 @@ impl Machine {
         if let Some(running) = &self.running {
             running.ready.store(false, Relaxed);
             running.stop.notify_one();
+        }
+    }
+
+    /// A cache that is too small for the reads in flight is a fault: the mirror refuses some of them.
+    pub fn enlarge_cache(&mut self) {
+        if let Job::Peer(PeerJob { cache_bytes: Some(bytes @ TINY_CACHE), .. }) = &mut self.job {
+            *bytes = AMPLE_CACHE;
+            self.stop();
         }
     }
 
@@ -292,7 +310,19 @@ async fn run_grantor(config: GrantorConfig, slot: Arc<Mutex<Option<Grantor>>>, s
     grantor.stop().await;
 }
 
-async fn run_peer(config: PeerConfig, ready: Arc<AtomicBool>, stop: Arc<Notify>) {
+async fn run_peer(
+    mut config: PeerConfig,
+    cache_bytes: Option<u64>,
+    ready: Arc<AtomicBool>,
+    stop: Arc<Notify>,
+) {
+    let on_demand = cache_bytes.map(|bytes| {
+        let client = Client::new(config.group.clone());
+        OnDemand::new(config.source.clone(), PieceCache::in_memory(bytes), client)
+    });
+    if let Some(on_demand) = &on_demand {
+        config.source = Arc::new(on_demand.clone());
+    }
     let peer = tokio::select! {
         biased;
         () = stop.notified() => return,
@@ -302,10 +332,21 @@ async fn run_peer(config: PeerConfig, ready: Arc<AtomicBool>, stop: Arc<Notify>)
         },
     };
     ready.store(true, Relaxed);
+    let fetching = async {
+        let Some(on_demand) = &on_demand else { return std::future::pending().await };
+        let nudges = async {
+            loop {
+                peer.nudged().await;
+                on_demand.nudge();
+            }
+        };
+        tokio::join!(biased; on_demand.run(), nudges);
+    };
     tokio::select! {
         biased;
         () = stop.notified() => {}
         _ = peer.ended() => {}
+        () = fetching => {}
     }
     ready.store(false, Relaxed);
     peer.stop().await;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::holders::Holders;
 use crate::machine::{Machine, Standing};
 use crate::world::World;
-use crate::{Verdict, ensure, versions};
+use crate::{Verdict, caches, ensure, versions};
 
 const POLL: Duration = Duration::from_millis(100);
 /// Promise 4's figure, which with no fault in play every refill must meet.
@@ -39,6 +39,9 @@ impl World {
         self.wait_until("every peer to serve", |world| {
             holders.cast.peers.iter().all(|&host| world.machine_at(host).is_serving())
         })?;
+        if !holders.cast.caches.is_empty() {
+            self.perform("the caches to be appointed", caches::appoint_all(holders.clone()))?;
+        }
         self.perform("reads from every peer", probe(holders.clone()))?;
         if holders.cast.publishes {
             self.perform("followers to hear of versions", versions::probe(holders.clone()))?;

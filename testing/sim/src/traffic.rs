@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::checker::lineage;
 use crate::holders::Holders;
-use crate::{liar, roaming, slices, versions};
+use crate::{caches, liar, roaming, slices, versions};
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -37,6 +37,9 @@ pub async fn run(holders: Arc<Holders>, near: bool) {
     }
     if holders.cast.publishes {
         tasks.spawn(versions::run(holders.clone()));
+    }
+    if !holders.cast.caches.is_empty() {
+        tasks.spawn(caches::run(holders.clone()));
     }
     if holders.cast.slices {
         tasks.spawn(slices::run(holders.clone()));

@@ -114,7 +114,7 @@ impl Checker {
         Ok(())
     }
 
-    fn named(&self, id: CapId) -> RangeInclusive<u64> {
+    pub fn named(&self, id: CapId) -> RangeInclusive<u64> {
         let all = lineage(&self.caps, id).map(|above| self.caps[&above].names);
         // A pinned parent's last is its children's too, and so is a revoked one's.
         self.caps[&id].names.first..=all.filter_map(|it| it.last).fold(self.last_sent(), u64::min)

@@ -11,6 +11,7 @@ use countdown_wire::Group;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
+use crate::caches::{AMPLE_CACHE, TINY_CACHE};
 use crate::checker::Checker;
 use crate::dice::Dice;
 use crate::faults::Storm;
@@ -66,9 +67,10 @@ impl World {
         let key = || DeviceId(std::array::from_fn(|_| dice.any() as u8));
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
-        let cast = Cast {
+        let mut cast = Cast {
             grantors: hosts(Kind::Grantor, size + SPARES),
             peers: hosts(Kind::Peer, 2 + dice.below(3)),
+            caches: Vec::new(),
             holders: hosts(Kind::Holder, HOLDERS),
             liar: dice.one_in(3).then(|| net.add_host(Kind::Liar, key())),
             admin: net.add_host(Kind::Holder, key()),
@@ -77,6 +79,9 @@ impl World {
             slices: seed % 7 == 3,
             lagging: Arc::default(),
         };
+        if matches!(seed % 11, 3 | 6 | 9) {
+            cast.caches = cast.peers[1 + dice.below(cast.peers.len() - 1)..].to_vec();
+        }
         let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
         let machines = build_machines(&cast, size, merging, &net, &dice);
         let holders = Process::new("holders", dice.any());
@@ -109,6 +114,7 @@ impl World {
             self.step()?;
         }
         storm.mend(self);
+        self.machines.iter_mut().for_each(Machine::enlarge_cache);
         holders.calm_down();
         self.next_look = Some((self.now + LOOK_EVERY_MS, holders.admin.group().clone()));
         self.wait_until("the traffic to end", |_| traffic.is_finished())?;
@@ -247,10 +253,12 @@ fn build_machines(
     for &host in &cast.peers {
         let copy = net.add_host(Kind::Peer, net.endpoint(host).device);
         let same_machine = dice.one_in(3);
+        let cache_bytes = (!cast.caches.is_empty()).then(|| dice.pick(&[TINY_CACHE, AMPLE_CACHE]));
         for (host, copy_of) in [(host, None), (copy, Some(machines.len()))] {
             let (source, lagging) = (cast.source.clone(), cast.lagging.clone());
             let job = PeerJob {
                 source: Arc::new(Mirror { host, source, lagging }),
+                cache_bytes,
                 copy_of,
                 same_machine,
             };

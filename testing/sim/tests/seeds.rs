@@ -23,6 +23,10 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
     for event in [
         "advances",
         "advances claimed",
+        "caches: dismissed",
+        "caches: fetches served",
+        "caches: fetches spoiled",
+        "caches: misses served",
         "frames repeated",
         "changes interrupted",
         "grantors added",

@@ -47,7 +47,8 @@ impl Liar {
     fn excuse(&self) -> Refusal {
         use Refusal::*;
         let path = self.holders.files[0].0.clone();
-        let excuses = [Revoked, Exhausted, NotYours, NoMajority, NotHere, NoSuchPath(path)];
+        let excuses =
+            [Revoked, Exhausted, NotYours, NoMajority, NotHere, Fetching, NoSuchPath(path)];
         excuses[self.dice.below(excuses.len())].clone()
     }
 }

@@ -63,6 +63,11 @@ impl Leg {
     pub fn new(merger: usize) -> Self {
         Self { merger, member: None, held: Vec::new() }
     }
+
+    /// A peer has dialled another, and has yet to say whether that is to merge.
+    pub fn awaits_member(&self) -> bool {
+        self.merger == ACCEPTOR && self.member.is_none()
+    }
 }
 
 impl Seats {
@@ -97,7 +102,7 @@ impl Wires {
     fn hear_member(&mut self, link: LinkId, message: &[u8]) {
         let Some(run) = self.leg(link).member else {
             let Ok((ToPeer::Merge { run }, _)) = decode(message) else {
-                panic!("peers dial each other only to merge");
+                panic!("a connection that begins otherwise is no leg");
             };
             self.leg(link).member = Some(run);
             return;

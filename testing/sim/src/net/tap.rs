@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use countdown_model::CapId;
 use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
 use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::{CapId, DeviceId};
 use countdown_wire::decode;
 
 use super::merging::Leg;
@@ -31,6 +31,8 @@ enum Protocol {
         /// With the version, if the request named one.
         asked: BTreeMap<u64, (CapId, Option<u64>)>,
         unflushed: Vec<CapId>,
+        /// The dialer, if that is a peer, and so reads only to fetch what it lacks.
+        mirror: Option<DeviceId>,
     },
     /// A device has dialled a grantor, and not yet said why.
     Greeting,
@@ -42,11 +44,17 @@ enum Protocol {
     Ignored,
 }
 
+impl Protocol {
+    fn reads(mirror: Option<DeviceId>) -> Self {
+        Self::Reads { asked: BTreeMap::new(), unflushed: Vec::new(), mirror }
+    }
+}
+
 impl Tap {
     pub fn between(dialer: Kind, acceptor: Kind) -> Self {
         let protocol = match (dialer, acceptor) {
             (Kind::Peer, Kind::Peer) => Protocol::Merging(Leg::new(ACCEPTOR)),
-            (_, Kind::Peer) => Protocol::Reads { asked: BTreeMap::new(), unflushed: Vec::new() },
+            (_, Kind::Peer) => Protocol::reads(None),
             (Kind::Grantor, _) | (_, Kind::Liar) => Protocol::Ignored,
             _ => Protocol::Greeting,
         };
@@ -81,12 +89,18 @@ impl Wires {
     pub(super) fn tap_write(&mut self, id: LinkId, from: usize, written: &[u8]) -> Bytes {
         let mut sent = written.to_vec();
         let Some(link) = self.links.get_mut(&id) else { return sent.into() };
+        let dialer = &self.hosts[link.ends[DIALER].host];
+        if link.tap.leg().is_some_and(Leg::awaits_member)
+            && let Some((_, first)) = frames(written).next()
+            && !matches!(decode(&first[LENGTH_BYTES..]), Ok((ToPeer::Merge { .. }, _)))
+        {
+            link.tap.protocol = Protocol::reads(Some(dialer.device));
+        }
         if link.tap.leg().is_some() {
             return self.tap_leg(id, from, written).into();
         }
         let suffers = |trouble| self.troubles.contains(&trouble) && self.dice.one_in(3);
         let (host, mut checker) = (link.ends[from].host, self.checker.lock());
-        let dialer = &self.hosts[link.ends[DIALER].host];
         let liar_dialled = dialer.kind == Kind::Liar;
         for (end, frame) in frames(written) {
             let message = &frame[LENGTH_BYTES..];
@@ -110,31 +124,47 @@ impl Wires {
                 }
             }
             match &mut link.tap.protocol {
-                Protocol::Reads { asked, .. } if from == DIALER => match decode(message) {
-                    Ok((ToPeer::Request { id, cap, .. }, _)) => {
-                        asked.insert(id, (cap, None));
+                Protocol::Reads { asked, mirror, .. } if from == DIALER => {
+                    let (id, cap, version) = match decode(message) {
+                        Ok((ToPeer::Request { id, cap, .. }, _)) => (Some(id), cap, None),
+                        Ok((ToPeer::RequestIn { id, cap, version, .. }, _)) => {
+                            (Some(id), cap, Some(version))
+                        }
+                        Ok((ToPeer::Announce { cap, .. }, _)) => (None, cap, None),
+                        _ => continue,
+                    };
+                    asked.extend(id.map(|id| (id, (cap, version))));
+                    if mirror.is_none() {
                         checker.on_asked(cap, link.tap.run);
                     }
-                    Ok((ToPeer::RequestIn { id, cap, version, .. }, _)) => {
-                        asked.insert(id, (cap, Some(version)));
-                        checker.on_asked(cap, link.tap.run);
-                    }
-                    Ok((ToPeer::Announce { cap, .. }, _)) => checker.on_asked(cap, link.tap.run),
-                    _ => {}
-                },
-                Protocol::Reads { asked, unflushed } => {
-                    let Ok((FromPeer::Served { id }, body)) = decode(message) else { continue };
+                }
+                Protocol::Reads { asked, unflushed, mirror } => {
+                    let Ok((reply @ (FromPeer::Served { id } | FromPeer::Fetched { id }), body)) =
+                        decode(message)
+                    else {
+                        continue;
+                    };
                     let (cap, version) =
                         asked.remove(&id).expect("a peer serves a request at most once");
                     if liar_dialled {
                         checker.record(Err(format!("{cap} was served to another than its holder")));
                     }
-                    checker.on_reply_begun(cap);
-                    version.into_iter().for_each(|number| checker.on_served_in(cap, number));
+                    if reply == (FromPeer::Fetched { id }) {
+                        checker.tally.count("caches: misses served", 1);
+                    }
+                    if mirror.is_some() {
+                        checker.on_fetch_begun(cap, version);
+                    } else {
+                        checker.on_reply_begun(cap);
+                        version.into_iter().for_each(|number| checker.on_served_in(cap, number));
+                    }
                     unflushed.push(cap);
                     if suffers(Trouble::Lie(host)) {
                         sent[end - 1 - self.dice.below(body.len())] ^= 1 << self.dice.below(8);
                         checker.tally.count("replies spoiled", 1);
+                        if mirror.is_some() {
+                            checker.tally.count("caches: fetches spoiled", 1);
+                        }
                     }
                 }
                 protocol @ Protocol::Greeting => {
@@ -169,9 +199,12 @@ impl Wires {
     /// The peer has handed the last byte of its replies to the network.
     pub(super) fn tap_flush(&mut self, id: LinkId) {
         let protocol = self.links.get_mut(&id).map(|link| &mut link.tap.protocol);
-        if let Some(Protocol::Reads { unflushed, .. }) = protocol {
+        if let Some(Protocol::Reads { unflushed, mirror, .. }) = protocol {
             let mut checker = self.checker.lock();
-            unflushed.drain(..).for_each(|cap| checker.on_reply_left(cap));
+            unflushed.drain(..).for_each(|cap| match mirror {
+                Some(mirror) => checker.on_fetch_left(cap, *mirror),
+                None => checker.on_reply_left(cap),
+            });
         }
     }
 }
