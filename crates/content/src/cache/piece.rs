@@ -23,8 +23,8 @@ const PIECE_SECTORS: u64 = PIECE_BYTES / SECTOR_BYTES;
 pub struct Piece {
     number: u64,
     sectors: Sectors<{ PIECE_SECTORS as usize }, { 2 * PIECE_SECTORS as usize - 1 }>,
-    /// The subtrees beside it, from left to right, each with its first piece.
-    beside: Vec<(u64, Value)>,
+    /// The subtrees beside it, from left to right.
+    beside: Vec<Value>,
 }
 
 /// The numbers of the pieces that a read touches.
@@ -71,13 +71,14 @@ pub fn verify_pieces(
     let keep_siblings = |height: u32, first: u64, level: &[Value]| {
         for (piece, _) in &mut pieces {
             let sibling = (piece.number >> height) ^ 1;
-            let value = level.get((sibling - first) as usize);
-            piece.beside.extend(value.map(|value| (sibling << height, *value)));
+            if let Some(value) = level.get((sibling - first) as usize) {
+                let is_left = sibling.is_multiple_of(2);
+                piece.beside.insert(if is_left { 0 } else { piece.beside.len() }, *value);
+            }
         }
     };
     require_hash(file, climb(run, width, fill, &mut reader, keep_siblings)?)?;
     reader.finish()?;
-    pieces.iter_mut().for_each(|(piece, _)| piece.beside.sort_unstable_by_key(|(start, _)| *start));
     Ok(pieces)
 }
 
@@ -116,20 +117,18 @@ impl Piece {
 
     /// The stored form of the piece, whose bytes are `bytes`.
     pub fn record(&self, bytes: &[u8]) -> Vec<u8> {
-        let mut record = Vec::with_capacity(bytes.len() + self.beside.len() * size_of::<Value>());
-        record.extend_from_slice(bytes);
-        self.beside.iter().for_each(|(_, value)| record.extend_from_slice(value));
-        record
+        [bytes, self.beside.as_flattened()].concat()
     }
 
     /// The value of a subtree inside the piece or beside it, counted in sectors.
     fn value(&self, node: Span) -> &Value {
+        // Each set bit of a piece's number has a sibling on the left, and each other one on the right.
         match node.start / PIECE_SECTORS {
-            first if first == self.number => self.sectors.value(node),
-            first => {
-                let found = self.beside.binary_search_by_key(&first, |(start, _)| *start);
-                &self.beside[found.expect("a range's siblings are those of its edges")].1
+            first if first < self.number => &self.beside[first.count_ones() as usize],
+            first if first > self.number => {
+                &self.beside[(first.count_ones() - 1 + first.trailing_zeros()) as usize]
             }
+            _ => self.sectors.value(node),
         }
     }
 }
