@@ -1,4 +1,4 @@
-# Block size: 4 KiB on the wire, 16 KiB on disk
+# Block size: 1 KiB on the wire, 4 KiB in a peer's memory, 16 KiB on disk
 
 A range is proven in whole blocks. Small blocks waste fewer bytes around an unaligned read, and 90% of reads are
 under 32 KiB. But the block is also the piece that `share` hashes in one call, and BLAKE3 fills its 16 SIMD lanes only
@@ -23,7 +23,7 @@ The siblings are only about 600 bytes of the extra at any size: the padding is w
 loses on everything but bytes. 16 KiB wins on CPU and sends five times the bytes for a 4 KiB read. The starting
 choice of 4 KiB shared at a third of `b3sum`'s speed, against a target of 0.8.
 
-## Two sizes (a204bf2, chosen)
+## Two sizes (a204bf2)
 
 The stored tree stops at 16 KiB. The peer reads the whole stored leaves at a range's edges and hashes the 4 KiB
 siblings inside them itself. Replies are the same as with 4 KiB throughout.
@@ -45,8 +45,36 @@ The price is 1.3 to 5.5 µs on the peer for each small read (the worst is 8 KiB 
 hashing, which a cache of verified blocks would remove, whereas nothing later would win back bytes on the wire or
 the time to share. [serving.md](serving.md) has how it was removed.
 
-## Not built
+## Three sizes (3b142d3, chosen)
 
-The `blake3` crate can hash any run of chunks in one pass (`platform::Platform::hash_many`). That should make ragged
-edges as cheap as aligned ones and 1 KiB blocks worth having, but the crate marks it as unstable and for benchmarks
-only.
+A typical read carried 4,100 bytes of padding, a tenth of all its bytes, and a read of 1 KiB carried five times its size. The client hashed each ragged
+edge as several subtrees, in 3.6 passes where 2.3 would do.
+
+1 KiB lost above only because those passes were mostly empty. `blake3` can hash any run of chunks in one pass (`platform::Platform::hash_many`), and one chunk
+takes 1.45 µs where sixteen take 1.61. The crate hides that interface, so its version is pinned, and `lanes.rs` tests it against the public one.
+A proof is now checked a level at a time, which fills the lanes with parents too. Stored trees and stored pieces are as they were.
+
+That leaves the peer, which needs the values of single blocks at a range's two edges.
+
+| Option | Memory for a leaf of 16 KiB that reads cut | Peers' time in a typical hop | |
+|---|---|---|---|
+| Remember every block and its print | 1,340 B; the peer's 128 MiB would cover 1.5 GiB | -3% | A prototype, not kept |
+| Remember sectors of 4 KiB, and hash the two outermost again | 380 B as before, which covers 5.4 GiB | 0, +3, -1% | Chosen |
+| Remember only leaves, and hash the two outermost again | 84 B | By estimate 3 µs more than the last | Not built |
+
+A peer that outgrows its memory must hash whole leaves again, which costs more than those 4 points. An on-demand mirror of 6 GiB would need 540 MB in place of 160.
+
+The old and new builds ran at once on the same cores, at a load average of 70 to 85. Changes are of processor time for a read.
+
+| `countdown-lab bench` | Reader | Peer | Reply bytes for each useful one |
+|---|---|---|---|
+| `hop --typical` | -10, -5, -9% | 0, +3, -1% | |
+| `hop`, of 1 KiB | -7, -9, -12% | +3, +3, 0% | |
+| `serve --typical`, with many first touches | -8, -19% | -7, -10% | 1.128 to 1.046 |
+| `serve --size 1024 --unaligned` (one pair) | -11% | -13% | 5.56 to 2.61, with many proofs of entries |
+| `serve --typical --cache-mib 2048`, a mirror's hits | -13, -12% | +5, +3% | 1.127 to 1.046 |
+
+So on loopback a peer that has seen its files pays a little for the edges. A real link also spares it two packets of 1,500 bytes for each read.
+First touches gain, as a cut leaf takes one pass instead of four, and is not hashed again when it is later read whole.
+
+**A wrong guess:** that both edges would share one pass. The lanes of a pass must have consecutive chunk numbers, so only ranges within 16 KiB do.
