@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::ShareId;
@@ -11,6 +12,10 @@ use super::record::{Key, Place, Record};
 
 /// A record counts as at least this large, which bounds the memory that many small ones take.
 const MIN_WEIGHT: u64 = 4 << 10;
+/// Records gather for one write until they weigh this much, or for [`GATHER_FOR`]. Meanwhile they are
+/// read from memory.
+pub const BATCH_BYTES: u64 = 2 << 20;
+const GATHER_FOR: Duration = Duration::from_millis(100);
 
 pub struct Index {
     state: Mutex<State>,
@@ -68,7 +73,9 @@ impl Index {
         {
             state.forget(&oldest);
         }
-        self.queued.notify_one();
+        if state.unwritten.len() == 1 || state.unwritten_weight >= BATCH_BYTES {
+            self.queued.notify_one();
+        }
         record
     }
 
@@ -81,18 +88,23 @@ impl Index {
         self.state.lock().forget(record);
     }
 
-    /// Waits for a record to write. It stays queued until [`Self::on_written`]. `None` once the
+    /// Waits for records to write. They stay queued until [`Self::on_written`]. `None` once the
     /// index is closed and all is written.
-    pub fn next_unwritten(&self) -> Option<Arc<Record>> {
+    pub fn next_unwritten(&self) -> Option<Vec<Arc<Record>>> {
         let mut state = self.state.lock();
         self.queued.wait_while(&mut state, |state| state.unwritten.is_empty() && !state.closed);
-        state.unwritten.front().cloned()
+        let is_light = |state: &mut State| state.unwritten_weight < BATCH_BYTES && !state.closed;
+        self.queued.wait_while_for(&mut state, is_light, GATHER_FOR);
+        let oldest = state.unwritten.iter().take((BATCH_BYTES / MIN_WEIGHT) as usize);
+        Some(Vec::from_iter(oldest.cloned())).filter(|it| !it.is_empty() || !state.closed)
     }
 
-    pub fn on_written(&self, record: &Arc<Record>) {
+    pub fn on_written(&self, records: &[Arc<Record>]) {
         let mut state = self.state.lock();
-        if state.unwritten.front().is_some_and(|first| Arc::ptr_eq(first, record)) {
-            state.pop_unwritten();
+        for record in records {
+            if state.unwritten.front().is_some_and(|first| Arc::ptr_eq(first, record)) {
+                state.pop_unwritten();
+            }
         }
     }
 

@@ -363,10 +363,10 @@ impl Drop for PieceCache {
 
 fn write_all(index: &Index, segments: &Mutex<Segments>) {
     let mut is_failing = false;
-    while let Some(record) = index.next_unwritten() {
-        let written = segments.lock().write(&record, index);
+    while let Some(records) = index.next_unwritten() {
+        let written = segments.lock().write(&records, index);
         match &written {
-            Ok(()) => index.on_written(&record),
+            Ok(count) => index.on_written(&records[..*count]),
             Err(_) if index.is_closed() => return,
             Err(error) => {
                 if !is_failing {

@@ -5,14 +5,14 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::limits::FRAME_BYTES;
 
-use super::index::{Index, weight};
+use super::index::{BATCH_BYTES, Index, weight};
 use super::record::{HEAD_BYTES, Key, Place, Record};
 use crate::Wait;
 use crate::codec::Format;
@@ -74,10 +74,12 @@ impl Segments {
         self.make_room(0, index);
     }
 
-    /// Moves a record from memory to the disk. A disk that refuses it gets a file back.
-    pub fn write(&mut self, record: &Arc<Record>, index: &Index) -> io::Result<()> {
-        self.make_room(weight(record), index);
-        self.append(record).inspect_err(|_| {
+    /// Moves one or more of `records`, from the first on, from memory to the disk, and returns how many.
+    /// A disk that refuses them gets a file back.
+    pub fn write(&mut self, records: &[Arc<Record>], index: &Index) -> io::Result<usize> {
+        let batch = self.first_batch(records);
+        self.make_room(batch.iter().map(|record| weight(record)).sum(), index);
+        self.append(batch, index).map(|()| batch.len()).inspect_err(|_| {
             if let Some(oldest) = self.all.pop_front() {
                 self.delete(oldest, index, |_| false);
             }
@@ -108,21 +110,43 @@ impl Segments {
     }
 
     fn delete(&mut self, segment: Segment, index: &Index, mut keep: impl FnMut(&Record) -> bool) {
-        for record in &segment.records {
-            if record.is_gone() || !keep(record) || self.append(record).is_err() {
-                index.forget(record);
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            segment.records.into_iter().partition(|record| !record.is_gone() && keep(record));
+        dropped.iter().for_each(|record| index.forget(record));
+        let mut rest = &kept[..];
+        while !rest.is_empty() {
+            let batch = self.first_batch(rest);
+            if self.append(batch, index).is_err() {
+                batch.iter().for_each(|record| index.forget(record));
             }
+            rest = &rest[batch.len()..];
         }
         if let Err(error) = fs::remove_file(&segment.path) {
             tracing::warn!("cannot delete {}: {error}", segment.path.display());
         }
     }
 
-    fn append(&mut self, record: &Arc<Record>) -> io::Result<()> {
-        let bytes = match record.read_all(Wait::Yes) {
-            Err(_) if record.is_gone() => return Ok(()),
-            read => read.map_err(io::Error::other)?,
-        };
+    /// As many of `records` as suit one write, and at least one.
+    fn first_batch<'a>(&self, records: &'a [Arc<Record>]) -> &'a [Arc<Record>] {
+        let mut room = BATCH_BYTES.min(self.max_bytes / SEGMENTS / 2);
+        let fits =
+            |it: &&Arc<Record>| room.checked_sub(weight(it)).map(|left| room = left).is_some();
+        &records[..records.iter().take_while(fits).count().max(1).min(records.len())]
+    }
+
+    /// Writes `records` in one call. The kernel then keeps them in large pages, which are cheaper to
+    /// write, read and drop. A write that is cut short leaves a last record that `load` finds torn.
+    fn append(&mut self, records: &[Arc<Record>], index: &Index) -> io::Result<()> {
+        let mut contents = Vec::with_capacity(records.len());
+        for record in records {
+            match record.read_all(Wait::Yes) {
+                Ok(bytes) => contents.push((record, record.head(), bytes)),
+                Err(_) => index.forget(record),
+            }
+        }
+        if contents.is_empty() {
+            return Ok(());
+        }
         let is_full = |it: &Segment| it.is_sealed || it.weight >= self.max_bytes / SEGMENTS;
         if self.all.back().is_none_or(is_full) {
             self.next_number += 1;
@@ -130,12 +154,13 @@ impl Segments {
             self.all.push_back(Segment::create(self.path_of(self.next_number - 1))?);
         }
         let segment = self.all.back_mut().expect("there is one with room");
-        let start = segment.end + HEAD_BYTES as u64;
-        // The head goes last, so that a kill leaves no record without its bytes.
-        segment.file.write(start, &bytes)?;
-        segment.file.write(segment.end, &record.head())?;
-        record.move_to(Place::Disk(segment.file.clone(), start));
-        segment.add(record.clone());
+        let parts =
+            contents.iter().flat_map(|(_, head, bytes)| [&head[..], bytes].map(IoSlice::new));
+        segment.file.write(segment.end, &mut Vec::from_iter(parts))?;
+        for (record, ..) in contents {
+            record.move_to(Place::Disk(segment.file.clone(), segment.end + HEAD_BYTES as u64));
+            segment.add(record.clone());
+        }
         Ok(())
     }
 
@@ -157,7 +182,7 @@ impl Segment {
     fn create(path: PathBuf) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path);
         let segment = Self::new(path, file?)?;
-        segment.file.write(0, &FORMAT.header()).map(|()| segment)
+        segment.file.write(0, &mut [IoSlice::new(&FORMAT.header())]).map(|()| segment)
     }
 
     /// Takes the records up to the first that makes no sense.

@@ -1,7 +1,7 @@
 //! The system calls that touch shared files. None follows a symbolic link.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -104,8 +104,18 @@ impl OpenFile {
         Ok(Self { in_memory: rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC, file })
     }
 
-    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+    /// Writes all `parts`, one after the other. There may be up to 1,024.
+    pub fn write(&self, mut offset: u64, mut parts: &mut [IoSlice]) -> io::Result<()> {
+        while !parts.is_empty() {
+            match rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, parts, offset))? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => {
+                    offset += count as u64;
+                    IoSlice::advance_slices(&mut parts, count);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether it is a regular file of `size` bytes that still has a name. Asks no server.
