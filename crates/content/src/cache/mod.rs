@@ -21,6 +21,7 @@ use index::Index;
 use parking_lot::Mutex;
 pub use piece::PIECE_BYTES;
 use piece::{Piece, pieces_touched, split_entry, verify_pieces, write_from_pieces};
+use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use record::{Key, Kind, Place, Record};
 use segments::Segments;
@@ -34,6 +35,9 @@ const MAX_UNWRITTEN: u64 = 256 << 20;
 /// About 256 MiB of hashes, for 10 GiB of pieces. Any other piece is hashed again when it is read.
 const CHECKED_PIECES: usize = 160 << 10;
 const CHECKED_ENTRIES: usize = 256 << 10;
+/// The proofs of about 30,000 entries. Any other is read and checked again when a holder asks for it.
+const CHECKED_PROOF_BYTES: u64 = 32 << 20;
+const USUAL_PROOF_BYTES: u64 = 1 << 10;
 /// How long a disk that has refused a write is left alone.
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
@@ -42,8 +46,21 @@ pub struct PieceCache {
     index: Arc<Index>,
     max_bytes: u64,
     disk: Option<(Arc<Mutex<Segments>>, JoinHandle<()>)>,
-    entries: Cache<(ShareId, Hash, SharePath), (FileEntry, Arc<Record>)>,
+    entries: Cache<Name, (FileEntry, Arc<Record>)>,
+    proofs: Cache<Name, Bytes, ByBytes>,
     pieces: Cache<Key, Arc<(Piece, Arc<Record>)>>,
+}
+
+/// A path in a version.
+type Name = (ShareId, Hash, SharePath);
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Name, Bytes> for ByBytes {
+    fn weight(&self, (.., path): &Name, proof: &Bytes) -> u64 {
+        (size_of::<(Name, Bytes)>() + path.as_str().len() + proof.len()) as u64
+    }
 }
 
 /// A reply from another peer that has been verified, for [`PieceCache::keep`].
@@ -124,6 +141,11 @@ impl PieceCache {
             max_bytes,
             disk: None,
             entries: Cache::new(CHECKED_ENTRIES),
+            proofs: Cache::with_weighter(
+                (CHECKED_PROOF_BYTES / USUAL_PROOF_BYTES) as usize,
+                CHECKED_PROOF_BYTES,
+                ByBytes,
+            ),
             pieces: Cache::new(CHECKED_PIECES),
         }
     }
@@ -251,36 +273,53 @@ impl PieceCache {
         wait: Wait,
         out: &mut Vec<u8>,
     ) -> Result<(), Unserved> {
-        let name = (share, root, path.clone());
-        let file = match self.entries.get(&name).filter(|it| known_entry && !it.1.is_gone()) {
-            Some((file, record)) => {
-                record.mark_used();
-                file
-            }
-            None => {
-                let check = |body| split_entry(root, path, unlabelled(body)?.1);
-                let ((file, proof, _), record) =
-                    self.checked(&Key::of_entry(share, root, path), wait, check)?;
-                out.extend_from_slice(if known_entry { &[] } else { &proof });
-                self.entries.insert(name, (file, record));
-                file
-            }
-        };
+        let file = self.file((share, root, path.clone()), (!known_entry).then_some(out), wait)?;
         if offset > file.size {
             return Err(Refusal::NotHere.into());
         }
-        let held =
-            pieces_touched(&file, offset, length).map(|it| self.piece(share, &file, it, wait));
+        let (mut held, mut lacking) = (Vec::new(), Ok(()));
         // All are tried, so that one fetch can replace all that are damaged.
-        let held = Vec::from_iter(held).into_iter().collect::<Result<Vec<_>, _>>()?;
-        let pieces = Vec::from_iter(held.iter().map(|held| &held.0));
+        for number in pieces_touched(&file, offset, length) {
+            lacking = lacking.and(self.piece(share, &file, number, wait).map(|it| held.push(it)));
+        }
+        lacking?;
         let read = |at: usize, offset, buffer: &mut [u8]| held[at].1.read(offset, buffer, wait);
-        write_from_pieces(&file, (offset, length), &pieces, read, out).map_err(|(at, fault)| {
-            if !matches!(fault, Fault::Unserved(_)) {
-                held[at..].iter().for_each(|unchecked| self.index.forget(&unchecked.1));
+        write_from_pieces(&file, (offset, length), |at| &held[at].0, read, out).map_err(
+            |(at, fault)| {
+                if !matches!(fault, Fault::Unserved(_)) {
+                    held[at..].iter().for_each(|unchecked| self.index.forget(&unchecked.1));
+                }
+                self.on_fault(&held[at].1, fault)
+            },
+        )
+    }
+
+    /// The entry of a file. Appends its proof if there is an `out`.
+    fn file(
+        &self,
+        name: Name,
+        out: Option<&mut Vec<u8>>,
+        wait: Wait,
+    ) -> Result<FileEntry, Unserved> {
+        let known = self.entries.get(&name).filter(|(_, record)| !record.is_gone());
+        let proof = if out.is_some() { self.proofs.get(&name) } else { Some(Bytes::new()) };
+        let (file, proof) = match known.zip(proof) {
+            Some(((file, record), proof)) => {
+                record.mark_used();
+                (file, proof)
             }
-            self.on_fault(&held[at].1, fault)
-        })
+            None => {
+                let (share, root, ref path) = name;
+                let check = |body| split_entry(root, path, unlabelled(body)?.1);
+                let ((file, proof, _), record) =
+                    self.checked(&Key::of_entry(share, root, path), wait, check)?;
+                self.proofs.insert(name.clone(), proof.clone());
+                self.entries.insert(name, (file, record));
+                (file, proof)
+            }
+        };
+        out.into_iter().for_each(|out| out.extend_from_slice(&proof));
+        Ok(file)
     }
 
     fn list(

@@ -82,20 +82,20 @@ pub fn verify_pieces(
     Ok(pieces)
 }
 
-/// Appends the bytes and proof for a read, from the `pieces` that it [touches](pieces_touched).
-/// `read` fills a buffer from an offset within the piece at an index of `pieces`. A fault comes with
-/// the index of its piece.
-pub fn write_from_pieces(
+/// Appends the bytes and proof for a read, from the pieces that it [touches](pieces_touched).
+/// `piece` gives the one at an index among those, and `read` fills a buffer from an offset within it.
+/// A fault comes with the index of its piece.
+pub fn write_from_pieces<'a>(
     file: &FileEntry,
     (offset, length): (u64, u32),
-    pieces: &[&Piece],
-    mut read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), Fault>,
+    piece: impl Fn(usize) -> &'a Piece,
+    read: impl Fn(usize, u64, &mut [u8]) -> Result<(), Fault>,
     out: &mut Vec<u8>,
 ) -> Result<(), (usize, Fault)> {
     let Some(blocks) = Blocks::touched_by(*file, offset, length) else { return Ok(()) };
-    let sectors = blocks.sectors();
+    let (sectors, count) = (blocks.sectors(), pieces_touched(file, offset, length).count());
     let load = |bytes: &mut [u8]| {
-        pieces.iter().enumerate().try_for_each(|(index, piece)| {
+        (0..count).map(&piece).enumerate().try_for_each(|(index, piece)| {
             let part = sectors.part_in(piece.number, PIECE_SECTORS);
             let bytes = &mut bytes[sectors.bytes_of(part, SECTOR_BYTES, file.size)];
             read(index, part.start % PIECE_SECTORS * SECTOR_BYTES, bytes)
@@ -103,9 +103,8 @@ pub fn write_from_pieces(
                 .map_err(|fault| (index, fault))
         })
     };
-    let value = |node: Span| {
-        Ok(pieces[if node.start < sectors.start { 0 } else { pieces.len() - 1 }].value(node))
-    };
+    let value =
+        |node: Span| Ok(piece(if node.start < sectors.start { 0 } else { count - 1 }).value(node));
     blocks.write(sectors, load, value, out)
 }
 
