@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::{RELAYED_DISTANCE, SPILL_GAIN, TOLERATED_DISTANCE};
+use crate::timing::{MIN_SILENCE, RELAYED_DISTANCE, SPILL_GAIN, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them. Those that
@@ -104,8 +104,10 @@ impl Failover<'_> {
         (is_ordinary && self.bytes > MAX_UNSPILLED_BYTES && self.refusals.is_empty())
             .then_some(())?;
         let arrival = |peer: &Peer| {
-            let mib = (peer.owed() + u64::from(self.bytes)) as f64 / f64::from(1 << 20);
-            Some(peer.per_mib()?.mul_f64(mib))
+            let (per_mib, seen_at) = peer.per_mib()?;
+            // Reads that wait for the grantors are no queue on this path, and would wait anywhere.
+            let ahead = if now < seen_at + MIN_SILENCE { peer.owed() } else { 0 };
+            Some(per_mib.mul_f64((ahead + u64::from(self.bytes)) as f64 / f64::from(1 << 20)))
         };
         let limit = arrival(&first.peer)?.checked_sub(SPILL_GAIN)?;
         // A copy that has yet to be timed gets one read at a time.

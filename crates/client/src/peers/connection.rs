@@ -211,7 +211,11 @@ impl Driver<'_> {
             if let Some((since, before)) = self.partial.take()
                 && let Some(peer) = self.record.upgrade()
             {
-                peer.state.lock().pace.sample(self.received.saturating_sub(before), now - since);
+                peer.state.lock().pace.sample(
+                    self.received.saturating_sub(before),
+                    now - since,
+                    now,
+                );
             }
         } else {
             self.partial.get_or_insert((now, self.received));

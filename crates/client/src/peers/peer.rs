@@ -134,8 +134,8 @@ impl Peer {
         state.figures = Some(Figures { at: now, others: load.saturating_sub(own), own, queue });
     }
 
-    /// The time that a MiB takes from it, once it has sent enough.
-    pub fn per_mib(&self) -> Option<Duration> {
+    /// The time that a MiB takes from it, once it has sent enough, and when that was last seen.
+    pub fn per_mib(&self) -> Option<(Duration, Instant)> {
         self.state.lock().pace.per_mib()
     }
 

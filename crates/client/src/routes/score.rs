@@ -10,7 +10,7 @@ use countdown_model::Backoff;
 use tokio::time::Instant;
 
 use crate::peers::Figures;
-use crate::timing::{MAX_AVOID, MAX_STALL, MIN_AVOID};
+use crate::timing::{MAX_AVOID, MAX_STALL};
 
 /// This much waiting in a queue adds 1.
 const QUEUE_UNIT: Duration = Duration::from_millis(20);
@@ -20,11 +20,13 @@ const RANK_STEP: f64 = 4.0;
 const IDLE_LOAD: f64 = 4_096.0;
 /// Figures count for less by a factor of e after this long.
 const FADING: Duration = Duration::from_secs(10);
+/// The same for the speed of a path, which changes less.
+const PATH_FADING: Duration = Duration::from_secs(60);
 /// The width of a reader's own leaning. Of two peers, one with twice the load gets one reader in 17.
 const LEANING: f64 = 0.25;
 /// A reader stays for any gain below the first, and leaves at once for one above the second. Twice
-/// the load moves one reader in 15 at each review.
-const GAINS: [f64; 2] = [0.3, 1.8];
+/// the load moves one reader in 60 at each review. A move is dear: the new home must fetch the job's files.
+const GAINS: [f64; 2] = [0.5, 2.0];
 
 /// What a reader knows of one peer.
 #[derive(Clone, Copy)]
@@ -34,8 +36,8 @@ pub struct Known {
     /// From [`leaning`].
     pub leaning: f64,
     pub figures: Option<Figures>,
-    /// The time that a MiB takes from it.
-    pub per_mib: Option<Duration>,
+    /// The time that a MiB takes from it, and when that was last seen.
+    pub per_mib: Option<(Duration, Instant)>,
 }
 
 /// Where a reader stays. `P` names a peer.
@@ -57,20 +59,26 @@ pub fn leaning(bits: u64) -> f64 {
 
 /// The cost of each peer, for a reader that brings `own` load to whichever it takes.
 pub fn costs(peers: &[Known], own: u32, now: Instant) -> Vec<f64> {
-    let weight = |it: &Figures| (-(now - it.at).div_duration_f64(FADING)).exp();
+    let fading = |at: Instant, time| (-(now - at).div_duration_f64(time)).exp();
+    let weight = |it: &Figures| fading(it.at, FADING);
     let load = |it: &Figures| (f64::from(it.others) + f64::from(own) + IDLE_LOAD).ln();
     let mut totals = [(0.0, f64::MIN_POSITIVE); 3];
     for (rank, figures) in peers.iter().filter_map(|it| Some((it.rank, it.figures?))) {
         let (sum, weights) = &mut totals[usize::from(rank)];
         (*sum, *weights) = (*sum + weight(&figures) * load(&figures), *weights + weight(&figures));
     }
-    // A peer that has not been heard counts as the mean of its rank, with no queue and the best path.
-    let best_path = peers.iter().filter_map(|it| it.per_mib).min().unwrap_or_default();
+    // A peer that has not been heard counts as the mean of its rank, with no queue.
+    // No path counts as better than the best just now, as the reader's own link may be the limit.
+    let recent = peers.iter().filter_map(|it| it.per_mib).filter(|(_, at)| now < *at + MAX_STALL);
+    let best_path = recent.map(|(per_mib, _)| per_mib).min().unwrap_or_default();
     let cost = |peer: &Known| {
         let (sum, weights) = totals[usize::from(peer.rank)];
         let heard =
             |it| weight(&it) * (load(&it) - sum / weights + it.queue.div_duration_f64(QUEUE_UNIT));
-        let path = peer.per_mib.unwrap_or(best_path).div_duration_f64(QUEUE_UNIT);
+        let path = peer
+            .per_mib
+            .map_or(best_path, |(seen, at)| seen.mul_f64(fading(at, PATH_FADING)).max(best_path));
+        let path = path.div_duration_f64(QUEUE_UNIT);
         RANK_STEP * f64::from(peer.rank) + path + peer.figures.map_or(0.0, heard)
     };
     peers.iter().map(cost).collect()
@@ -83,7 +91,7 @@ pub fn is_worth_asking(home: f64, other: f64) -> bool {
 
 impl<P> Default for Home<P> {
     fn default() -> Self {
-        let stay = Backoff::new(MIN_AVOID, MAX_AVOID);
+        let stay = Backoff::new(MAX_STALL / 2, MAX_AVOID);
         Self { peers: [None, None], stays_until: None, stay }
     }
 }
@@ -139,8 +147,8 @@ mod tests {
         let from =
             |others, queue| leavers([peer(0, others, queue, now), peer(0, 36_000, MS, now)], now);
         assert_eq!(from(50_000, MS), 0);
-        assert!((60..80).contains(&from(86_000, MS)));
-        assert_eq!(from(36_000, 40 * MS), 1_000);
+        assert!((12..20).contains(&from(86_000, MS)));
+        assert_eq!(from(36_000, 45 * MS), 1_000);
     }
 
     #[test]
@@ -154,9 +162,12 @@ mod tests {
     #[test]
     fn a_reader_leaves_an_idle_peer_at_the_end_of_a_slower_path_than_it_has_seen() {
         let now = Instant::now();
-        let path = |ms: u32| Known { per_mib: Some(ms * MS), ..peer(0, 0, MS, now) };
-        assert_eq!(leavers([path(45), path(5)], now), 1_000);
-        assert_eq!(leavers([path(45), peer(0, 0, MS, now)], now), 0);
+        let later = now + 2 * MAX_STALL;
+        let path = |ms: u32, at| Known { per_mib: Some((ms * MS, at)), ..peer(0, 0, MS, later) };
+        assert_eq!(leavers([path(50, later), path(5, later)], later), 1_000);
+        // Its own link may have slowed since.
+        assert_eq!(leavers([path(50, later), path(5, now)], later), 0);
+        assert_eq!(leavers([path(50, later), peer(0, 0, MS, later)], later), 0);
     }
 
     #[test]
@@ -170,6 +181,6 @@ mod tests {
     fn a_reader_whose_queue_follows_it_moves_ever_less() {
         let (start, mut home) = (Instant::now(), Home::<()>::default());
         let moves = |now: &Instant| home.moves(5.0, (&peer(0, 0, MS, *now), 0.0), *now, || 0);
-        assert_eq!((0..300).map(|step| start + 200 * MS * step).filter(moves).count(), 5);
+        assert_eq!((0..300).map(|step| start + 200 * MS * step).filter(moves).count(), 7);
     }
 }

@@ -10,7 +10,7 @@ use countdown_client::{Capability, Client, Options};
 use countdown_content::{MemorySource, Source, Unserved, Wait};
 use countdown_model::command::Holding;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
-use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Routes, Units};
+use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Role, Routes, Units};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, GroupId, Refusal, Scope, SharePath};
@@ -59,6 +59,10 @@ pub struct State {
 pub struct Peer {
     pub mood: Mood,
     pub appointed: Option<Scope>,
+    /// By default it has a full copy.
+    pub role: Option<Role>,
+    /// What its pongs say.
+    pub load: u32,
     /// Bytes a millisecond toward the client, if limited.
     pub speed: Option<usize>,
     /// Added to each handshake and each message toward it.
@@ -184,7 +188,7 @@ impl World {
             state.route_queries += 1;
             let known = state.peers.iter().enumerate().filter(|(i, _)| !state.hidden.contains(i));
             let mirrors = known.map(|(index, peer)| Mirror {
-                role: countdown_model::query::Role::Copy,
+                role: peer.role.unwrap_or(Role::Copy),
                 name: name(index),
                 endpoint: endpoint(index),
                 scope: peer.appointed.clone().unwrap_or(terms.scope.clone()),
@@ -246,7 +250,9 @@ impl World {
                 }
                 Some(ToPeer::Ping) => {
                     let cut_off = self.mood(peer) == Mood::Dark;
-                    connection.writer.push(&FromPeer::Pong { cut_off, load: 0 })?;
+                    connection
+                        .writer
+                        .push(&FromPeer::Pong { cut_off, load: self.state().peers[peer].load })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;
