@@ -140,6 +140,7 @@ pub fn number(count: u64) -> String {
 pub fn counted(count: u64, noun: &str) -> String {
     match (count, noun.strip_suffix("ty")) {
         (1, _) => format!("1 {noun}"),
+        _ if noun == "leaf" => format!("{} leaves", number(count)),
         (_, Some(stem)) => format!("{} {stem}ties", number(count)),
         (_, None) => format!("{} {noun}s", number(count)),
     }

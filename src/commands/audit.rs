@@ -93,6 +93,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
     use AuditAction::*;
     let units = match record.action {
         Granted | Delegated | ToppedUp | Renewed => Some(counted(record.units, "read")),
+        LeavesAdded => Some(counted(record.units, "leaf")),
         Revoked | Removed => Some(format!("{} outstanding", number(record.units))),
         _ => None,
     };

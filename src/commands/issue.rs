@@ -46,9 +46,12 @@ pub struct Delegate {
 pub struct TopUp {
     /// The capability
     cap: String,
-    /// How many to add
-    #[arg(long, value_name = "N", value_parser = count)]
-    reads: u64,
+    /// How many reads to add
+    #[arg(long, value_name = "N", value_parser = count, required_unless_present = "leaves")]
+    reads: Option<u64>,
+    /// How many to add to its limit on leaves. Each can leak 64 more reads
+    #[arg(long, value_name = "N", value_parser = leaves)]
+    leaves: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -126,9 +129,17 @@ impl TopUp {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         let id = client.resolve(&self.cap).await?;
-        client.top_up(id, self.reads).await?;
-        let text = format!("added {} to {id}", counted(self.reads, "read"));
-        context.out.result(&json!({"id": id, "added": self.reads}), text)
+        let reads = self.reads.unwrap_or(0);
+        let mut value = json!({"id": id, "added": reads});
+        let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
+        if let Some(leaves) = self.leaves {
+            client.add_leaves(id, leaves, reads).await?;
+            value["added_leaves"] = json!(leaves);
+            added.push(counted(leaves.into(), "leaf"));
+        } else {
+            client.top_up(id, reads).await?;
+        }
+        context.out.result(&value, format!("added {} to {id}", added.join(" and ")))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The commands. Each has its arguments and its `run` in one of these modules.
 
+mod access;
 mod audit;
 mod backup;
 mod demo;
@@ -24,6 +25,7 @@ mod serve;
 mod share;
 mod shares;
 mod status;
+mod top;
 mod up;
 mod version;
 
@@ -77,9 +79,9 @@ pub enum Command {
     Grant(issue::Grant),
     /// Pass on part of a capability that you hold
     Delegate(issue::Delegate),
-    /// Revoke a capability and all that derives from it, or all that a device holds
+    /// Revoke a capability and all that derives from it, all that a device holds, or a share's grants
     Revoke(revoke::Revoke),
-    /// Add to a capability's count
+    /// Add to a capability's count, or to its limit on leaves
     TopUp(issue::TopUp),
     /// Replace a capability whose window is stuck on silent peers
     Renew(revoke::Renew),
@@ -103,6 +105,10 @@ pub enum Command {
     Tree(inspect::Tree),
     /// Show the grantors, the relays and the serving peers
     Status(status::Status),
+    /// Show the devices and capabilities that read fastest
+    Top(top::Top),
+    /// List who can read a share or a path now, and how much more
+    Access(access::Access),
     /// List who granted, delegated and revoked what
     Audit(audit::Audit),
     /// Print a completion script for a shell
@@ -154,6 +160,8 @@ impl Command {
             Self::Show(command) => command.run(context).await,
             Self::Tree(command) => command.run(context).await,
             Self::Status(command) => command.run(context).await,
+            Self::Top(command) => command.run(context).await,
+            Self::Access(command) => command.run(context).await,
             Self::Audit(command) => command.run(context).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

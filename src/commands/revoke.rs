@@ -9,7 +9,9 @@ use countdown_model::query::{Appointee, Reach, UnheldShare};
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
+use super::access::widest;
 use crate::context::Context;
+use crate::input::Paths;
 use crate::output::{Output, counted, number, word};
 
 #[derive(clap::Args)]
@@ -21,6 +23,11 @@ pub struct Revoke {
     /// Revoke everything that this device holds and you may revoke
     #[arg(long, value_name = "DEVICE", group = "what")]
     holder: Option<Name>,
+    /// Revoke every grant of this share, or with --path each that covers any of those paths
+    #[arg(long, value_name = "SHARE", group = "what")]
+    share: Option<Name>,
+    #[command(flatten)]
+    paths: Paths,
     #[command(flatten)]
     fence: Fence,
 }
@@ -74,7 +81,15 @@ impl Report {
 
 impl Revoke {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.client()?;
+        let (paths, client) = (self.paths.read()?.scope, context.client()?);
+        if let Some(share) = self.share {
+            let scope = widest(paths).await?;
+            let report = Report::of(client.revoke_share(share.clone(), scope.clone()).await?);
+            let revoked = Revoked::Share(share, scope);
+            return self.fence.print(&client, &revoked, report, context.out).await;
+        } else if paths.is_some() {
+            bail!(Refusal::BadInput("a capability is revoked whole; paths go with --share".into()));
+        }
         let Some(name) = self.holder else {
             let cap = client.resolve(&self.cap.unwrap_or_default()).await?;
             let report = Report::of(client.revoke(cap).await?);

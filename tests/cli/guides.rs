@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{BINARY, Cluster, Ran, assert_same_folders, write};
+use crate::common::{BINARY, Cluster, Process, Ran, assert_same_folders, eventually, write};
 use crate::mount::{Unmounts, make_frames};
 
 #[test]
@@ -104,6 +104,33 @@ fn a_show_goes_through_a_week_of_versions() {
         assert_same_folders(&cluster.path("show/sh010"), &cluster.path(copy));
     }
     assert!(!cluster.path("homes/peer-1/mirrors/show").exists());
+}
+
+#[test]
+fn something_is_reading_too_fast() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("sh010/f", 10), ("sh020/f", 10)]);
+    let grant =
+        |to, shot| cluster.admin().ok(&format!("grant reel --to {to} --reads 1m --path {shot}"));
+    let (bystander, fast, idle) =
+        (grant("agent-1", "sh020"), grant("agent-2", "sh010"), grant("agent-1", "sh010"));
+    let reading = format!("while \"$0\" --home homes/agent-2 cat {fast} sh010/f >read; do :; done");
+    let mut reader = Process::spawn(cluster.command("bash").args(["-c", &reading, BINARY]));
+    eventually("a first read", || {
+        (cluster.admin().json(&format!("show {fast}"))["served"] != 0).then_some(())
+    });
+
+    let guide = include_str!("../../docs/guides/reading-too-fast.md");
+    let printed = follow(&cluster, guide, &["admin"; 6]);
+    let mut rest = printed.as_str();
+    let found = ["READS/S\nagent-2", &fast, &fast, "THROUGH", &fast, &idle];
+    for fact in found.into_iter().chain(["revoked 1 capability", "revoked 1 capability", "owner"]) {
+        rest = rest.split_once(fact).unwrap_or_else(|| panic!("{fact}: {printed}")).1;
+    }
+    assert!(rest.contains("revoked") && !rest.contains(&idle), "{printed}");
+    assert!(!printed.contains(&bystander), "{printed}");
+    eventually("the reader stops", || (!reader.is_running()).then_some(()));
+    cluster.agent(1).bytes(&format!("cat {bystander} sh020/f"));
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod mount;
 mod on_demand;
 mod one_version;
 mod operating;
+mod oversight;
 mod own_work;
 mod owners;
 mod pruning;

@@ -20,6 +20,8 @@ pub enum Revoked {
     Capability(CapId),
     /// Also for a device that was removed.
     Holder(Name),
+    /// The grants of this share that cover any of these paths.
+    Share(Name, Scope),
 }
 
 impl Client {
@@ -210,6 +212,11 @@ impl Client {
         self.plain(Command::TopUp { cap, reads }).await
     }
 
+    /// Adds to a capability's limit on leaves, and to its count unless `reads` is 0.
+    pub async fn add_leaves(&self, cap: CapId, leaves: u32, reads: u64) -> Result<(), Refusal> {
+        self.plain(Command::AddLeaves { cap, leaves, reads }).await
+    }
+
     /// Revokes a capability whose window is stuck, and returns its replacement. Refused while
     /// anything delegated from it is live.
     pub async fn renew(&self, cap: CapId) -> Result<(CapId, Receipt), Refusal> {
@@ -264,6 +271,9 @@ impl Client {
         loop {
             let left = match revoked {
                 Revoked::Holder(holder) => self.outstanding_for(holder.clone()).await?,
+                Revoked::Share(share, scope) => {
+                    self.outstanding_in(share.clone(), scope.clone()).await?
+                }
                 Revoked::Capability(cap) => match self.show(*cap).await {
                     Ok(view) => {
                         let (outstanding, held_by) = (view.subtree_outstanding, view.held_by);
@@ -300,7 +310,7 @@ impl Client {
         }
     }
 
-    async fn revoking(&self, command: Command) -> Result<Receipt, Refusal> {
+    pub(crate) async fn revoking(&self, command: Command) -> Result<Receipt, Refusal> {
         match self.group().command(command).await? {
             Done::Revoked(receipt) => Ok(receipt),
             _ => Err(unexpected()),

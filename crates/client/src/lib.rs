@@ -39,6 +39,7 @@ mod manifest;
 mod newest;
 mod open_file;
 mod options;
+mod oversight;
 mod parts;
 mod peers;
 mod queries;

@@ -41,6 +41,8 @@ macro_rules! ask_all {
     }};
 }
 
+pub(crate) use {ask, ask_all};
+
 impl Client {
     /// The capability whose id is or starts with `text`. A whole id is taken at its word.
     pub async fn resolve(&self, text: &str) -> Result<CapId, Refusal> {

@@ -1,7 +1,8 @@
 //! The longest that a leader holds its ledger, and its memory, with a million capabilities:
 //! `cargo run --release -p countdown-ledger --example large-ledger -- CASE`.
 //!
-//! The cases are `subtree`, `renew`, `holder`, `remove`, `grant` and `churn`. Each capability has a
+//! The cases are `subtree`, `renew`, `holder`, `remove`, `share`, `grant`, `access` and `churn`.
+//! Each capability has a
 //! scope of its own. The memory is that of a leader: its allocator and its replica. Times are the
 //! thread's CPU time, so that a busy machine changes them little.
 
@@ -15,6 +16,8 @@ use std::time::Duration;
 use countdown_ledger::unfinished;
 use countdown_model::CapId;
 use countdown_model::command::{Command, Issue};
+use countdown_model::oversight::Listing;
+use countdown_model::query::{Answer, Query};
 use rustix::time::{ClockId, clock_gettime};
 use world::*;
 
@@ -38,13 +41,23 @@ fn main() {
         }
     }
     println!("issued one by one in {:.1?}; {}", cpu_time() - start, memory());
+    if case == "access" {
+        return [".", "shots/77", "shots/77/plates/p.####.exr@1-9"]
+            .iter()
+            .for_each(|it| time_access(&world, it));
+    }
     let (by, command) = match &*case {
         "subtree" => ("owner", Command::Revoke { cap: root }),
         "renew" => ("owner", Command::Renew { cap: root }),
         "holder" => ("owner", Command::RevokeHolder { holder: name("bob") }),
         "remove" => ("admin", remove("bob", false)),
+        "share" => ("owner", Command::RevokeGrants { share: name("reel"), only: None }),
         "grant" => ("owner", grant(issue(&["cy"; 20_000], 1))),
-        _ => return eprintln!("name a case: subtree, renew, holder, remove, grant or churn"),
+        _ => {
+            return eprintln!(
+                "name a case: subtree, renew, holder, remove, share, grant, access or churn"
+            );
+        }
     };
     time_holds(&mut world, by, &command);
 }
@@ -92,6 +105,24 @@ fn time_holds(world: &mut World, by: &str, command: &Command) {
         at(99),
         at(100),
         memory()
+    );
+}
+
+/// Asks as `countdown access` does: it lists one page, and counts the rest.
+fn time_access(world: &World, path: &str) {
+    let (mut next, mut list, mut count, mut holds) = (Some(0), Listing::All, 0, Vec::new());
+    while let Some(cursor) = next {
+        let query = Query::Access { share: name("reel"), scope: scope(&[path]), list, cursor };
+        let began = cpu_time();
+        let Ok(Answer::Access(page)) = world.query("owner", query) else { return };
+        holds.push(cpu_time() - began);
+        (next, count) = (page.next, count + page.count);
+        list = if count < 1_000 { Listing::All } else { Listing::None };
+    }
+    let (all, longest) = (holds.iter().sum::<Duration>(), holds.iter().max());
+    println!(
+        "{path}: {count} found in {} holds, {all:.1?} in all, longest {longest:.1?}",
+        holds.len()
     );
 }
 

@@ -142,10 +142,16 @@ impl Ledger {
                 self.delegate(call, *parent, issue, *pooled, true)
             }
             Command::TopUp { cap, reads } => self.top_up(call, *cap, *reads),
+            Command::AddLeaves { cap, leaves, reads } => {
+                self.add_leaves(call, *cap, *leaves, *reads)
+            }
             Command::Renew { cap } => self.renew(call, *cap),
             Command::RenewAlone { cap } => self.renew_alone(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),
             Command::RevokeHolder { holder } => self.revoke_holder(call, holder),
+            Command::RevokeGrants { share, only } => {
+                self.revoke_grants(call, share, only.as_deref())
+            }
             Command::StartRun { previous, location, address } => {
                 self.start_run(call, *previous, *location, address)
             }

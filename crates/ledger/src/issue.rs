@@ -126,11 +126,7 @@ impl Ledger {
         id: CapId,
         reads: u64,
     ) -> Result<Done, Refusal> {
-        let slot = self.live(id, |slot| self.may_revoke(call.by, slot))?;
-        if !self.is_issuer_side(call.by, slot) {
-            let fault = "only the share's owners or the holder of an ancestor may top up; ask them";
-            return Err(Refusal::Denied(fault.into()));
-        }
+        let slot = self.open_to_top_up(call.by, id)?;
         check_count(reads)?;
         check_count(self.caps[slot].units().granted + reads)?;
         if let Cap { parent: Some(parent), pooled: false, .. } = self.caps[slot] {
@@ -140,6 +136,41 @@ impl Ledger {
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));
         call.effects.freed.push(slot);
         Ok(Done::Ok)
+    }
+
+    /// Raises the limit on leaves, up to the parent's. It also tops up, unless `reads` is 0.
+    pub(crate) fn add_leaves(
+        &mut self,
+        call: &mut Call,
+        id: CapId,
+        more: u32,
+        reads: u64,
+    ) -> Result<Done, Refusal> {
+        let slot = self.open_to_top_up(call.by, id)?;
+        let Cap { parent, leaves, .. } = self.caps[slot];
+        let room = parent.map_or(u32::MAX, |parent| self.caps[parent].leaves) - leaves;
+        if more == 0 {
+            return Err(Refusal::BadInput("add at least one leaf".into()));
+        } else if more > room {
+            return Err(Refusal::Denied(format!(
+                "its limit on leaves is {leaves}, and can rise by at most {room}; add no more, or \
+                 have its parent's limit raised first"
+            )));
+        } else if reads > 0 {
+            self.top_up(call, id, reads)?;
+        }
+        self.caps[slot].leaves += more;
+        self.record(self.row_about(call, AuditAction::LeavesAdded, slot, more.into()));
+        Ok(Done::Ok)
+    }
+
+    fn open_to_top_up(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+        let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
+        if !self.is_issuer_side(by, slot) {
+            let fault = "only the share's owners or the holder of an ancestor may top up; ask them";
+            return Err(Refusal::Denied(fault.into()));
+        }
+        Ok(slot)
     }
 
     /// Like [`Self::renew`], unless that would end another capability.
@@ -317,9 +348,14 @@ impl Ledger {
             let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
             let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);
             if needed > u64::from(*leaves) {
+                // Formats 3 and 4 keep a refusal's words in the state.
+                let advice = match self.replays_format4() {
+                    true => "ask for a capability with a higher `--leaves`",
+                    false => "ask its issuer for `countdown top-up --leaves`",
+                };
                 return Err(Refusal::Denied(format!(
                     "this needs {needed} leaves under {}, whose limit on leaves is {leaves}; \
-                     revoke some, or ask for a capability with a higher `--leaves`",
+                     revoke some, or {advice}",
                     self.caps.id(slot)
                 )));
             }

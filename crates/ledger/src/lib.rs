@@ -8,6 +8,7 @@
 
 pub mod format2;
 
+mod access;
 mod allocator;
 mod audit;
 mod bulk;
@@ -31,6 +32,7 @@ mod issue;
 mod issuers;
 mod lines;
 mod lookalikes;
+mod meters;
 mod on_demand;
 mod owners;
 mod pruning;
@@ -86,6 +88,8 @@ pub struct Ledger {
     requests: requests::Requests,
     audit: audit::Trail,
     totals: Totals,
+    #[serde(skip)]
+    recent: meters::Recent,
     added: format4::Added,
     /// Stays last. New state goes inside it.
     format5: format5::Added,
@@ -241,6 +245,7 @@ impl Ledger {
             requests: Default::default(),
             audit: Default::default(),
             totals: Default::default(),
+            recent: Default::default(),
             added: Default::default(),
             format5: Default::default(),
         }

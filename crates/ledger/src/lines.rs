@@ -94,6 +94,7 @@ impl Ledger {
     /// Follows up units that have left a window.
     pub(crate) fn on_released(&mut self, leaf: Slot, settlement: Settlement) {
         self.note_forfeit(leaf, settlement.forfeited);
+        self.recent.note(leaf);
         let cap = &self.caps[leaf];
         self.devices.reads[cap.holder] += settlement.served;
         self.totals.outstanding -= settlement.total();

@@ -99,6 +99,13 @@ impl Ledger {
                 let members = keys.iter().take(PAGE_ROWS).filter(|key| self.member(**key).is_ok());
                 Answer::Keys(page(members.map(|key| (0, *key))))
             }
+            Query::Access { share, scope, list, cursor } => {
+                Answer::Access(self.access_page(by, share, scope, *list, from(cursor))?)
+            }
+            Query::OutstandingIn { share, scope } => {
+                Answer::Outstanding(self.outstanding_in(by, share, scope)?)
+            }
+            Query::Meters { cursor } => Answer::Meters(self.meters_page(by, *cursor)),
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, &self.relays())),
             Query::Devices { only_peers, cursor } => {
@@ -193,19 +200,22 @@ impl Ledger {
         Ok(page(views.map(|view| (u64::from_be_bytes(view.id.0), view))))
     }
 
-    fn cap_view(&self, slot: Slot) -> CapView {
-        let cap = &self.caps[slot];
-        let state = if self.caps.is_revoked(slot) {
+    pub(crate) fn cap_state(&self, slot: Slot) -> CapState {
+        if self.caps.is_revoked(slot) {
             CapState::Revoked
         } else if self.caps.is_exhausted(slot) {
             CapState::Exhausted
         } else {
             CapState::Live
-        };
+        }
+    }
+
+    fn cap_view(&self, slot: Slot) -> CapView {
+        let cap = &self.caps[slot];
         CapView {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),
-            state,
+            state: self.cap_state(slot),
             holder: self.devices[cap.holder].name.clone(),
             share: self.shares[cap.share].name.clone(),
             terms: Terms {

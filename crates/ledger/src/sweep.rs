@@ -134,6 +134,7 @@ impl Ledger {
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
+            Command::RevokeGrants { .. } => sweeps(),
             Grant { issue, .. }
             | Delegate { issue, .. }
             | Command::GrantVersion { issue, .. }

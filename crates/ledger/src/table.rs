@@ -95,6 +95,11 @@ impl<T: Clone> Table<T> {
         self.count
     }
 
+    /// One more than the highest slot that was ever used.
+    pub fn slots(&self) -> Slot {
+        self.slots.count()
+    }
+
     /// Whether the count and the list of vacant slots agree with the slots.
     pub fn is_sound(&self) -> bool {
         self.slots.is_sound()

@@ -96,6 +96,11 @@ pub enum Command {
     GrantFetches { share: Name, leaves: u32 },
     /// `Ok`. An owner says why its watch of a share is in trouble, or that it no longer is.
     ReportWatch { share: Name, trouble: Option<String> },
+    /// `Revoked`. Every grant of the share, or `only` these, up to [`crate::oversight::GRANTS_PER_CALL`].
+    /// For its owners and administrators. Appointments stay.
+    RevokeGrants { share: Name, only: Option<Vec<CapId>> },
+    /// `Ok`. Like `TopUp`, and adds to the limit on leaves. `reads` may be 0.
+    AddLeaves { cap: CapId, leaves: u32, reads: u64 },
 }
 
 impl Command {
@@ -105,6 +110,7 @@ impl Command {
             self,
             Self::Revoke { .. }
                 | Self::RevokeHolder { .. }
+                | Self::RevokeGrants { .. }
                 | Self::RemoveDevice { .. }
                 | Self::Dismiss { .. }
                 | Self::Unshare { .. }

@@ -11,6 +11,7 @@ pub mod group;
 pub mod limits;
 pub mod merge;
 pub mod mirror;
+pub mod oversight;
 pub mod query;
 pub mod read;
 pub mod refill;

@@ -8,6 +8,7 @@ use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
+use crate::oversight::{Access, Listing, Meter};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 use crate::upkeep::Authority;
@@ -80,6 +81,13 @@ pub enum Query {
     OnDemand { share: Name, cursor: u64 },
     /// `Authority`: what the device with this key may ask of the share's mirrors.
     Authority { share: Name, device: DeviceId },
+    /// `Access`: who can read any of `scope`. For the share's owners and administrators.
+    Access { share: Name, scope: Scope, list: Listing, cursor: u64 },
+    /// `Outstanding`: what is still out under the revoked grants that cover any of `scope`. For the same.
+    OutstandingIn { share: Name, scope: Scope },
+    /// `Meters`: the capabilities that may be reading and that the caller may revoke, and for an
+    /// administrator every device.
+    Meters { cursor: u64 },
 }
 
 /// The reply to a [`Query`].
@@ -109,6 +117,8 @@ pub enum Answer {
     Fetchable(Page<Fetchable>),
     OnDemand(Page<OnDemandMirror>),
     Authority(Authority),
+    Access(Access),
+    Meters(Page<Meter>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -387,6 +397,8 @@ pub enum AuditAction {
     AppointedOnDemand,
     /// A mirror took one of its leaves for [fetching](crate::fetching).
     GrantedFetches,
+    /// The limit on leaves rose by `units`.
+    LeavesAdded,
 }
 
 /// Why a peer is not told the root of a version.

@@ -13,6 +13,7 @@ mod histories;
 mod late_claims;
 mod liars;
 mod on_demand;
+mod oversight;
 mod owners;
 mod partial_mirrors;
 mod peer;

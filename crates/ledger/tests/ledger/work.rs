@@ -176,3 +176,12 @@ fn publishing_to_followers_and_revoking_them() {
         big.run("owner", Command::RevokeHolder { holder: name("cy") });
     });
 }
+
+#[test]
+fn revoking_a_share_and_watching_its_readers() {
+    is_bounded(|big| {
+        big.ask("admin", Query::Meters { cursor: 0 });
+        big.run("owner", Command::RevokeGrants { share: name("reel"), only: None });
+        big.ask("owner", Query::OutstandingIn { share: name("reel"), scope: Scope::everything() });
+    });
+}

@@ -1,0 +1,92 @@
+//! Finding out who reads a share, and stopping them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use countdown_model::command::{Command, Holding, Receipt};
+use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Meter};
+use countdown_model::query::{Answer, Page, Query};
+use countdown_model::{Name, Refusal, Scope};
+
+use crate::queries::{ask, ask_all};
+use crate::{Client, unexpected};
+
+impl Client {
+    /// Who can read any of `scope`. It lists the first `most` capabilities, and counts them all.
+    /// For the share's owners and administrators.
+    pub async fn access(&self, share: Name, scope: Scope, most: usize) -> Result<Access, Refusal> {
+        let listing = |listed| if listed < most { Listing::All } else { Listing::None };
+        let mut access = self.search_access(&share, &scope, listing).await?;
+        access.capabilities.truncate(most);
+        Ok(access)
+    }
+
+    /// Revokes every grant of `share` that covers any of `scope`, and all that derives from those.
+    /// Safe to repeat. For the share's owners and administrators.
+    ///
+    /// The whole share is revoked in one step. For part of it, the grants are first looked up, so
+    /// one that an owner makes meanwhile may stay.
+    pub async fn revoke_share(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
+        if scope == Scope::everything() {
+            return self.revoking(Command::RevokeGrants { share, only: None }).await;
+        }
+        let found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
+        let mut receipts = Vec::new();
+        for grants in found.capabilities.chunks(GRANTS_PER_CALL) {
+            let (share, only) = (share.clone(), Some(grants.iter().map(|it| it.id).collect()));
+            receipts.push(self.revoking(Command::RevokeGrants { share, only }).await?);
+        }
+        // A repeat finds no live grant, and must still tell what is out.
+        if receipts.is_empty() {
+            return self.outstanding_in(share, scope).await;
+        }
+        Ok(sum(receipts))
+    }
+
+    /// What is still out on peers under the revoked grants of `share` that cover any of `scope`.
+    pub async fn outstanding_in(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
+        ask!(self.group(), Query::OutstandingIn { share, scope }, Outstanding)
+    }
+
+    /// The totals of the capabilities that may be reading now and that this device may revoke, some
+    /// more than once. An administrator also gets those of all devices.
+    pub async fn meters(&self) -> Result<Vec<Meter>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::Meters { cursor }, Meters)
+    }
+
+    /// `listing` is told how many are listed so far.
+    async fn search_access(
+        &self,
+        share: &Name,
+        scope: &Scope,
+        listing: impl Fn(usize) -> Listing,
+    ) -> Result<Access, Refusal> {
+        let mut all = Access { next: Some(0), ..Access::default() };
+        while let Some(cursor) = all.next {
+            let (share, scope, list) =
+                (share.clone(), scope.clone(), listing(all.capabilities.len()));
+            let page = ask!(self.group(), Query::Access { share, scope, list, cursor }, Access)?;
+            all.owners.extend(page.owners);
+            all.mirrors.extend(page.mirrors);
+            all.capabilities.extend(page.capabilities);
+            (all.count, all.next) = (all.count + page.count, page.next);
+        }
+        Ok(all)
+    }
+}
+
+/// One receipt for revocations of separate subtrees.
+fn sum(receipts: Vec<Receipt>) -> Receipt {
+    let (mut total, mut held) = (Receipt::default(), BTreeMap::<_, u64>::new());
+    for receipt in receipts {
+        total.revoked += receipt.revoked;
+        total.outstanding += receipt.outstanding;
+        for Holding { peer, device, units } in receipt.held_by {
+            *held.entry((peer, device)).or_default() += units;
+        }
+    }
+    let held = held.into_iter().map(|((peer, device), units)| Holding { peer, device, units });
+    total.held_by = held.collect();
+    total.held_by.sort_by_key(|holding| Reverse(holding.units));
+    total
+}

@@ -1,0 +1,85 @@
+//! Running totals of the devices and capabilities that may be reading now.
+//!
+//! The ledger has no clock, so the caller asks twice and works out the rates. A leaf that reads has
+//! a line open, unless it comes and goes between two questions. [`Recent`] remembers those.
+
+use countdown_model::oversight::Meter;
+use countdown_model::query::Page;
+
+use crate::Ledger;
+use crate::devices::DeviceRef;
+use crate::query::page;
+use crate::table::Slot;
+
+const RECENT: usize = 4_096;
+/// Most places that one page looks at.
+const PAGE_PLACES: usize = 8_192;
+/// A cursor is the number of a list and a place in it. The runs' lists of lines follow these two.
+const DEVICES: u32 = 0;
+const RECENT_LEAVES: u32 = 1;
+const FIRST_RUN: u32 = 2;
+
+/// Leaves that have lately reported reads. One pushes out another whose slot has the same low bits.
+/// It is not stored, and decides nothing.
+#[derive(Clone)]
+pub struct Recent(Box<[Slot; RECENT]>);
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self(Box::new([Slot::MAX; RECENT]))
+    }
+}
+
+impl Recent {
+    #[inline]
+    pub fn note(&mut self, leaf: Slot) {
+        self.0[leaf as usize % RECENT] = leaf;
+    }
+}
+
+impl Ledger {
+    /// Every device for an administrator, and the leaves that `by` may revoke. A leaf may come more
+    /// than once, and a page may be empty and still have a next.
+    pub(crate) fn meters_page(&self, by: DeviceRef, cursor: u64) -> Page<Meter> {
+        let (first_list, first_place) = ((cursor >> 32) as u32, cursor as u32);
+        let lists = first_list..FIRST_RUN + self.runs.slots();
+        let mut places = lists.flat_map(|list| {
+            let first = if list == first_list { first_place } else { 0 };
+            // Each list has at least one place, so that empty ones count as work too.
+            (first..self.list_length(by, list).max(1)).map(move |place| (list, place))
+        });
+        let cursor_of = |(list, place)| u64::from(list) << 32 | u64::from(place);
+        let searched = places.by_ref().take(PAGE_PLACES);
+        let mut page = page(searched.filter_map(|at| Some((cursor_of(at), self.meter(by, at)?))));
+        page.next = page.next.or_else(|| places.next().map(cursor_of));
+        page
+    }
+
+    fn list_length(&self, by: DeviceRef, list: u32) -> u32 {
+        match list {
+            DEVICES if self.devices[by].admin => self.devices.count(),
+            DEVICES => 0,
+            RECENT_LEAVES => RECENT as u32,
+            run => self.runs.get(run - FIRST_RUN).map_or(0, |run| run.leaves.len() as u32),
+        }
+    }
+
+    fn meter(&self, by: DeviceRef, (list, place): (u32, u32)) -> Option<Meter> {
+        let leaf = match list {
+            DEVICES => {
+                let served = self.devices.reads[place];
+                let is_shown = served > 0 && self.devices[by].admin;
+                let device = || self.devices[place].name.clone();
+                return is_shown.then(|| Meter { device: device(), cap: None, served });
+            }
+            RECENT_LEAVES => self.recent.0[place as usize],
+            run => (*self.runs.get(run - FIRST_RUN)?.leaves.get(place as usize)?)?,
+        };
+        let cap = self.caps.get(leaf).filter(|_| self.may_revoke(by, leaf))?;
+        Some(Meter {
+            device: self.devices[cap.holder].name.clone(),
+            cap: Some((self.caps.id(leaf), self.shares[cap.share].name.clone())),
+            served: cap.own_served(),
+        })
+    }
+}

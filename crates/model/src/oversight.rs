@@ -1,0 +1,55 @@
+//! What an operator asks in order to find a reader and stop it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::CapState;
+use crate::{CapId, Name};
+
+/// Most grants that one command names, which keeps its entry short.
+pub const GRANTS_PER_CALL: usize = 4_096;
+
+/// Which of the capabilities that can read are listed. The others are only counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    None,
+    /// The live ones that have no parent. Every other live one derives from these.
+    Grants,
+    All,
+}
+
+/// Who can read some paths of a share. The pages add up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// They may grant themselves anything.
+    pub owners: Vec<Name>,
+    /// They may fetch the paths without a grant. The publisher is among them if it is no owner.
+    pub mirrors: Vec<Name>,
+    /// The capabilities that are live, or still have units out, and cover any of the paths.
+    pub count: u64,
+    pub capabilities: Vec<Reader>,
+    /// The cursor of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// One capability that can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reader {
+    pub id: CapId,
+    pub parent: Option<CapId>,
+    pub holder: Name,
+    pub state: CapState,
+    pub follows: bool,
+    /// The most that can still be served under it without a top-up, apart from its children.
+    pub reads_left: u64,
+    /// Operations reported served under it, apart from its children.
+    pub served: u64,
+}
+
+/// A running total of reads. Two of them, taken some time apart, give a rate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meter {
+    pub device: Name,
+    /// The capability and its share. Without them the total is for all that the device ever held.
+    pub cap: Option<(CapId, Name)>,
+    pub served: u64,
+}

@@ -1,0 +1,74 @@
+//! `access`: who can read a path now.
+
+use anyhow::Result;
+use countdown_model::oversight::Reader;
+use countdown_model::{Name, Refusal, Scope};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::input::with_whole_sequences;
+use crate::output::{counted, number, table, word};
+
+/// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
+const LISTED: usize = 1_000;
+
+#[derive(clap::Args)]
+pub struct Access {
+    /// The share
+    share: Name,
+    /// A file, a folder, or frames [default: any part of the share]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    path: Option<String>,
+    /// List every capability, and not only the first 1,000
+    #[arg(long)]
+    all: bool,
+}
+
+impl Access {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let scope = widest(self.path.map(|path| Scope::parse([path])).transpose()?).await?;
+        let most = if self.all { usize::MAX } else { LISTED };
+        let access = context.client()?.access(self.share, scope, most).await?;
+        let value = json!({
+            "owners": access.owners,
+            "mirrors": access.mirrors,
+            "count": access.count,
+            "capabilities": access.capabilities,
+        });
+        let heading = ["DEVICE", "THROUGH", "STATE", "READS LEFT", "SERVED", "PARENT"];
+        let role = |role: &str, device: &Name| {
+            vec![device.to_string(), role.into(), "-".into(), "no limit".into()]
+        };
+        let rows = (access.owners.iter().map(|device| role("owner", device)))
+            .chain(access.mirrors.iter().map(|device| role("mirror", device)))
+            .chain(access.capabilities.iter().map(row));
+        context.out.lines(&value, table(&heading, rows))?;
+        let unlisted = access.count - access.capabilities.len() as u64;
+        if unlisted > 0 {
+            context
+                .out
+                .note(format_args!("and {} more; add --all", counted(unlisted, "capability")));
+        }
+        Ok(())
+    }
+}
+
+/// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both
+/// for its whole sequence and for a file of that very name.
+pub async fn widest(scope: Option<Scope>) -> Result<Scope, Refusal> {
+    let everything = Scope::everything();
+    let Some(scope) = scope else { return Ok(everything) };
+    let sequences = with_whole_sequences(&scope, &everything, async |_| Ok(false)).await?;
+    Scope::new(scope.paths().to_vec(), sequences.frames().to_vec())
+}
+
+fn row(reader: &Reader) -> Vec<String> {
+    vec![
+        reader.holder.to_string(),
+        reader.id.to_string(),
+        word(reader.state) + if reader.follows { ", follows" } else { "" },
+        number(reader.reads_left),
+        number(reader.served),
+        reader.parent.map_or("-".into(), |parent| parent.to_string()),
+    ]
+}
