@@ -32,7 +32,7 @@ fn publish(cluster: &Cluster, take: u32, options: &str) {
     cluster.admin().ok(&format!("share reel --name reel{options}"));
 }
 
-fn library(cluster: &Cluster, cap: &str) -> (Client, Capability) {
+pub fn library(cluster: &Cluster, cap: &str) -> (Client, Capability) {
     let client = Client::open(&cluster.agent(1).home).unwrap();
     let capability = client.capability(cap.parse().unwrap());
     (client, capability)

@@ -37,6 +37,7 @@ mod reverts;
 mod rival_groups;
 mod routers;
 mod slow_disk;
+mod slow_link;
 mod strangers;
 mod thin_disk;
 mod true_copies;

@@ -3,6 +3,8 @@
 //! A request gets a unit, then a reply. The unit is settled only when the reply has been handed to
 //! the network, and no request is read meanwhile, so a holder that stops reading banks nothing.
 
+mod sending;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::followers::{Key, series_of};
 use crate::shared_budget::{Mail, Waiter};
 use crate::{Shared, disk};
+use sending::{Leaving, Round};
 
 /// Replies are flushed once they pass this size. Each flush ends in a short TCP segment, so fewer
 /// are cheaper, for as long as the replies stay in the processor's cache.
@@ -33,8 +36,6 @@ const COLD_READ_BYTES: usize = 256 << 10;
 /// What was fetched for a read may be dropped or found damaged before the read has its unit again.
 const MAX_FETCHES: u8 = 3;
 const MAX_SHORT_READ: u32 = 64 << 10;
-/// A holder that takes no reply for this long is cut off, which frees its units.
-const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// Naming a capability that is not known to be one's own costs the grantors a question. A
 /// connection that has done so in vain this often is paused, for this long each.
 const FREE_GUESSES: u32 = 64;
@@ -52,8 +53,10 @@ pub struct Session {
     waiting: Slab<Option<Request>>,
     ready: VecDeque<(Request, Taken)>,
     loading: usize,
-    /// Units whose replies are in the writer.
-    leaving: Vec<Unit>,
+    /// Requests that wait for a slow socket, with no unit.
+    put_off: VecDeque<Request>,
+    leaving: Vec<Leaving>,
+    round: Round,
     unspent: Vec<Unit>,
     /// The capabilities that have been read under and not released. A hang-up releases them.
     staying: BTreeSet<CapId>,
@@ -115,7 +118,9 @@ impl Session {
             waiting: Slab::new(),
             ready: VecDeque::new(),
             loading: 0,
+            put_off: VecDeque::new(),
             leaving: Vec::new(),
+            round: Round::default(),
             unspent: Vec::new(),
             staying: BTreeSet::new(),
             wrong_guesses: 0,
@@ -135,7 +140,7 @@ impl Session {
     async fn converse(&mut self, first: &[u8]) -> io::Result<std::convert::Infallible> {
         let mut messages = vec![decode(first)?.0];
         loop {
-            if messages.is_empty() {
+            if messages.is_empty() && self.ready.is_empty() {
                 tokio::select! {
                     biased;
                     Some(mail) = self.mail.recv() => self.on_mail(mail)?,
@@ -160,6 +165,7 @@ impl Session {
                 }
             }
             self.flush().await?;
+            self.resume();
             if self.wrong_guesses >= FREE_GUESSES {
                 sleep(WRONG_GUESS_DELAY * std::mem::take(&mut self.wrong_guesses)).await;
             }
@@ -171,11 +177,12 @@ impl Session {
         if messages.is_empty() {
             return Ok(());
         }
-        let Self { connection, shared, mailbox, waiting, ready, loading, staying, .. } = self;
+        let Self { connection, shared, mailbox, waiting, ready, loading, put_off, staying, .. } =
+            self;
         let reader = connection.remote;
         shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
-                let in_flight = waiting.len() + ready.len() + *loading;
+                let in_flight = waiting.len() + ready.len() + *loading + put_off.len();
                 let version = match message {
                     ToPeer::RequestIn { cap, version, .. } => Some((cap, version)),
                     _ => None,
@@ -188,11 +195,15 @@ impl Session {
                         }
                         let slot = waiting.vacant_key();
                         let waiter = || Waiter { slot, mailbox: mailbox.clone() };
-                        let taken = match within_limits(&operation, in_flight) {
+                        let request = Request { id, cap, operation, version, fetches: 0 };
+                        let taken = match within_limits(&request.operation, in_flight) {
+                            Ok(()) if !put_off.is_empty() => {
+                                put_off.push_back(request);
+                                continue;
+                            }
                             Ok(()) => budget.take(now, Leaf { cap, reader }, waiter),
                             Err(refusal) => Some(Err(refusal)),
                         };
-                        let request = Request { id, cap, operation, version, fetches: 0 };
                         match taken {
                             Some(taken) => ready.push_back((request, taken)),
                             None => {
@@ -203,7 +214,9 @@ impl Session {
                     }
                     ToPeer::Cancel { id } => {
                         let mut slots = waiting.iter_mut().map(|(_, slot)| slot);
-                        if let Some(request) = slots.find_map(|slot| slot.take_if(|r| r.id == id)) {
+                        let waited = slots.find_map(|slot| slot.take_if(|r| r.id == id));
+                        let queued = || put_off.remove(put_off.iter().position(|r| r.id == id)?);
+                        if let Some(request) = waited.or_else(queued) {
                             let cancelled = Refusal::Unavailable("the read was cancelled".into());
                             ready.push_back((request, Err(cancelled)));
                         }
@@ -244,8 +257,9 @@ impl Session {
             Mail::Loaded { request, unit, followed, body } => {
                 self.loading -= 1;
                 let copy = |out: &mut Vec<u8>| body.map(|body| out.extend_from_slice(&body));
+                let start = self.connection.writer.pending();
                 let queued = self.connection.writer.push_with(&request.served(), copy);
-                self.conclude(*request, unit, followed.map(|terms| *terms), queued)
+                self.conclude(*request, unit, followed.map(|terms| *terms), start, queued)
             }
         }
     }
@@ -267,21 +281,23 @@ impl Session {
         }
         let (source, terms) = (&self.shared.source, followed.as_ref().unwrap_or(unit.terms()));
         let body = |out: &mut _| source.answer(terms, &request.operation, Wait::No, out);
+        let start = self.connection.writer.pending();
         match self.connection.writer.push_with(&request.served(), body) {
             Ok(Err(first @ (Unserved::WouldBlock | Unserved::Loading))) => {
                 self.load(request, unit, followed, first);
                 Ok(())
             }
-            queued => self.conclude(request, unit, followed, queued),
+            queued => self.conclude(request, unit, followed, start, queued),
         }
     }
 
-    /// Spends the unit if its reply was queued, and puts it back if not.
+    /// Spends the unit if its reply was queued at `start`, and puts it back if not.
     fn conclude(
         &mut self,
         request: Request,
         unit: Unit,
         followed: Option<Terms>,
+        start: usize,
         queued: io::Result<Result<(), Unserved>>,
     ) -> io::Result<()> {
         let terms = followed.as_ref().unwrap_or(unit.terms());
@@ -289,8 +305,8 @@ impl Session {
         let is_copy = terms.for_mirror && request.version.is_none();
         match queued {
             Ok(Ok(())) => {
-                self.shared.source.on_served(request.cap, terms, &request.operation);
-                self.leaving.push(unit);
+                let frame = start..self.connection.writer.pending();
+                self.leaving.push(Leaving { request, unit, followed, frame });
                 self.was_served.store(true, Relaxed);
                 self.wrong_guesses = self.wrong_guesses.saturating_sub(1);
                 Ok(())
@@ -359,36 +375,6 @@ impl Session {
     fn refuse(&mut self, id: u64, refusal: Refusal) -> io::Result<()> {
         self.shared.refused.fetch_add(1, Relaxed);
         self.connection.writer.push(&FromPeer::Refused { id, refusal })
-    }
-
-    async fn flush(&mut self) -> io::Result<()> {
-        let bytes = self.connection.writer.pending();
-        if bytes > 0 {
-            // First, so that whoever has a reply finds it counted.
-            self.shared.served.fetch_add(self.leaving.len() as u64, Relaxed);
-            timeout(STALL_LIMIT, self.connection.writer.flush()).await??;
-            self.shared.bytes_sent.fetch_add(bytes as u64, Relaxed);
-            if self.connection.is_relayed() {
-                self.shared.bytes_relayed.fetch_add(bytes as u64, Relaxed);
-            }
-        }
-        self.settle();
-        self.sent_this_turn += bytes;
-        if self.sent_this_turn >= TURN_BYTES {
-            self.sent_this_turn = 0;
-            tokio::task::yield_now().await;
-        }
-        Ok(())
-    }
-
-    fn settle(&mut self) {
-        if self.leaving.is_empty() && self.unspent.is_empty() {
-            return;
-        }
-        self.shared.budget.with(|budget, now| {
-            self.leaving.drain(..).for_each(|unit| budget.spend(now, unit));
-            self.unspent.drain(..).for_each(|unit| budget.put_back(now, unit));
-        });
     }
 }
 

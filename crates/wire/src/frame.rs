@@ -230,6 +230,17 @@ impl FrameWriter {
         self.buffer.len()
     }
 
+    /// Takes a queued frame out again, unless a byte of it has been written. `frame` runs from what
+    /// [`Self::pending`] said before it was queued to what that said after.
+    #[must_use]
+    pub fn withdraw(&mut self, frame: std::ops::Range<usize>) -> bool {
+        let is_unbegun = frame.start >= self.written;
+        if is_unbegun {
+            self.buffer.drain(frame);
+        }
+        is_unbegun
+    }
+
     /// Hands every queued frame to the network. Cancel-safe.
     pub async fn flush(&mut self) -> io::Result<()> {
         while self.written < self.buffer.len() {

@@ -1,0 +1,77 @@
+//! A connection whose replies cannot leave.
+
+use std::collections::BTreeSet;
+
+use countdown_client::RawPeer;
+use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::{Refusal, SharePath};
+
+use crate::common::{Cluster, MIB, eventually, noise};
+use crate::following::library;
+
+const READS: u64 = 600;
+
+/// A holder that has asked for far more than a socket takes, and has read only the first reply.
+async fn stuck_holder(length: u32) -> (Cluster, String, RawPeer) {
+    let cluster = Cluster::new();
+    cluster.share(&[("plate", MIB), ("note", 9)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 10000");
+    let (client, capability) = library(&cluster, &cap);
+    let path: SharePath = "plate".parse().unwrap();
+    let owner = capability.mirrors(&path).await.unwrap().remove(0).endpoint;
+    let mut peer = RawPeer::dial(&**client.group().network(), &owner).await.unwrap();
+    for id in 0..READS {
+        let operation =
+            Operation::Read { path: path.clone(), offset: 0, length, known_entry: false };
+        peer.send(&ToPeer::Request { id, cap: capability.id(), operation }).await.unwrap();
+    }
+    assert!(matches!(peer.next().await.unwrap().0, FromPeer::Served { .. }));
+    (cluster, cap, peer)
+}
+
+/// Reads the other replies, and returns how many were served. The rest must have been revoked.
+async fn drain(mut peer: RawPeer) -> u64 {
+    let (mut answered, mut served) = (BTreeSet::new(), 1);
+    for _ in 1..READS {
+        let id = match peer.next().await.unwrap().0 {
+            FromPeer::Served { id } => {
+                served += 1;
+                id
+            }
+            FromPeer::Refused { id, refusal: Refusal::Revoked } => id,
+            other => panic!("{other:?}"),
+        };
+        assert!(answered.insert(id));
+    }
+    served
+}
+
+fn await_served(cluster: &Cluster, cap: &str, served: u64) {
+    let counted = || cluster.admin().json(&format!("show {cap}"))["served"] == served;
+    eventually("each reply is counted once", || counted().then_some(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_cannot_leave_hold_up_no_other_read_and_are_counted_once() {
+    for length in [48 << 10, MIB as u32] {
+        let (cluster, cap, peer) = stuck_holder(length).await;
+        for _ in 0..5 {
+            assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} note")), noise("note", 9));
+        }
+        assert_eq!(drain(peer).await, READS);
+        await_served(&cluster, &cap, READS + 5);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_stops_the_replies_that_have_not_begun() {
+    let (cluster, cap, peer) = stuck_holder(MIB as u32).await;
+    cluster.admin().ok(&format!("revoke {cap}"));
+    let left = eventually("at most one reply is out", || {
+        let view = cluster.admin().json(&format!("show {cap}"));
+        let [served, outstanding] = ["served", "outstanding"].map(|it| view[it].as_u64().unwrap());
+        (outstanding <= 1).then_some(served + outstanding)
+    });
+    assert_eq!(drain(peer).await, left);
+    await_served(&cluster, &cap, left);
+}
