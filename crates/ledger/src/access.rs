@@ -3,17 +3,15 @@
 //! A child's paths lie within its parent's. So whatever can read a path derives from a grant that
 //! can, and revoking those grants leaves nothing out.
 
+use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Reader};
 use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
+use countdown_tables::{DeviceRef, ScopeRef, Slot};
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::scopes::ScopeRef;
-use crate::selection::Selection;
-use crate::table::Slot;
 
 /// The work of one page, in records looked at.
 const PAGE_WORK: usize = 32_768;

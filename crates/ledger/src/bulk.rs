@@ -7,18 +7,17 @@
 //! A record that is revoked meanwhile counts as issued and then revoked, and gets no units. Otherwise
 //! any one holder could undo the command for all.
 
+use countdown_counts::Cap;
 use countdown_model::command::{Done, RequestId};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Position};
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::caps::Cap;
 use crate::command::Call;
-use crate::devices::DeviceRef;
 use crate::steps::Effects;
-use crate::table::Slot;
 
 /// Making a record takes as long as revoking this many.
 const RECORDS_PER_ISSUE: usize = 4;

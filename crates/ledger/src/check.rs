@@ -2,23 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use countdown_counts::{Cap, Subtree};
 use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
+use countdown_tables::{Slot, ensure};
 
-use crate::Ledger;
-use crate::caps::Cap;
-use crate::counts::Subtree;
-use crate::credit;
-use crate::table::Slot;
-
-macro_rules! ensure {
-    ($holds:expr, $fault:expr) => {
-        if !$holds {
-            return Err($fault.into());
-        }
-    };
-}
-pub(crate) use ensure;
+use crate::{Ledger, credit};
 
 impl Ledger {
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and

@@ -1,12 +1,12 @@
 //! Applying a command once, for a device that may ask for it.
 
+use countdown_catalogue::audit::Row;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Position, Refusal};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
-use crate::audit::Row;
-use crate::devices::DeviceRef;
 use crate::steps::{Effects, Refused, Request};
 use crate::sweep::unfinished;
 
@@ -16,6 +16,27 @@ pub struct Call<'a> {
     pub at_unix_ms: u64,
     pub by: DeviceRef,
     pub effects: &'a mut Effects,
+}
+
+impl Call<'_> {
+    /// An audit row of this call, with no detail yet.
+    pub fn row(&self, action: AuditAction) -> Row {
+        Row {
+            position: self.position,
+            at_unix_ms: self.at_unix_ms,
+            by: self.by,
+            action,
+            device: None,
+            invitee: None,
+            share: None,
+            scope: None,
+            cap: None,
+            parent: None,
+            units: 0,
+            served: 0,
+            used: false,
+        }
+    }
 }
 
 impl Ledger {
@@ -44,7 +65,7 @@ impl Ledger {
             let device = self.join(by, secret)?;
             self.record(Row {
                 device: Some(device),
-                ..Row::new(&call(device, effects), AuditAction::Joined)
+                ..call(device, effects).row(AuditAction::Joined)
             });
             return Ok(Done::Joined(self.devices[device].name.clone()));
         };

@@ -1,120 +1,20 @@
-//! How far each mirror's copy is behind its share.
-//!
-//! Nothing here is an order that could be lost or used up. What a mirror should hold follows from
-//! its appointment and the share's versions, and what it does hold is its own latest report.
+//! What mirrors report of their copies, and what they are told to copy.
 
+use countdown_catalogue::copies::History;
+use countdown_catalogue::editions::Edition;
+use countdown_catalogue::pages::page;
+use countdown_catalogue::shares::{DATE_STEP_MS, Share};
 use countdown_model::command::{Done, Issue, Version};
-use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId, escape};
-use serde::{Deserialize, Serialize};
+use countdown_model::{Hash, Name, Refusal, ShareId, escape};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::editions::Edition;
-use crate::query::page;
-use crate::shares::{DATE_STEP_MS, Share, Shares};
 
 /// The reason in a report is cut to this length.
 const MAX_REASON_CHARS: usize = 400;
-
-/// An absent entry stands for its default: one version, which the mirror has not reported on.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Copies {
-    /// The last revision given to any target.
-    revision: u64,
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    histories: imbl::OrdMap<ShareId, History>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    progress: imbl::OrdMap<(ShareId, DeviceRef), Progress>,
-}
-
-/// One share's publications.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct History {
-    newest: Target,
-    /// The versions just before the newest, oldest first.
-    replaced: Vec<Version>,
-}
-
-/// One peer's copy of one share.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Progress {
-    /// The revision at which it was last appointed.
-    appointed: u64,
-    /// The number of the first version that it has yet to complete.
-    next_version: u64,
-    report: Option<CopyReport>,
-}
-
-impl Copies {
-    /// Versions keep their numbers. No mirror has reported, and none may copy a replaced version.
-    pub fn restored(&self, shares: &Shares) -> Self {
-        let mut copies = Self::default();
-        for (&share, history) in &self.histories {
-            let newest = Target { revision: 0, ..history.newest };
-            copies.histories.insert(share, History { newest, replaced: Vec::new() });
-            let progress = Progress { next_version: newest.version_number, ..Progress::default() };
-            let peers = shares[share].appointments.keys();
-            copies.progress.extend(peers.map(|peer| ((share, *peer), progress.clone())));
-        }
-        copies
-    }
-
-    /// `publisher` has made `newest` follow `previous`, which may be the same version.
-    pub fn published(
-        &mut self,
-        share: ShareId,
-        publisher: DeviceRef,
-        previous: Version,
-        newest: Version,
-    ) {
-        self.revision += 1;
-        let history = self.histories.entry(share).or_default();
-        history.newest.revision = self.revision;
-        if previous != newest {
-            history.newest.version_number += 1;
-            if history.replaced.len() >= MISSED_VERSIONS {
-                history.replaced.remove(0);
-            }
-            history.replaced.push(previous);
-        }
-        // The publisher becomes a mirror if another owner publishes, and then has this version.
-        let next_version = history.newest.version_number + 1;
-        self.progress.insert((share, publisher), Progress { next_version, ..Progress::default() });
-    }
-
-    /// Forgets all but the last `count` replaced versions, so that no mirror copies or reports them.
-    pub fn keep_replaced(&mut self, share: ShareId, count: usize) {
-        if let Some(History { replaced, .. }) = self.histories.get_mut(&share) {
-            replaced.drain(..replaced.len().saturating_sub(count));
-        }
-    }
-
-    /// The appointment of `peer` was `before`, and is now `after`.
-    pub fn appointed(
-        &mut self,
-        share: ShareId,
-        peer: DeviceRef,
-        before: Option<&Scope>,
-        after: Option<&Scope>,
-    ) {
-        if after.is_none() {
-            self.progress.remove(&(share, peer));
-            return;
-        }
-        self.revision += 1;
-        let newest = self.histories.get(&share).map_or(0, |history| history.newest.version_number);
-        let progress = self.progress.entry((share, peer)).or_default();
-        if before != after {
-            // New paths open no version from before the appointment.
-            *progress = Progress { next_version: newest, ..Progress::default() };
-        }
-        progress.appointed = self.revision;
-    }
-}
 
 impl Ledger {
     /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one.

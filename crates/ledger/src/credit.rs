@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::refill::Epoch;
 use countdown_model::{Scope, ShareId, SharePath};
+use countdown_tables::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::steps::Effects;
-use crate::table::Slot;
 
 /// Runs or leaves, by their share and epoch.
 pub type Index = imbl::OrdSet<(ShareId, Epoch, Slot)>;
@@ -36,7 +36,7 @@ pub struct Claims {
     /// For the present epoch, and for earlier ones that have runs enrolled.
     keys: BTreeMap<Epoch, [SealKey; 2]>,
     /// The appointments that runs had when they enrolled, unless those were for the whole share.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     paths: imbl::OrdMap<(ShareId, Epoch, Slot), Scope>,
     /// A run, a share, and a leaf whose credit no run in a higher slot can claim. Only that run's
     /// claim can free the leaf, so the others' claims need not look at it.

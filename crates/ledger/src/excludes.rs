@@ -2,17 +2,11 @@
 
 use countdown_model::command::{Done, Version};
 use countdown_model::excludes::{Basis, ShareExcludes};
-use countdown_model::{Name, Refusal, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_model::{Name, Refusal};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Excludes(
-    #[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<ShareId, ShareExcludes>,
-);
 
 impl Ledger {
     pub(crate) fn publish_on(

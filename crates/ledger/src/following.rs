@@ -3,42 +3,17 @@
 //! Publishing touches no capability. It adds a version to its share's list, with its place in the
 //! audit trail. A follower's issue and revocation have places there too, and it names what lies between.
 
+use countdown_catalogue::editions::Edition;
+use countdown_catalogue::following::{Following, Publication};
 use countdown_model::command::{Done, Issue, Version};
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::limits::{FOLLOWED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::NoRoot;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::editions::Edition;
-use crate::table::Slot;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Following {
-    /// The latest versions of each share that has followers, oldest first and with no gap.
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    histories: imbl::OrdMap<ShareId, imbl::Vector<Publication>>,
-    /// The last version of each follower that is marked revoked, or is being renewed.
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    frozen: imbl::OrdMap<Slot, Named>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Publication {
-    /// Its audit row, or 0 if it came before every follower.
-    row: u64,
-    version: Named,
-}
-
-impl Following {
-    /// The record in `slot` has been collected.
-    pub fn forget(&mut self, slot: Slot) {
-        self.frozen.remove(&slot);
-    }
-}
 
 impl Ledger {
     /// The number of the share's newest version.
@@ -152,7 +127,7 @@ impl Ledger {
     /// Whether every follower names a version, and only a revoked one is frozen.
     pub(crate) fn followers_are_sound(&self) -> bool {
         let frozen = &self.added.following.frozen;
-        let names_one = |(slot, cap): (Slot, &crate::caps::Cap)| {
+        let names_one = |(slot, cap): (Slot, &countdown_counts::Cap)| {
             self.named(slot).is_some() && (!cap.is_revoked() || frozen.contains_key(&slot))
         };
         self.caps.records().filter(|(_, cap)| cap.follows()).all(names_one)

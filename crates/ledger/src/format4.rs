@@ -1,13 +1,13 @@
 //! The state that format 4 adds, and the switch to its rules. See [`crate::snapshot`].
 
+use countdown_catalogue::fates::Fates;
+use countdown_catalogue::held::HeldVersions;
+use countdown_catalogue::issuers::Issuers;
 use countdown_model::ShareId;
+use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
-use crate::fates::Fates;
-use crate::held::HeldVersions;
-use crate::issuers::Issuers;
 
 /// A snapshot of format 3 is read with the default.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -16,17 +16,17 @@ pub struct Added {
     in_force: bool,
     pub bulk_issues: crate::bulk::BulkIssues,
     pub sweeps: crate::sweep::Sweeps,
-    pub unconfirmed: crate::restoring::Unconfirmed,
-    pub unlogged: crate::unlogged::Unlogged,
+    pub unconfirmed: countdown_catalogue::unconfirmed::Unconfirmed,
+    pub unlogged: countdown_catalogue::unlogged::Unlogged,
     /// The copies that must be hashed before they are next reported complete.
     pub(crate) to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
     pub claims: crate::credit::Claims,
     pub held: HeldVersions,
     pub issuers: Issuers,
     pub fates: Fates,
-    pub relays: crate::relays::Relays,
-    pub pruning: crate::pruning::Pruning,
-    pub following: crate::following::Following,
+    pub relays: countdown_catalogue::relays::Relays,
+    pub pruning: countdown_catalogue::pruning::Pruning,
+    pub following: countdown_catalogue::following::Following,
 }
 
 impl Ledger {

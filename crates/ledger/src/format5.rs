@@ -9,10 +9,10 @@ use crate::Ledger;
 pub struct Added {
     /// Whether the rules of format 5 are in force.
     in_force: bool,
-    pub on_demand: crate::on_demand::OnDemand,
-    pub excludes: crate::excludes::Excludes,
-    pub publications: crate::publications::Publications,
-    pub watches: crate::watches::Watches,
+    pub on_demand: countdown_catalogue::on_demand::OnDemand,
+    pub excludes: countdown_catalogue::excludes::Excludes,
+    pub publications: countdown_catalogue::publications::Publications,
+    pub watches: countdown_catalogue::watches::Watches,
     /// The place in the list of sweeps of the one whose turn it last was.
     pub last_sweep_turn: usize,
 }

@@ -6,70 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use countdown_catalogue::editions::{Edition, Editions};
+use countdown_catalogue::held::MirrorCopy;
+use countdown_catalogue::pages::page;
 use countdown_model::command::{Done, Issue};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{Page, UnheldShare, VersionView};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::editions::{Edition, Editions};
-use crate::query::page;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct HeldVersions(
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    imbl::OrdMap<(ShareId, DeviceRef), MirrorCopy>,
-);
-
-/// What one mirror holds of one share.
-#[derive(Clone, Serialize, Deserialize)]
-struct MirrorCopy {
-    /// The paths that it holds in each of `versions`. Never wider than its appointment.
-    scope: Scope,
-    versions: Editions,
-}
-
-impl MirrorCopy {
-    fn has(&self, root: Hash) -> bool {
-        self.versions.get(root).is_some()
-    }
-}
-
-impl HeldVersions {
-    /// `peer` lacks part of this version.
-    pub fn remove(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
-        if let Some(copy) = self.0.get_mut(&(share, peer)) {
-            copy.versions.remove(root);
-        }
-    }
-
-    /// No mirror holds the versions of `share` that `keep` refuses.
-    pub fn retain(&mut self, share: ShareId, keep: impl Fn(&Edition) -> bool) {
-        let copies = self.0.range((share, 0)..=(share, DeviceRef::MAX));
-        for key in copies.map(|(key, _)| *key).collect::<Vec<_>>() {
-            let versions = &mut self.0[&key].versions;
-            *versions = versions.iter().filter(&keep).collect();
-        }
-    }
-
-    pub fn forget(&mut self, share: ShareId, peer: DeviceRef) {
-        self.0.remove(&(share, peer));
-    }
-
-    /// `peer` is now appointed to `scope`, and serves nothing else.
-    pub fn appointed(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope) {
-        let Some(copy) = self.0.get_mut(&(share, peer)) else { return };
-        if copy.scope.first_outside(scope).is_none() {
-            copy.scope = scope.clone();
-        } else if scope.first_outside(&copy.scope).is_some() {
-            self.forget(share, peer);
-        }
-    }
-}
 
 impl Ledger {
     /// `peer` has all of `scope` in this version.

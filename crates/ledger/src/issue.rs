@@ -1,16 +1,15 @@
 //! Making capabilities and adding to their counts: grant, delegate, top-up and renew.
 
+use countdown_catalogue::editions::Edition;
+use countdown_counts::Cap;
 use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::caps::Cap;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::editions::Edition;
-use crate::table::Slot;
 
 impl Ledger {
     pub(crate) fn grant(

@@ -1,49 +1,13 @@
-//! Which device answers for each grant, so that its removal can end what it gave away.
-//!
-//! That is the device that granted it, or that device's heir. Renewing a grant does not change it.
+//! Passes the grants of a removed device to its heir, or has them revoked.
 
 use std::collections::BTreeMap;
 use std::iter::successors;
 
+use countdown_catalogue::issuers::{Grants, Issuers};
 use countdown_model::query::AuditAction;
-use serde::{Deserialize, Serialize};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
-use crate::table::Slot;
-
-/// The grants of one device, live or revoked. A clone shares its pages, so it costs nothing.
-pub type Grants = imbl::OrdSet<Slot>;
-
-/// Only capabilities that have no parent are here.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Issuers {
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    by_grant: imbl::OrdMap<Slot, DeviceRef>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    by_issuer: imbl::OrdMap<DeviceRef, Grants>,
-    /// Removed devices whose grants passed on, with the last device that they passed to.
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    heirs: imbl::OrdMap<DeviceRef, DeviceRef>,
-}
-
-impl Issuers {
-    pub fn of(&self, grant: Slot) -> Option<DeviceRef> {
-        self.by_grant.get(&grant).copied()
-    }
-
-    pub fn set(&mut self, grant: Slot, issuer: DeviceRef) {
-        self.forget(grant);
-        self.by_grant.insert(grant, issuer);
-        self.by_issuer.entry(issuer).or_default().insert(grant);
-    }
-
-    pub fn forget(&mut self, grant: Slot) {
-        if let Some(issuer) = self.by_grant.remove(&grant) {
-            self.by_issuer.entry(issuer).or_default().remove(&grant);
-        }
-    }
-}
 
 impl Ledger {
     /// The grants that `device` answers for go to `heir`, or else are returned to be revoked.

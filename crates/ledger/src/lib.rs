@@ -12,26 +12,20 @@ mod access;
 mod allocator;
 mod audit;
 mod bulk;
-mod caps;
 mod check;
 mod command;
 mod copies;
-mod counts;
 mod credit;
 mod devices;
-mod editions;
 mod excludes;
-mod fair;
 mod fates;
 mod following;
 mod format4;
 mod format5;
 mod held;
-mod ids;
 mod issue;
 mod issuers;
 mod lines;
-mod lookalikes;
 mod meters;
 mod on_demand;
 mod owners;
@@ -42,51 +36,55 @@ mod quotas;
 mod receipt;
 mod relays;
 mod removal;
-mod requests;
 mod restoring;
 mod revoke;
 mod routes;
 mod runs;
-mod scopes;
 mod screening;
-mod selection;
 mod shares;
 mod snapshot;
 mod stand_ins;
 mod steps;
 mod sweep;
-mod table;
 mod trail_query;
 mod unlogged;
 mod watches;
 
+use countdown_catalogue::audit::Trail;
+use countdown_catalogue::copies::Copies;
+use countdown_catalogue::devices::{Device, Devices};
+use countdown_catalogue::requests::Requests;
+use countdown_catalogue::scopes::Scopes;
+use countdown_catalogue::shares::Shares;
+use countdown_counts::Caps;
 use countdown_model::{DeviceId, GroupId, Name};
+use countdown_tables::Table;
 use serde::{Deserialize, Serialize};
 
 pub use allocator::Allocator;
+#[cfg(debug_assertions)]
+pub use countdown_tables::records_touched;
 pub use routes::RouteTable;
 pub use steps::{Request, Steps};
 pub use sweep::unfinished;
-#[cfg(debug_assertions)]
-pub use table::records_touched;
 
 /// The whole replicated state. A clone shares its pages with the original until either changes
 /// them, so a snapshot can be written from a clone while the original carries on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
     group: GroupId,
-    devices: devices::Devices,
-    shares: shares::Shares,
-    copies: copies::Copies,
-    scopes: scopes::Scopes,
-    caps: caps::Caps,
-    runs: table::Table<runs::Run>,
+    devices: Devices,
+    shares: Shares,
+    copies: Copies,
+    scopes: Scopes,
+    caps: Caps,
+    runs: Table<runs::Run>,
     stand_ins: stand_ins::StandIns,
     credits: credit::Credits,
     /// The serial of the epoch's last entry.
     last_entry: u64,
-    requests: requests::Requests,
-    audit: audit::Trail,
+    requests: Requests,
+    audit: Trail,
     totals: Totals,
     #[serde(skip)]
     recent: meters::Recent,
@@ -190,7 +188,7 @@ impl Ledger {
     pub fn member_rights(&self) -> Vec<MemberRights> {
         let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
         let powers = |device| {
-            let devices::Device { name, key, admin, .. } = self.devices[device].clone();
+            let Device { name, key, admin, .. } = self.devices[device].clone();
             let on_demand = self.format5.on_demand.served_by(device, 0);
             let mirrors = std::collections::BTreeSet::from_iter(
                 self.shares.mirrored_by(device).chain(on_demand),
@@ -237,7 +235,7 @@ impl Ledger {
             shares: Default::default(),
             copies: Default::default(),
             scopes: Default::default(),
-            caps: caps::Caps::new(group),
+            caps: Caps::new(group),
             runs: Default::default(),
             stand_ins: Default::default(),
             credits: Default::default(),

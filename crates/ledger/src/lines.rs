@@ -2,17 +2,16 @@
 
 use std::hint::black_box;
 
+use countdown_counts::{Line, LineRef, Settlement};
 use countdown_model::LineId;
 use countdown_model::refill::LineTotals;
+use countdown_tables::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::counts::{Line, LineRef, Settlement};
-use crate::table::Slot;
 
 /// No honest total comes near this, and sums of totals below it cannot overflow.
 pub const MAX_TOTAL: u64 = 1 << 62;
-
 /// Leaves whose records fit the first-level cache together.
 pub const WARMED_TOGETHER: usize = 32;
 

@@ -3,13 +3,12 @@
 //! The ledger has no clock, so the caller asks twice and works out the rates. A leaf that reads has
 //! a line open, unless it comes and goes between two questions. [`Recent`] remembers those.
 
+use countdown_catalogue::pages::page;
 use countdown_model::oversight::Meter;
 use countdown_model::query::Page;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
-use crate::query::page;
-use crate::table::Slot;
 
 const RECENT: usize = 4_096;
 /// Most places that one page looks at.

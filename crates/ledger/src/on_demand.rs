@@ -3,6 +3,12 @@
 //! These appointments are apart from those to keep a copy, and a peer may have one of each. So nothing
 //! that counts copies can count an on-demand mirror.
 
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::mirrors::Mirrors;
+use countdown_catalogue::on_demand::{Appointed, OnDemand};
+use countdown_catalogue::pages::page;
+use countdown_catalogue::scopes::weight;
+use countdown_counts::Cap;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::fetching::{ANY_LIVE, Fetchable, OnDemandMirror, fetch_scope, number};
 use countdown_model::following::NEWEST;
@@ -10,75 +16,13 @@ use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, PAGE_ROWS};
 use countdown_model::query::{AuditAction, Page};
 use countdown_model::upkeep::Authority;
 use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::{DeviceRef, Slot, ensure};
 
 use crate::Ledger;
-use crate::audit::Row;
-use crate::caps::Cap;
-use crate::check::ensure;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::query::page;
-use crate::routes::Mirrors;
-use crate::scopes::weight;
-use crate::table::Slot;
 
 /// The most leaves that one command makes, which keeps it short.
 const LEAVES_AT_ONCE: usize = 512;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct OnDemand {
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    shares: imbl::OrdMap<ShareId, Appointed>,
-    by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
-    /// How often each share has been pruned.
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    prunings: imbl::OrdMap<ShareId, u64>,
-}
-
-/// The on-demand mirrors of one share.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Appointed {
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    pub appointments: imbl::OrdMap<DeviceRef, Scope>,
-    /// Those that are running, by path.
-    pub running: Mirrors,
-}
-
-impl OnDemand {
-    /// The same appointments, with no peer running.
-    pub fn restored(&self) -> Self {
-        let stopped = |(share, it): (&ShareId, &Appointed)| {
-            (*share, Appointed { running: Mirrors::default(), ..it.clone() })
-        };
-        Self { shares: self.shares.iter().map(stopped).collect(), ..self.clone() }
-    }
-
-    pub fn of(&self, share: ShareId) -> Appointed {
-        self.shares.get(&share).cloned().unwrap_or_default()
-    }
-
-    /// The shares, from `first` on, that `peer` serves on demand.
-    pub fn served_by(&self, peer: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
-        self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
-    }
-
-    pub fn set_running(&mut self, peer: DeviceRef, is_running: bool) {
-        for share in Vec::from_iter(self.served_by(peer, 0)) {
-            let Appointed { appointments, running } = &mut self.shares[&share];
-            running.set(peer, &appointments[&peer], is_running);
-        }
-    }
-
-    pub fn on_pruned(&mut self, share: ShareId) {
-        *self.prunings.entry(share).or_default() += 1;
-    }
-
-    /// What the appointments to `share` count for against its publisher's quota.
-    pub fn appointed_bytes(&self, share: ShareId) -> u64 {
-        self.of(share).appointments.values().map(|scope| u64::from(weight(scope))).sum()
-    }
-}
 
 impl Ledger {
     /// Whether `peer` has an appointment to `share` of either kind.
@@ -101,7 +45,7 @@ impl Ledger {
         self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
         self.set_on_demand(share, peer, Some(scope));
         let appointed = Some(self.scopes.intern(call.by, scope));
-        let row = Row::new(call, AuditAction::AppointedOnDemand);
+        let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
@@ -111,7 +55,7 @@ impl Ledger {
     pub(crate) fn end_on_demand(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
         if self.on_demand_scope(share, peer).is_some() {
             self.set_on_demand(share, peer, None);
-            let row = Row::new(call, AuditAction::Dismissed);
+            let row = call.row(AuditAction::Dismissed);
             self.record(Row { device: Some(peer), share: Some(share), ..row });
             self.on_reappointed(peer, share, call.effects);
         }

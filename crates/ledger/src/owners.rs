@@ -2,16 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use countdown_catalogue::audit::Row;
 use countdown_model::command::Done;
 use countdown_model::limits::OWNERS;
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, ShareId};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::audit::Row;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::table::Slot;
 
 impl Ledger {
     /// Safe to repeat. What a former owner granted to others stays.
@@ -130,7 +129,7 @@ impl Ledger {
     fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
         if self.shares.set_owner(share, device, owns) {
             let action = if owns { AuditAction::OwnerAdded } else { AuditAction::OwnerRemoved };
-            self.record(Row { device: Some(device), share: Some(share), ..Row::new(call, action) });
+            self.record(Row { device: Some(device), share: Some(share), ..call.row(action) });
         }
     }
 }

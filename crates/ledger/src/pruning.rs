@@ -6,28 +6,18 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::editions::Edition;
+use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{AuditAction, KeptVersion, VersionView};
 use countdown_model::{Hash, Name, Refusal, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
-use crate::audit::Row;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::editions::Edition;
-use crate::selection::Selection;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Pruning {
-    /// The copies that must lose what is not kept before they are next reported complete.
-    pub due: imbl::OrdSet<(ShareId, DeviceRef)>,
-    /// The shares that were unshared, and not published since. Their mirrors stay appointed until
-    /// they have deleted their copies.
-    pub ended: imbl::OrdSet<ShareId>,
-}
 
 impl Ledger {
     /// Safe to repeat.
@@ -44,7 +34,7 @@ impl Ledger {
         });
         self.copies.keep_replaced(share, keep as usize - 1);
         self.ask_mirrors_to_prune(share);
-        self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Pruned) });
+        self.record(Row { share: Some(share), ..call.row(AuditAction::Pruned) });
         Ok(Done::Ok)
     }
 
@@ -68,7 +58,7 @@ impl Ledger {
         self.added.pruning.ended.insert(share);
         self.end_all_on_demand(call, share);
         self.ask_mirrors_to_prune(share);
-        self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Unshared) });
+        self.record(Row { share: Some(share), ..call.row(AuditAction::Unshared) });
         let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
         Ok(Done::Revoked(self.revoke_selected(call, grants)))
     }

@@ -3,21 +3,18 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
+use countdown_catalogue::pages::page;
 use countdown_model::group::Endpoint;
-use countdown_model::limits::{FRAME_BYTES, PAGE_ROWS};
+use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::{
     Answer, CapState, CapView, DeviceView, Page, Query, Reach, ShareView,
 };
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Refusal, ShareId, escape};
-use serde::Serialize;
+use countdown_tables::{DeviceRef, Found, Slot};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
-use crate::table::{Found, Slot};
 
-/// Most bytes in the rows of one answer. The rest of a frame is room for a scope and the head.
-pub const ANSWER_BYTES: usize = FRAME_BYTES / 2;
 /// Most capabilities that one question looks at.
 const IDS_SEARCHED: usize = 20_000;
 
@@ -272,23 +269,4 @@ impl Ledger {
             reads: self.devices.reads[index],
         }
     }
-}
-
-/// As many rows as fit one answer, and at least one. Each comes with the cursor that leads to it.
-pub fn page<T: Serialize>(rows: impl Iterator<Item = (u64, T)>) -> Page<T> {
-    let (mut page, mut bytes) = (Page { rows: Vec::new(), next: None }, 0);
-    for (cursor, row) in rows {
-        bytes += encoded_size(&row);
-        if page.rows.len() == PAGE_ROWS || (bytes > ANSWER_BYTES && !page.rows.is_empty()) {
-            page.next = Some(cursor);
-            break;
-        }
-        page.rows.push(row);
-    }
-    page
-}
-
-pub fn encoded_size(value: &impl Serialize) -> usize {
-    let counter = postcard::ser_flavors::Size::default();
-    postcard::serialize_with_flavor(value, counter).expect("the model's types encode")
 }

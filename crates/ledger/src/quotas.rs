@@ -4,30 +4,13 @@
 //! version, so nobody can be given a burden that it did not ask for. A holder can use up only as many
 //! of the publisher's capabilities as its limit on leaves allows.
 
+use countdown_catalogue::devices::Owned;
+use countdown_catalogue::scopes::weight;
 use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_COPIES, SHARES_OWNED};
 use countdown_model::{Refusal, Scope, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
-use crate::caps::Cap;
-use crate::devices::DeviceRef;
-use crate::scopes::weight;
-
-/// What counts against one device.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owned {
-    pub shares: u64,
-    pub appointed_bytes: u64,
-    /// Those that are [`Cap::in_force`]. Any other record can be collected.
-    pub capabilities: u64,
-}
-
-impl Cap {
-    /// Whether it is live, or units are still out under it.
-    pub fn in_force(&self) -> bool {
-        !self.is_revoked() || self.subtree().outstanding > 0
-    }
-}
 
 impl Ledger {
     /// The figures of the publisher of `share`.

@@ -3,13 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use countdown_counts::Cap;
 use countdown_model::command::{Holding, Receipt};
 use countdown_model::limits::PAGE_ROWS;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::caps::Cap;
-use crate::devices::DeviceRef;
-use crate::table::Slot;
 
 impl Ledger {
     /// The leaves with units out, at or under the capabilities that `is_chosen` accepts, in order.

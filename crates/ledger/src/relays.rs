@@ -1,29 +1,18 @@
-//! The devices that were invited as relays, and where they listen.
+//! Inviting and starting relays, and listing them.
 
+use countdown_catalogue::devices::Device;
+use countdown_catalogue::relays::{Relay, Relays};
 use countdown_model::command::Done;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::RELAYS;
 use countdown_model::relay::RelayView;
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Name, Refusal};
-use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::Device;
 use crate::quotas::within;
 use crate::runs::ADDRESS_BYTES;
-
-/// Some may have been removed, or have had their invitation withdrawn.
-pub type Relays = Vec<Relay>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Relay {
-    name: Name,
-    /// A device of that name is a relay only if it joined with this.
-    invitation: Hash,
-    address: Option<String>,
-}
 
 impl Ledger {
     pub(crate) fn invite_relay(
@@ -77,18 +66,5 @@ impl Ledger {
     fn device_of(&self, relay: &Relay) -> Option<&Device> {
         let device = &self.devices[*self.devices.by_name.get(&relay.name)?];
         (!device.removed && device.invitation == Some(relay.invitation)).then_some(device)
-    }
-}
-
-impl Device {
-    /// How its running peer is reached, in a group with these `relays`.
-    pub fn endpoint(&self, relays: &[Endpoint]) -> Option<Endpoint> {
-        let address = self.address.as_ref()?;
-        let is_plain = !address.contains([' ', '@']);
-        let named = || Ways::of(address).with_relays(self.key, relays).to_string();
-        Some(Endpoint {
-            device: self.key,
-            address: if is_plain { address.clone() } else { named() },
-        })
     }
 }

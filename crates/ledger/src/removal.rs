@@ -2,18 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::issuers::Grants;
+use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, ShareId};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::audit::Row;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::issuers::Grants;
-use crate::selection::Selection;
-use crate::table::Slot;
 
 impl Ledger {
     /// Also cancels an unused invitation. Safe to repeat, and a repeat may add `destroyed`.
@@ -40,7 +39,7 @@ impl Ledger {
         if self.devices.mark_removed(device) {
             self.set_address(device, None);
             self.drop_on_demand(device);
-            self.record(Row { device: Some(device), ..Row::new(call, AuditAction::Removed) });
+            self.record(Row { device: Some(device), ..call.row(AuditAction::Removed) });
             // It knows their secrets, and could otherwise come back under a new key.
             for name in self.devices.invited_by(device) {
                 self.withdraw_invitation(call, &name);
@@ -48,7 +47,7 @@ impl Ledger {
         }
         let units = self.stop_runs(device, |_| destroyed, call.effects);
         if destroyed {
-            let row = Row::new(call, AuditAction::Destroyed);
+            let row = call.row(AuditAction::Destroyed);
             self.record(Row { device: Some(device), units, ..row });
         }
         let passed = self.pass_on_shares(call, device, heir.or(Some(admin)));

@@ -1,19 +1,11 @@
-//! What a restored group does not know: a share may have had later versions than its backup shows.
+//! Founding a group from a backup.
 
 use countdown_model::query::{AuditAction, Confirmer};
 use countdown_model::{DeviceId, GroupId, Name, Refusal, ShareId};
-use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::audit::Row;
 use crate::command::Call;
 use crate::steps::Effects;
-
-/// The shares that nobody has published since a restore.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Unconfirmed(
-    #[serde(deserialize_with = "crate::snapshot::map")] pub imbl::OrdMap<ShareId, Confirmer>,
-);
 
 impl Ledger {
     /// The first ledger of a group that the administrator `by` restores from this one. It keeps what
@@ -36,7 +28,7 @@ impl Ledger {
         }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
         ledger.added.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);
-        ledger.record(Row::new(&call, AuditAction::Restored));
+        ledger.record(call.row(AuditAction::Restored));
         Ok(ledger)
     }
 

@@ -1,17 +1,15 @@
 //! Revocation, and the collection of revoked records.
 
+use countdown_counts::{Authority, Cap, Selection, Source};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Name, Refusal};
+use countdown_tables::{DeviceRef, Found, Slot};
 
 use crate::Ledger;
-use crate::caps::Cap;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::selection::{Authority, Selection, Source};
 use crate::steps::Effects;
 use crate::sweep::RECORDS_PER_ROW;
-use crate::table::{Found, Slot};
 
 /// Revoked records that are kept, so that their figures can still be shown.
 const KEPT_RECORDS: u64 = 100_000;

@@ -3,15 +3,14 @@
 use countdown_model::command::{Done, RunLocation};
 use countdown_model::limits::RUNS_HOLDING;
 use countdown_model::{DeviceId, Refusal, RunId, ShareId};
+use countdown_tables::{DeviceRef, Found, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::command::Call;
 use crate::credit::Enrolment;
-use crate::devices::DeviceRef;
 use crate::quotas::within;
 use crate::steps::Effects;
-use crate::table::{Found, Slot};
 
 /// A DNS name of 253 bytes, a colon and a port.
 pub const ADDRESS_BYTES: usize = 259;

@@ -1,15 +1,17 @@
 //! What the leader judges before it logs a command. Replicas never repeat these checks, so they may
 //! change from one release to the next.
 
+use countdown_catalogue::lookalikes::ORDERS;
+use countdown_catalogue::pages::encoded_size;
 use countdown_model::Refusal;
 use countdown_model::command::Command;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::COMMAND_BYTES;
 
-use crate::lookalikes::ORDERS;
-use crate::query::encoded_size;
-use crate::{Ledger, Request, Standing, unfinished};
+use crate::steps::Request;
+use crate::sweep::unfinished;
+use crate::{Ledger, Standing};
 
 impl Ledger {
     /// Refuses a command that is too large for the log, or that brings a name which is not fit.

@@ -1,131 +1,16 @@
-//! Shares, their versions, and the peers appointed to serve them.
+//! Publishing a version, and appointing the peers that serve it.
 
-use std::ops::Index;
-
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::lookalikes::Order;
+use countdown_catalogue::scopes::weight;
+use countdown_catalogue::shares::{Share, next_date};
 use countdown_model::command::{Done, Version};
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, Scope, ShareId};
-use serde::{Deserialize, Serialize};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::Ledger;
-use crate::audit::Row;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::lookalikes::{Lookalikes, Order};
-use crate::routes::Mirrors;
-use crate::scopes::weight;
-use crate::table::{Paged, Slot};
-
-/// Some file systems keep times only to this, and a copy there must still tell versions apart.
-pub const DATE_STEP_MS: u64 = 2_000;
-/// 2011-01-01. Copies that were made from mounts of format 2 have dates up to 2010.
-const EARLIEST_DATE_MS: u64 = 1_293_840_000_000;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Share {
-    pub name: Name,
-    /// Fixed when the share is made. Devices tell their copies of two shares of one name apart by it.
-    pub creator: Name,
-    /// Published the newest version and serves it in place. The share counts against its quotas.
-    pub publisher: DeviceRef,
-    /// Sorted, and none is removed. Empty only after a restore that trusted none of them.
-    pub owners: Vec<DeviceRef>,
-    pub newest: Version,
-    /// The date of `newest`. See [`next_date`].
-    pub published_unix_ms: u64,
-    /// The publisher is among them, for everything, unless it is no owner and was dismissed.
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    pub appointments: imbl::OrdMap<DeviceRef, Scope>,
-    /// The appointments of running peers, by path.
-    pub mirrors: Mirrors,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Shares {
-    pub all: Paged<Share>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    pub by_name: imbl::OrdMap<Name, ShareId>,
-    pub by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
-    pub by_owner: imbl::OrdSet<(DeviceRef, ShareId)>,
-    /// The records of capabilities that have no parent.
-    pub grants: imbl::OrdSet<(ShareId, Slot)>,
-    pub lookalikes: Lookalikes,
-}
-
-impl Share {
-    pub fn is_owner(&self, device: DeviceRef) -> bool {
-        self.owners.contains(&device)
-    }
-}
-
-impl Shares {
-    pub fn count(&self) -> u32 {
-        self.all.count()
-    }
-
-    pub fn is_sound(&self) -> bool {
-        self.all.is_sound()
-    }
-
-    pub fn named(&self, name: &Name) -> Result<ShareId, Refusal> {
-        self.by_name.get(name).copied().ok_or_else(|| {
-            Refusal::NoSuchName(format!("no share is named `{name}`; check the name, or share it"))
-        })
-    }
-
-    pub fn appointment(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
-        self[share].appointments.get(&peer)
-    }
-
-    /// Whether the appointment of `peer` covers all of `scope`.
-    pub fn is_appointed_to(&self, share: ShareId, peer: DeviceRef, scope: &Scope) -> bool {
-        self.appointment(share, peer).is_some_and(|own| own.first_outside(scope).is_none())
-    }
-
-    /// The shares, from `first` on, that `peer` publishes or mirrors.
-    pub fn served_by(&self, peer: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
-        self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
-    }
-
-    /// Those of them that it does not publish.
-    pub fn mirrored_by(&self, peer: DeviceRef) -> impl Iterator<Item = ShareId> {
-        self.served_by(peer, 0).filter(move |share| self[*share].publisher != peer)
-    }
-
-    /// The shares, from `first` on, that `device` owns.
-    pub fn owned_by(&self, device: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
-        self.by_owner.range((device, first)..=(device, ShareId::MAX)).map(|(_, share)| *share)
-    }
-
-    /// The share's capabilities that have no parent, live or revoked, in slots from `first` on.
-    pub fn grants_of(&self, share: ShareId, first: Slot) -> impl Iterator<Item = Slot> {
-        self.grants.range((share, first)..=(share, Slot::MAX)).map(|(_, slot)| *slot)
-    }
-
-    /// Says whether that changed anything.
-    pub fn set_owner(&mut self, share: ShareId, device: DeviceRef, owns: bool) -> bool {
-        let owners = &mut self.all[share].owners;
-        match (owners.binary_search(&device), owns) {
-            (Err(at), true) => {
-                owners.insert(at, device);
-                self.by_owner.insert((device, share));
-            }
-            (Ok(at), false) => {
-                owners.remove(at);
-                self.by_owner.remove(&(device, share));
-            }
-            _ => return false,
-        }
-        true
-    }
-
-    /// The same shares and appointments, with no peer running and no capability.
-    pub fn restored(&self) -> Self {
-        let mut shares = Self { grants: Default::default(), ..self.clone() };
-        (0..self.count()).for_each(|share| shares.all[share].mirrors = Mirrors::default());
-        shares
-    }
-}
 
 impl Ledger {
     pub(crate) fn publish(
@@ -149,7 +34,7 @@ impl Ledger {
         self.note_publication(call, share);
         self.resume_if_ended(call, share);
         self.move_followers(share);
-        self.record(Row { share: Some(share), ..Row::new(call, AuditAction::Published) });
+        self.record(Row { share: Some(share), ..call.row(AuditAction::Published) });
         Ok(Done::Published(share))
     }
 
@@ -223,7 +108,7 @@ impl Ledger {
         self.on_reappointed(peer, share, call.effects);
         self.added.held.appointed(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
-        let row = Row::new(call, AuditAction::Appointed);
+        let row = call.row(AuditAction::Appointed);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
@@ -298,7 +183,7 @@ impl Ledger {
         if !self.devices[self.shares[share].publisher].removed {
             self.added.held.forget(share, peer);
         }
-        let row = Row::new(call, AuditAction::Dismissed);
+        let row = call.row(AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });
         self.on_reappointed(peer, share, call.effects);
     }
@@ -357,18 +242,4 @@ fn is_the_publisher() -> Refusal {
     let fault =
         "that device published the newest version and serves it in place; name another peer";
     Refusal::BadInput(fault.into())
-}
-
-/// The date of a version that is published at `now_ms`. It follows the clock, but is later than
-/// the `previous` version's whatever the clock says, so that a changed file never looks older.
-pub fn next_date(previous: u64, now_ms: u64) -> u64 {
-    now_ms.max(previous.saturating_add(DATE_STEP_MS)).max(EARLIEST_DATE_MS)
-}
-
-impl Index<ShareId> for Shares {
-    type Output = Share;
-
-    fn index(&self, share: ShareId) -> &Share {
-        &self.all[share]
-    }
 }

@@ -20,7 +20,6 @@
 use std::io::{self, BufWriter, Read, Write};
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer};
 
 use crate::{Ledger, format4, format5};
 
@@ -113,16 +112,6 @@ impl Envelope {
 
 pub fn damaged(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the ledger's snapshot is damaged: {why}"))
-}
-
-/// Reads a map. Its own reader would first allocate for whatever length the input claims.
-pub fn map<'de, D, K, V>(deserializer: D) -> Result<imbl::OrdMap<K, V>, D::Error>
-where
-    D: Deserializer<'de>,
-    K: Deserialize<'de> + Ord + Clone,
-    V: Deserialize<'de> + Clone,
-{
-    Vec::<(K, V)>::deserialize(deserializer).map(imbl::OrdMap::from)
 }
 
 /// Hashes what passes through, and keeps the cause of a failure, which postcard would discard.

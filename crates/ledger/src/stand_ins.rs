@@ -4,17 +4,16 @@
 //! A stand-in run, which no device can speak for, keeps them in their leaf's window until every one
 //! of those runs is proven dead. Then they are forfeited.
 
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
-use crate::devices::DeviceRef;
 use crate::runs::Run;
-use crate::table::Slot;
 
 /// For each stand-in, the runs that may still be alive, with what each last said that it held.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StandIns(
-    #[serde(deserialize_with = "crate::snapshot::map")] imbl::OrdMap<Slot, Vec<Run>>,
+    #[serde(deserialize_with = "countdown_tables::map")] imbl::OrdMap<Slot, Vec<Run>>,
 );
 
 impl StandIns {

@@ -8,12 +8,12 @@ use std::io;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::refill::{Epoch, LineTotals};
 use countdown_model::{DeviceId, Position, Refusal, RunId, ShareId};
+use countdown_tables::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::credit::SealKey;
 use crate::lines::{LineKey, WARMED_TOGETHER};
-use crate::table::Slot;
 
 /// The steps of one log entry. They count only if every earlier entry of their epoch came before.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,21 +5,20 @@
 //! children first, a slice in each [`Step::Slice`]. That frees their units, scopes and quotas. Sweeps
 //! are part of the state, so a new leader carries them on.
 //!
-//! [`Caps::is_revoked`]: crate::caps::Caps::is_revoked
+//! [`Caps::is_revoked`]: countdown_counts::Caps::is_revoked
 //! [`Step::Slice`]: crate::steps::Step::Slice
 
+use countdown_counts::{Selection, Source};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Position, Refusal};
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
-use crate::selection::{Selection, Source};
 use crate::steps::Effects;
-use crate::table::Slot;
 
 /// Most records that one entry revokes.
 const SLICE: u32 = 2_048;

@@ -3,14 +3,14 @@
 use std::cell::Cell;
 use std::iter::successors;
 
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::pages::page;
 use countdown_model::limits::DEPTH;
 use countdown_model::query::{Appointee, AuditAction, AuditRecord, DeviceRole, Page};
 use countdown_model::{CapId, Name};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
-use crate::audit::Row;
-use crate::devices::DeviceRef;
-use crate::query::page;
 
 /// About the most rows and ancestors that one question looks at, so that a narrow filter does not
 /// hold up the group.

@@ -1,23 +1,15 @@
-//! The watches that have said that they are in trouble, so that people at other devices see it.
+//! Takes and shows the reports of watches that are in trouble.
 
 use countdown_model::command::Done;
 use countdown_model::query::WatchTrouble;
 use countdown_model::{Name, Refusal, ShareId, escape};
-use serde::{Deserialize, Serialize};
+use countdown_tables::DeviceRef;
 
 use crate::Ledger;
 use crate::command::Call;
-use crate::devices::DeviceRef;
 
 /// A reason is cut to this length.
 const MAX_REASON_CHARS: usize = 600;
-
-/// Since when each has been in trouble, and its latest reason.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Watches(
-    #[serde(deserialize_with = "crate::snapshot::map")]
-    imbl::OrdMap<(ShareId, DeviceRef), (u64, String)>,
-);
 
 impl Ledger {
     /// How many watches are in trouble.

@@ -8,6 +8,7 @@ use countdown_model::refill::{
     Batch, LineAdvance, LineTotals, Notice, Report, RunStatus, Update, Verdict,
 };
 use countdown_model::{DeviceId, RunId, ShareId};
+use countdown_tables::{Found, Slot};
 
 use super::Allocator;
 use super::dispenser::Advances;
@@ -19,7 +20,6 @@ use crate::Standing;
 use crate::lines::{LineKey, MAX_TOTAL, WARMED_TOGETHER};
 use crate::runs::Run;
 use crate::steps::Step;
-use crate::table::{Found, Slot};
 
 /// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
 const LINES_PER_RUN: usize = 8;

@@ -1,12 +1,11 @@
 //! The allocator's own invariants, worked out from scratch.
 
 use countdown_model::limits::WINDOW;
+use countdown_tables::{Found, ensure};
 
 use super::Allocator;
 use super::parking::{Awaited, Parked};
 use super::policy::MIN_LEFTOVER;
-use crate::check::ensure;
-use crate::table::Found;
 
 impl Allocator {
     /// Checks that no line is parked beside units that it could have, that none waits in vain, and

@@ -2,6 +2,7 @@
 
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Update, Verdict};
+use countdown_tables::Slot;
 
 use super::Allocator;
 use super::dispenser::{Advanced, Permit};
@@ -9,7 +10,6 @@ use super::habits::Visit;
 use super::parking::{Awaited, LineRequest};
 use super::policy::{self, Ask};
 use crate::lines::LineKey;
-use crate::table::Slot;
 
 /// What a line got.
 pub struct Allocation {

@@ -5,13 +5,13 @@
 
 use std::collections::HashMap;
 
+use countdown_counts::Cap;
 use countdown_model::RunId;
 use countdown_model::limits::WINDOW;
+use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
 use super::parking::LineRequest;
-use crate::caps::Cap;
-use crate::table::Slot;
 
 /// A leaf hops from this many moves on. One move is a new home, and two are a stray read.
 const MOVES_OF_A_HOPPER: u8 = 3;

@@ -22,11 +22,12 @@ use std::time::Duration;
 use countdown_model::command::{Command, Done};
 use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
 use countdown_model::{DeviceId, Refusal, RunId};
+use countdown_tables::{Found, Slot};
 
 use crate::Ledger;
 use crate::lines::LineKey;
 use crate::steps::{Effects, Refused, Request, Step, Steps};
-use crate::table::{Found, Slot};
+
 use dispenser::Dispenser;
 use habits::Habits;
 use outbox::{Out, Pending};

@@ -3,12 +3,12 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
+use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
 use countdown_model::{DeviceId, RunId, encode_into};
 use foldhash::fast::FixedState;
 
-use crate::query::{ANSWER_BYTES, encoded_size};
 use crate::steps::{Step, Steps};
 
 /// An entry is closed at this size, and a larger step travels alone.

@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use countdown_model::RunId;
 use countdown_model::refill::LineTotals;
+use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
 use super::policy::MIN_LEFTOVER;
 use crate::lines::LineKey;
-use crate::table::Slot;
 
 /// The units that a line gets before the next has its turn, so that a backlog cannot keep a shrunken
 /// window to itself. With shorter turns, the small remainders of a window never merge again.

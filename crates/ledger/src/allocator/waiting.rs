@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::limits::WINDOW;
 use countdown_model::{DeviceId, Position, Refusal};
+use countdown_tables::DeviceRef;
 
-use crate::devices::DeviceRef;
-use crate::{Ledger, Request, unfinished};
+use crate::Ledger;
+use crate::steps::Request;
+use crate::sweep::unfinished;
 
 /// Senders that give up leave their rows behind. A command whose row is dropped only waits anew.
 const MAX_ROWS: usize = 4_096;

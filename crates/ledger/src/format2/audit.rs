@@ -1,13 +1,13 @@
 //! The audit trail.
 
+use countdown_catalogue::fair::FairQueue;
 use countdown_model::{CapId, Name, Position, ShareId};
+use countdown_tables::{Slot, Table};
 use serde::Deserialize;
 
 use super::devices::DeviceRef;
 use super::scopes::ScopeRef;
 use super::{Call, Ledger};
-use crate::fair::FairQueue;
-use crate::table::{Slot, Table};
 
 /// Beyond this many, the device that has made the most rows loses its oldest.
 const KEPT_ROWS: u64 = 2_000_000;
@@ -51,7 +51,7 @@ pub struct Row {
 pub struct Trail {
     pub next_row: u64,
     pub rows: Table<Row>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_number: imbl::OrdMap<u64, Slot>,
     pub by_author: FairQueue,
 }

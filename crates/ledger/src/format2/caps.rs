@@ -3,7 +3,9 @@
 use std::iter::successors;
 use std::ops::{Index, IndexMut};
 
+use countdown_counts::Scramble;
 use countdown_model::{CapId, Hash, ShareId};
+use countdown_tables::{Found, Slot, Table};
 use serde::Deserialize;
 
 use super::devices::DeviceRef;
@@ -11,8 +13,6 @@ use super::lines::Line;
 use super::messages::{Refusal, WINDOW};
 use super::ring::Ring;
 use super::scopes::ScopeRef;
-use crate::ids::Scramble;
-use crate::table::{Found, Slot, Table};
 
 /// One capability. A revoked one has only revoked descendants, and no free unit.
 #[derive(Clone, Default, Deserialize)]

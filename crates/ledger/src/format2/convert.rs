@@ -7,26 +7,22 @@ mod dates;
 
 use std::collections::BTreeSet;
 
+use countdown_catalogue::audit::{Row, Trail};
+use countdown_catalogue::devices::{Device, Devices, Invitation, Owned};
+use countdown_catalogue::mirrors::Mirrors;
+use countdown_catalogue::scopes::{Scopes, Stored};
+use countdown_catalogue::shares::{Share, Shares};
+use countdown_counts::{Cap, Caps, Counts, Subtree};
 use countdown_model::command::{RunLocation, Version};
 use countdown_model::query::{AuditAction, Units};
-
 use countdown_model::refill::LineTotals;
+use countdown_tables::{DeviceRef, Slot};
 
-use crate::audit::{Row, Trail};
-use crate::caps::{Cap, Caps};
 use crate::command::Call;
-use crate::counts::{Counts, Subtree};
-use crate::devices::{Device, DeviceRef, Devices, Invitation};
-use crate::format2 as old;
 use crate::lines::LineKey;
-use crate::quotas::Owned;
-use crate::routes::Mirrors;
 use crate::runs::Run;
-use crate::scopes::{Scopes, Stored};
-use crate::shares::{Share, Shares};
 use crate::steps::Effects;
-use crate::table::Slot;
-use crate::{Ledger, Totals};
+use crate::{Ledger, Totals, format2 as old};
 
 pub(super) fn ledger(old: &old::Ledger) -> Ledger {
     let mut new = Ledger {

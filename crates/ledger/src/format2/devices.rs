@@ -3,13 +3,13 @@
 use std::ops::{Index, IndexMut};
 
 use countdown_model::{DeviceId, Hash, Name, RunId};
+use countdown_tables::{Paged, Slot};
 use serde::Deserialize;
 
 use super::audit::{AuditAction, Row};
 use super::messages::{DEVICES, Done, OPEN_INVITATIONS, Receipt, Refusal};
 use super::quotas::{Owned, within};
 use super::{Call, Ledger};
-use crate::table::{Paged, Slot};
 
 /// A device's place in the order of joining. Never reused.
 pub type DeviceRef = u32;
@@ -37,14 +37,14 @@ pub struct Devices {
     pub reads: Paged<u64>,
     pub owned: Paged<Owned>,
     pub removed: u32,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_name: imbl::OrdMap<Name, DeviceRef>,
     /// Unused invitations by the hash of their secret.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub invitations: imbl::OrdMap<Hash, Invitation>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub invited: imbl::OrdMap<Name, Hash>,
 }
 

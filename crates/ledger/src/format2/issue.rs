@@ -1,6 +1,7 @@
 //! Making capabilities and adding to their counts.
 
 use countdown_model::{CapId, Name, Scope, ShareId};
+use countdown_tables::Slot;
 
 use super::audit::AuditAction;
 use super::caps::{Cap, Subtree, Units};
@@ -9,7 +10,6 @@ use super::messages::{
     COUNT, DEFAULT_LEAVES, DEPTH, Done, HOLDERS_PER_CALL, Issue, Refusal, WINDOW,
 };
 use super::{Call, Ledger};
-use crate::table::Slot;
 
 impl Ledger {
     pub fn grant(

@@ -1,13 +1,13 @@
 //! Which run holds how much of which leaf.
 
 use countdown_model::LineId;
+use countdown_tables::Slot;
 use serde::Deserialize;
 
 use super::Ledger;
 use super::caps::Settlement;
 use super::parking::Parked;
 use super::ring::Moved;
-use crate::table::Slot;
 
 /// One leaf's units at one run, as running totals.
 #[derive(Clone, Deserialize)]

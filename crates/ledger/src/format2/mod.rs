@@ -28,13 +28,13 @@ use std::io::{self, Read};
 use std::ops::Deref;
 use std::sync::OnceLock;
 
+use countdown_catalogue::unlogged::Unlogged;
 use countdown_model::{DeviceId, GroupId, Position};
+use countdown_tables::{Slot, Table};
 use serde::Deserialize;
 
 use self::messages::{BATCH_LINES, Frame, Request};
 use crate::snapshot::{Envelope, damaged};
-use crate::table::{Slot, Table};
-use crate::unlogged::Unlogged;
 
 /// The number of this format, in snapshots and in log entries.
 pub const FORMAT: u8 = 2;

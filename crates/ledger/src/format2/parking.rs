@@ -1,5 +1,6 @@
 //! Meeting a line's need, or parking the line until units come back.
 
+use countdown_tables::Slot;
 use serde::Deserialize;
 
 use super::Ledger;
@@ -7,7 +8,6 @@ use super::caps::Cap;
 use super::lines::LineRef;
 use super::messages::WINDOW;
 use super::policy::{self, Ask};
-use crate::table::Slot;
 
 /// A line's unmet need.
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Parked {
 pub struct Queues {
     last_ticket: u64,
     /// The leaf of each line that waits for a count, by that count and the line's ticket.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub waiting: imbl::OrdMap<(Slot, u64), Slot>,
 }
 

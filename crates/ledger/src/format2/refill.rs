@@ -1,13 +1,13 @@
 //! Applying a refill batch.
 
 use countdown_model::DeviceId;
+use countdown_tables::{Found, Slot};
 
 use super::Ledger;
 use super::caps::Settlement;
 use super::lines::{Line, LineRef};
 use super::messages::{Batch, LINES_HELD, Report, RingReport, SeatWish, WINDOW};
 use super::ring::Moved;
-use crate::table::{Found, Slot};
 
 /// No honest total comes near this, and sums of totals below it cannot overflow.
 const LARGEST_TOTAL: u64 = 1 << 62;

@@ -16,12 +16,12 @@ type Key = (DeviceRef, u64);
 
 #[derive(Clone, Default, Deserialize)]
 pub struct Requests {
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     results: imbl::OrdMap<Key, Result<Done, Refusal>>,
     oldest_first: imbl::Vector<(Key, Position)>,
     bytes: usize,
     /// The position of each device's latest forgotten result.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     forgotten: imbl::OrdMap<DeviceRef, Position>,
 }
 

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::{CapId, Name};
+use countdown_tables::{Found, Slot};
 
 use super::audit::AuditAction;
 use super::devices::DeviceRef;
 use super::lines::LineRef;
 use super::messages::{Done, Holding, PAGE_ROWS, Receipt, Refusal};
 use super::{Call, Ledger};
-use crate::table::{Found, Slot};
 
 /// Revoked records that are kept, so that their figures can still be shown.
 const KEPT_RECORDS: u64 = 100_000;

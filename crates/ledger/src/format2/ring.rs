@@ -4,13 +4,13 @@
 //! need not add up to the window. The window is still exact.
 
 use countdown_model::Hash;
+use countdown_tables::Slot;
 use serde::Deserialize;
 
 use super::Ledger;
 use super::caps::{Cap, Settlement};
 use super::lines::{Line, LineRef};
 use super::messages::{RingReport, SeatWish, WINDOW};
-use crate::table::Slot;
 
 const MOST_SEATS: usize = 32;
 /// A count with less to spare than this gets no new seat, as its last units must be easy to recall.

@@ -1,6 +1,7 @@
 //! Runs of serving peers: starting, superseding, ending and forfeiting.
 
 use countdown_model::{DeviceId, RunId, ShareId};
+use countdown_tables::{Found, Slot};
 use serde::Deserialize;
 
 use super::caps::Settlement;
@@ -9,7 +10,6 @@ use super::lines::LineRef;
 use super::messages::{Done, RUNS_HOLDING, Refusal, Whereabouts};
 use super::quotas::within;
 use super::{Call, Ledger};
-use crate::table::{Found, Slot};
 
 /// A DNS name of 253 bytes, a colon and a port.
 const ADDRESS_BYTES: usize = 259;

@@ -2,13 +2,13 @@
 
 use std::ops::Index;
 
+use countdown_catalogue::fair::FairQueue;
 use countdown_model::{Hash, Scope};
+use countdown_tables::{Slot, Table};
 use serde::Deserialize;
 
 use super::devices::DeviceRef;
 use super::messages::{Refusal, encoded_size};
-use crate::fair::FairQueue;
-use crate::table::{Slot, Table};
 
 /// Most bytes of scopes in use that are charged to one device.
 const IN_USE_BYTES: u64 = 256 << 20;
@@ -22,9 +22,9 @@ pub type ScopeRef = Slot;
 #[derive(Clone, Default, Deserialize)]
 pub struct Scopes {
     pub table: Table<Stored>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_digest: imbl::OrdMap<Hash, ScopeRef>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub in_use: imbl::OrdMap<DeviceRef, u64>,
     pub history: FairQueue,
     pub last_ticket: u64,

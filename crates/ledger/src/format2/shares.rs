@@ -3,6 +3,7 @@
 use std::ops::Index;
 
 use countdown_model::{Frames, Name, Scope, ShareId};
+use countdown_tables::Paged;
 use serde::Deserialize;
 
 use super::audit::{AuditAction, Row};
@@ -10,7 +11,6 @@ use super::devices::DeviceRef;
 use super::messages::{Done, Refusal, Version};
 use super::scopes::weight;
 use super::{Call, Ledger};
-use crate::table::Paged;
 
 #[derive(Clone, Deserialize)]
 pub struct Share {
@@ -18,7 +18,7 @@ pub struct Share {
     pub owner: DeviceRef,
     pub newest: Version,
     /// The owner is among them, for everything.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub appointments: imbl::OrdMap<DeviceRef, Scope>,
     /// An index for routes, which conversion makes anew.
     _mirrors: Vec<(String, Option<Frames>, Vec<DeviceRef>)>,
@@ -27,7 +27,7 @@ pub struct Share {
 #[derive(Clone, Default, Deserialize)]
 pub struct Shares {
     pub all: Paged<Share>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_name: imbl::OrdMap<Name, ShareId>,
     pub by_peer: imbl::OrdSet<(DeviceRef, ShareId)>,
 }

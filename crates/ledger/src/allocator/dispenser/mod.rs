@@ -13,12 +13,13 @@ use std::hint::black_box;
 
 use countdown_model::refill::{Advance, Batch, LineAdvance, LineTotals};
 use countdown_model::{CapId, RunId, ShareId};
+use countdown_tables::{Found, Slot};
 use foldhash::fast::FixedState;
 
 use super::Allocator;
 use crate::lines::LineKey;
 use crate::steps::Step;
-use crate::table::{Found, Slot};
+
 use seals::Keys;
 
 #[derive(Clone, Debug)]

@@ -9,12 +9,12 @@ use std::fmt;
 
 use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance};
 use countdown_model::{RunId, encode_into};
+use countdown_tables::{Found, Slot};
 
 use crate::allocator::Allocator;
 use crate::credit::SealKey;
 use crate::lines::LineKey;
 use crate::steps::Step;
-use crate::table::{Found, Slot};
 
 #[derive(Clone)]
 pub struct Keys {

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use countdown_catalogue::shares::next_date;
 use countdown_model::{Hash, ShareId};
 
-use crate::Ledger;
-use crate::format2 as old;
 use crate::format2::audit::{AuditAction, Row};
-use crate::shares::next_date;
+use crate::{Ledger, format2 as old};
 
 /// A grant is always for the newest version, so a change of root between two grants is a step on.
 pub(super) fn assign(old: &old::Ledger, new: &mut Ledger) {

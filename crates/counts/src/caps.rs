@@ -6,15 +6,13 @@ use std::ops::{Index, IndexMut};
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
+use countdown_tables::{DeviceRef, Found, ScopeRef, Slot, Table, slot_of};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use crate::counts::Counts;
-use crate::devices::DeviceRef;
 use crate::ids::Scramble;
-use crate::scopes::ScopeRef;
 use crate::selection::Selection;
-use crate::table::{Found, Slot, Table, slot_of};
 
 /// One capability.
 #[derive(Clone, Default, Serialize, Deserialize)]

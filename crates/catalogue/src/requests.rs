@@ -5,10 +5,10 @@
 
 use countdown_model::command::{Done, RequestId};
 use countdown_model::{Position, Refusal};
+use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
-use crate::devices::DeviceRef;
-use crate::query::encoded_size;
+use crate::pages::encoded_size;
 
 /// Memory for the results of all devices together: about 130,000 small ones.
 const BUDGET_BYTES: usize = 32 << 20;
@@ -19,12 +19,12 @@ type Key = (DeviceRef, u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Requests {
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     results: imbl::OrdMap<Key, Result<Done, Refusal>>,
     oldest_first: imbl::Vector<(Key, Position)>,
     bytes: usize,
     /// The position of each device's latest forgotten result.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     forgotten: imbl::OrdMap<DeviceRef, Position>,
 }
 

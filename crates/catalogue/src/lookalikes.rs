@@ -10,6 +10,8 @@ use unicode_security::{
     GeneralSecurityProfile, RestrictionLevel, RestrictionLevelDetection, skeleton,
 };
 
+pub const ORDERS: [Order; 2] = [Order::Typed, Order::Bidirectional];
+
 /// The names of one kind that are taken, by their skeletons. Names that look alike share one.
 ///
 /// Skeletons come from Unicode's tables, so they are not stored. Reading a snapshot works them out.
@@ -24,8 +26,6 @@ pub enum Order {
     /// With right-to-left scripts reversed, in a line that runs from left to right.
     Bidirectional,
 }
-
-pub const ORDERS: [Order; 2] = [Order::Typed, Order::Bidirectional];
 
 impl Lookalikes {
     pub fn insert(&mut self, name: &Name) {

@@ -2,9 +2,8 @@
 //! The scramble is a bijection, so finding a record takes no map. It hides nothing: ids are public.
 
 use countdown_model::{CapId, GroupId};
+use countdown_tables::SERIAL_BITS;
 use serde::{Deserialize, Serialize};
-
-use crate::table::SERIAL_BITS;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const INVERSE: u64 = 0xf1de_83e1_9937_733d;

@@ -3,7 +3,6 @@
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-// The standard `Arc` pays an atomic exchange for each write, to keep out weak references.
 use triomphe::Arc;
 
 const PAGE: usize = 256;

@@ -8,12 +8,11 @@ use std::ops::Index;
 use std::sync::LazyLock;
 
 use countdown_model::{Hash, Refusal, Scope};
+use countdown_tables::{DeviceRef, ScopeRef, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::devices::DeviceRef;
 use crate::fair::FairQueue;
-use crate::query::encoded_size;
-use crate::table::{Slot, Table};
+use crate::pages::encoded_size;
 
 /// Most bytes of scopes in use that are charged to one device.
 const IN_USE_BYTES: u64 = 256 << 20;
@@ -28,14 +27,12 @@ const SERVED_READS: u64 = 1 << 63;
 static DROPPED: LazyLock<Scope> =
     LazyLock::new(|| Scope::parse(["(no longer kept)"]).expect("a plain name is a scope"));
 
-pub type ScopeRef = Slot;
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Scopes {
     pub table: Table<Stored>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub by_digest: imbl::OrdMap<Hash, ScopeRef>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     pub in_use: imbl::OrdMap<DeviceRef, u64>,
     pub history: FairQueue,
     pub last_ticket: u64,

@@ -1,12 +1,10 @@
 //! Describes what one revocation names, in a size that does not grow with the number of capabilities.
 
 use countdown_model::ShareId;
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::caps::Caps;
-use crate::devices::DeviceRef;
-use crate::issuers::Grants;
-use crate::table::Slot;
 
 /// Capabilities to revoke, each with all that is derived from it. Which ones those are is settled
 /// when it is made: no later grant or change of owners adds any, or takes any away.
@@ -22,7 +20,7 @@ pub struct Selection {
     /// All grants of these shares. Sorted.
     pub shares: Vec<ShareId>,
     /// All that some devices had granted.
-    pub granted: Vec<Grants>,
+    pub granted: Vec<imbl::OrdSet<Slot>>,
 }
 
 /// What a device that is no administrator may revoke of another's.

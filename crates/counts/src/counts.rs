@@ -8,10 +8,10 @@ use countdown_model::LineId;
 use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 use countdown_model::refill::{Epoch, LineTotals};
+use countdown_tables::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::caps::{Cap, Caps};
-use crate::table::Slot;
 
 /// Where one capability's units are. A revoked one has only revoked descendants, and no free unit.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ impl Settlement {
 
 impl Counts {
     /// Counts from an older stored format, with nothing in the window. Its units are put back with
-    /// [`Caps::restore_line`], and [`crate::Ledger::check`] tells whether all adds up.
+    /// [`Caps::restore_line`], and the ledger's `check` tells whether all adds up.
     pub fn restored(revoked: bool, units: Units, subtree: Subtree, spent: [u64; 2]) -> Self {
         let [delegated_to_collected, own_served] = spent;
         Self { revoked, units, subtree, delegated_to_collected, own_served, ..Self::default() }
@@ -124,6 +124,16 @@ impl Cap {
 
     pub fn credit(&self) -> Option<Credit> {
         self.counts.credit
+    }
+
+    /// Whether reads were served under it or a descendant, or may have been and are not reported.
+    pub fn may_have_served(&self) -> bool {
+        self.subtree().served + self.subtree().outstanding + self.units().forfeited > 0
+    }
+
+    /// Whether it is live, or units are still out under it.
+    pub fn in_force(&self) -> bool {
+        !self.is_revoked() || self.subtree().outstanding > 0
     }
 }
 

@@ -1,18 +1,16 @@
 //! Chooses what history to drop, so that no device can push out another's by making more.
 
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
-
-use crate::devices::DeviceRef;
-use crate::table::Slot;
 
 /// Weighed items in one queue for each device. The next to go is the oldest of the heaviest queue,
 /// so a device loses an item only while no other device has more.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FairQueue {
     /// By device and a number that rises with time.
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     items: imbl::OrdMap<(DeviceRef, u64), (Slot, u32)>,
-    #[serde(deserialize_with = "crate::snapshot::map")]
+    #[serde(deserialize_with = "countdown_tables::map")]
     weights: imbl::OrdMap<DeviceRef, u64>,
     by_weight: imbl::OrdSet<(u64, DeviceRef)>,
     total: u64,

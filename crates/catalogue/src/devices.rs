@@ -1,0 +1,219 @@
+//! Devices, their names and their invitations.
+
+use std::ops::{Index, IndexMut};
+
+use countdown_model::group::Endpoint;
+use countdown_model::limits::NAME_BYTES;
+use countdown_model::ways::Ways;
+use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, RunId};
+use countdown_tables::{DeviceRef, Paged, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::lookalikes::Lookalikes;
+
+/// What counts against one device.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owned {
+    pub shares: u64,
+    pub appointed_bytes: u64,
+    /// Those that are [`Cap::in_force`]. Any other record can be collected.
+    pub capabilities: u64,
+}
+
+/// A removed device keeps its key for good. It is renamed when its name is invited again, so that
+/// one name never stands for two devices in the audit trail.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Device {
+    pub key: DeviceId,
+    pub name: Name,
+    pub admin: bool,
+    pub removed: bool,
+    /// The hash of the secret that it joined with.
+    pub invitation: Option<Hash>,
+    pub latest_run: Option<RunId>,
+    /// Where its latest run listens, while that may get units.
+    pub address: Option<String>,
+    /// Its runs that have not ended.
+    pub runs: Vec<Slot>,
+    /// The grants, its own or of its shares, that still had units out when its removal revoked them.
+    pub closed_grants: Vec<CapId>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Devices {
+    pub all: Paged<Device>,
+    /// Operations served under each device's capabilities. Kept apart, as every refill adds to it.
+    pub reads: Paged<u64>,
+    pub owned: Paged<Owned>,
+    /// In the order of removal.
+    pub removed: imbl::Vector<DeviceRef>,
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub by_name: imbl::OrdMap<Name, DeviceRef>,
+    /// Unused invitations by the hash of their secret.
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub invitations: imbl::OrdMap<Hash, Invitation>,
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub invited: imbl::OrdMap<Name, Hash>,
+    /// The names in `by_name` and `invited`.
+    pub lookalikes: Lookalikes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Invitation {
+    pub name: Name,
+    pub admin: bool,
+    pub by: DeviceRef,
+}
+
+impl Devices {
+    pub fn count(&self) -> u32 {
+        self.all.count()
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.all.is_sound()
+            && self.reads.is_sound()
+            && self.reads.count() == self.count()
+            && self.owned.is_sound()
+            && self.removed.iter().all(|device| *device < self.count() && self[*device].removed)
+    }
+
+    /// A copy of the records, which shares their pages.
+    pub fn records(&self) -> Paged<Device> {
+        self.all.clone()
+    }
+
+    pub fn members(&self) -> u64 {
+        u64::from(self.count()) - self.removed.len() as u64
+    }
+
+    pub fn by_key(&self, key: DeviceId) -> Option<DeviceRef> {
+        self.by_key.get(&key).copied()
+    }
+
+    /// The device of that name, removed or not.
+    pub fn named(&self, name: &Name) -> Result<DeviceRef, Refusal> {
+        self.by_name.get(name).copied().ok_or_else(|| {
+            Refusal::NoSuchName(if self.invited.contains_key(name) {
+                format!("`{name}` is invited but has not joined; run `countdown join` there first")
+            } else {
+                format!("no device is named `{name}`; check the name, or invite it")
+            })
+        })
+    }
+
+    /// The device of that name, unless it was removed.
+    pub fn member(&self, name: &Name) -> Result<DeviceRef, Refusal> {
+        let device = self.named(name)?;
+        if self[device].removed {
+            let fault = format!("`{name}` was removed from the group; name another device");
+            return Err(Refusal::Denied(fault));
+        }
+        Ok(device)
+    }
+
+    pub fn admit(
+        &mut self,
+        key: DeviceId,
+        name: Name,
+        admin: bool,
+        invitation: Option<Hash>,
+    ) -> DeviceRef {
+        let device = self.reads.push(0);
+        self.owned.push(Owned::default());
+        self.by_key.insert(key, device);
+        self.by_name.insert(name.clone(), device);
+        self.lookalikes.insert(&name);
+        self.all.push(Device {
+            key,
+            name,
+            admin,
+            removed: false,
+            invitation,
+            latest_run: None,
+            address: None,
+            runs: Vec::new(),
+            closed_grants: Vec::new(),
+        })
+    }
+
+    /// The same devices, with no run, open invitation or capability.
+    pub fn restored(&self) -> Self {
+        let (invitations, invited) = Default::default();
+        let lookalikes = self.by_name.keys().collect();
+        let mut devices = Self { invitations, invited, lookalikes, ..self.clone() };
+        for device in 0..devices.count() {
+            devices.owned[device].capabilities = 0;
+            let device = &mut devices[device];
+            (device.latest_run, device.address, device.runs) = Default::default();
+            device.closed_grants.clear();
+        }
+        devices
+    }
+
+    /// Says whether the device was a member until now.
+    pub fn mark_removed(&mut self, device: DeviceRef) -> bool {
+        let was_member = !std::mem::replace(&mut self[device].removed, true);
+        self.removed.extend(was_member.then_some(device));
+        was_member
+    }
+
+    /// The names in the unused invitations that `device` made.
+    pub fn invited_by(&self, device: DeviceRef) -> Vec<Name> {
+        let made = self.invitations.values().filter(|made| made.by == device);
+        made.map(|made| made.name.clone()).collect()
+    }
+
+    /// Renames a removed device to the first free one of `NAME.removed-1`, `NAME.removed-2`, ...
+    pub fn free_name(&mut self, device: DeviceRef) {
+        let old = self[device].name.clone();
+        let numbered = |number: u32| {
+            let (stem, suffix) = (old.as_str(), format!(".removed-{number}"));
+            let stem = &stem[..stem.floor_char_boundary(NAME_BYTES - suffix.len())];
+            format!("{stem}{suffix}").parse::<Name>().expect("the start of a name is a name")
+        };
+        let is_free =
+            |name: &Name| !self.by_name.contains_key(name) && !self.invited.contains_key(name);
+        let new = (1..).map(numbered).find(is_free).expect("there are fewer names than numbers");
+        self.by_name.remove(&old);
+        self.by_name.insert(new.clone(), device);
+        self.lookalikes.insert(&new);
+        self[device].name = new;
+    }
+
+    pub fn cancel_invitation(&mut self, name: &Name) -> bool {
+        let Some(hash) = self.invited.remove(name) else { return false };
+        self.invitations.remove(&hash);
+        self.lookalikes.remove(name);
+        true
+    }
+}
+
+impl Index<DeviceRef> for Devices {
+    type Output = Device;
+
+    fn index(&self, device: DeviceRef) -> &Device {
+        &self.all[device]
+    }
+}
+
+impl IndexMut<DeviceRef> for Devices {
+    fn index_mut(&mut self, device: DeviceRef) -> &mut Device {
+        &mut self.all[device]
+    }
+}
+
+impl Device {
+    /// How its running peer is reached, in a group with these `relays`.
+    pub fn endpoint(&self, relays: &[Endpoint]) -> Option<Endpoint> {
+        let address = self.address.as_ref()?;
+        let is_plain = !address.contains([' ', '@']);
+        let named = || Ways::of(address).with_relays(self.key, relays).to_string();
+        Some(Endpoint {
+            device: self.key,
+            address: if is_plain { address.clone() } else { named() },
+        })
+    }
+}

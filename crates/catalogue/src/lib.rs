@@ -1,0 +1,28 @@
+//! What a group knows besides its counts: devices, shares, versions, mirrors and the audit trail.
+//!
+//! These are the stored records and their indexes. They know nothing of commands, and hold no unit.
+//! The ledger decides who may change them. Their layout is stored: see `ledger/src/snapshot.rs`.
+
+pub mod audit;
+pub mod copies;
+pub mod devices;
+pub mod editions;
+pub mod excludes;
+pub mod fair;
+pub mod fates;
+pub mod following;
+pub mod held;
+pub mod issuers;
+pub mod lookalikes;
+pub mod mirrors;
+pub mod on_demand;
+pub mod pages;
+pub mod pruning;
+pub mod publications;
+pub mod relays;
+pub mod requests;
+pub mod scopes;
+pub mod shares;
+pub mod unconfirmed;
+pub mod unlogged;
+pub mod watches;

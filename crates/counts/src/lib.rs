@@ -1,0 +1,14 @@
+//! The tree of capabilities, and where each one's units are. Promises 2 and 3 rest on it.
+//!
+//! Only `counts.rs` changes a count, a window, a line or a leaf's credit, and it clamps every amount.
+//! This crate knows devices, shares and scopes only by their numbers, and nothing of commands.
+
+mod caps;
+mod counts;
+mod ids;
+mod selection;
+
+pub use caps::{Cap, Caps};
+pub use counts::{Counts, Credit, Line, LineRef, Settlement, Subtree};
+pub use ids::Scramble;
+pub use selection::{Authority, Selection, Source};
