@@ -3,9 +3,9 @@
 use std::fmt;
 
 use countdown_ledger::Steps;
+use countdown_upgrade::Bundle;
 use serde::{Deserialize, Serialize};
 
-use crate::format2::Bundle;
 use crate::removals::Removal;
 
 /// A variant's number is the first byte of the stored entry, so new ones go at the end.

@@ -29,7 +29,6 @@ mod digest;
 mod discard;
 mod election;
 mod entry;
-mod format2;
 mod founding;
 mod hold;
 mod leading;

@@ -3,15 +3,14 @@
 use std::io;
 
 use countdown_ledger::Ledger;
-use countdown_ledger::format2::Upgradable;
 use countdown_model::group::Roster;
 use countdown_model::{GroupId, Hash, Position};
+use countdown_upgrade::{Order, Upgradable};
 use countdown_wire::decode;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Proposal;
-use crate::format2::Order;
 use crate::raft::{self, Entry, LogId, Membership, SnapshotMeta, StoredMembership};
 use crate::removals::Removals;
 

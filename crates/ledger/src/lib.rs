@@ -6,7 +6,8 @@
 //! The module `counts` conserves units, and clamps whatever it is asked for. The leader's
 //! [`Allocator`] decides the amounts, so its policy can break no promise and is not stored.
 
-pub mod format2;
+pub mod import;
+pub mod snapshot;
 
 mod access;
 mod allocator;
@@ -42,7 +43,6 @@ mod routes;
 mod runs;
 mod screening;
 mod shares;
-mod snapshot;
 mod stand_ins;
 mod steps;
 mod sweep;
@@ -64,7 +64,9 @@ use serde::{Deserialize, Serialize};
 pub use allocator::Allocator;
 #[cfg(debug_assertions)]
 pub use countdown_tables::records_touched;
+pub use lines::LineKey;
 pub use routes::RouteTable;
+pub use runs::Run;
 pub use steps::{Request, Steps};
 pub use sweep::unfinished;
 

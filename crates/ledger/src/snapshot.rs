@@ -52,7 +52,8 @@ impl Ledger {
         Self::from_envelope(Envelope::read_from(reader)?)
     }
 
-    pub(crate) fn from_envelope(envelope: Envelope) -> io::Result<Self> {
+    /// The same, for a caller that has looked at the version first.
+    pub fn from_envelope(envelope: Envelope) -> io::Result<Self> {
         if !(FORMAT3..=VERSION).contains(&envelope.version) {
             let why = format!(
                 "the ledger's snapshot has format {}, and this program reads up to {VERSION}; \

@@ -6,8 +6,8 @@
 mod check;
 pub mod rule;
 
-use countdown_ledger::format2::Upgradable;
 use countdown_model::Position;
+use countdown_upgrade::Upgradable;
 use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tokio::sync::Notify;

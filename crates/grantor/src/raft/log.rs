@@ -6,9 +6,9 @@ use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_ledger::format2::Upgradable;
 use countdown_model::{DeviceId, Position};
 use countdown_storage::{Condition, Disk, Register, Store};
+use countdown_upgrade::Upgradable;
 use countdown_wire::decode;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};

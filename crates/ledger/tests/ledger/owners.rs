@@ -1,9 +1,9 @@
 //! Owners, removal and names.
 
-use countdown_ledger::format2::Upgradable;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::query::{Answer, AuditAction, CapState, Query, ShareView};
 use countdown_model::{CapId, GroupId, Hash, Name, Outcome, Refusal, limits};
+use countdown_upgrade::Upgradable;
 
 use crate::world::*;
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use countdown_ledger::format2::Upgradable;
 use countdown_model::{DeviceId, Position};
 use serde::{Deserialize, Serialize};
+
+use crate::upgradable::Upgradable;
 
 const LANES_REMEMBERED: usize = 64;
 

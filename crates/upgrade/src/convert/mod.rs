@@ -5,27 +5,31 @@
 
 mod dates;
 
-use std::collections::BTreeSet;
-
 use countdown_catalogue::audit::{Row, Trail};
 use countdown_catalogue::devices::{Device, Devices, Invitation, Owned};
 use countdown_catalogue::mirrors::Mirrors;
 use countdown_catalogue::scopes::{Scopes, Stored};
 use countdown_catalogue::shares::{Share, Shares};
 use countdown_counts::{Cap, Caps, Counts, Subtree};
+use countdown_ledger::import::{Import, Parts};
+use countdown_ledger::{Ledger, LineKey, Run, Totals};
 use countdown_model::command::{RunLocation, Version};
 use countdown_model::query::{AuditAction, Units};
-use countdown_model::refill::LineTotals;
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::Slot;
 
-use crate::command::Call;
-use crate::lines::LineKey;
-use crate::runs::Run;
-use crate::steps::Effects;
-use crate::{Ledger, Totals, format2 as old};
+use crate::format2 as old;
 
-pub(super) fn ledger(old: &old::Ledger) -> Ledger {
-    let mut new = Ledger {
+pub fn ledger(old: &old::Ledger) -> Ledger {
+    let mut new = Import::new(parts(old));
+    for (leaf, _) in old.caps.records().filter(|(_, cap)| cap.window > 0) {
+        place_window(old, leaf, &mut new);
+    }
+    new.finish()
+}
+
+fn parts(old: &old::Ledger) -> Parts {
+    let mut parts = Parts {
+        group: old.group,
         devices: devices(&old.devices),
         shares: shares(&old.shares, &old.devices, &old.caps),
         scopes: scopes(&old.scopes),
@@ -38,53 +42,14 @@ pub(super) fn ledger(old: &old::Ledger) -> Ledger {
             forfeited: old.totals.forfeited,
             ..Totals::default()
         },
-        ..Ledger::empty(old.group)
     };
-    new.caps.derived = new.caps.derive();
-    for (leaf, _) in old.caps.records().filter(|(_, cap)| cap.window > 0) {
-        place_window(old, leaf, &mut new);
-    }
-    old.runs.iter().for_each(|(run, _)| new.forget_run_if_done(run));
-    dates::assign(old, &mut new);
-    finish_removals(&mut new);
-    finish_narrowings(&mut new);
-    new
-}
-
-/// Format 2 left a removed device owning its shares, with their grants and mirrors. They now pass
-/// to an administrator, as they do at a removal that names no heir.
-fn finish_removals(new: &mut Ledger) {
-    for device in new.devices.removed.clone() {
-        // Only a restore that trusted nobody leaves no administrator.
-        let admin = new.remaining_admin(0, device);
-        let effects = &mut Effects::default();
-        let mut call = upgrade_call(new, admin.unwrap_or(device), effects);
-        let shares = new.pass_on_shares(&call, device, admin);
-        new.end_access(&mut call, device, &shares, Vec::new());
-    }
-}
-
-/// Format 2 left a mirror its capabilities for paths that it was no longer appointed to.
-fn finish_narrowings(new: &mut Ledger) {
-    let records = new.caps.records().filter(|(_, cap)| cap.for_mirror && !cap.is_revoked());
-    for (share, peer) in records.map(|(_, cap)| (cap.share, cap.holder)).collect::<BTreeSet<_>>() {
-        let effects = &mut Effects::default();
-        let mut call = upgrade_call(new, new.shares[share].publisher, effects);
-        new.revoke_beyond_appointment(&mut call, share, peer);
-    }
-}
-
-/// Its audit rows get the place and time of the last one, as format 3 gave them. No peer is
-/// connected to hear of it.
-fn upgrade_call<'a>(new: &Ledger, by: DeviceRef, effects: &'a mut Effects) -> Call<'a> {
-    let last = new.audit.rows_from(new.audit.next_row.saturating_sub(1)).next();
-    let (position, at_unix_ms) = last.map_or((0, 0), |(_, row)| (row.position, row.at_unix_ms));
-    Call { position, at_unix_ms, by, effects }
+    dates::assign(old, &mut parts);
+    parts
 }
 
 /// Puts each unit of a leaf's window on a line. A line that had no seat keeps its own. The rest
 /// may be on any seat of the ring, whatever they last reported, so the seats hold it jointly.
-fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Ledger) {
+fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Import) {
     let (mut left, mut seats) = (old.caps[leaf].window, Vec::new());
     for line in &old.caps[leaf].lines {
         if line.moved.seated {
@@ -95,23 +60,17 @@ fn place_window(old: &old::Ledger, leaf: Slot, new: &mut Ledger) {
         let held = line.held().min(left);
         left -= held;
         if held > 0 {
-            place(new, leaf, line.run, line.id, (line.served, line.returned), held);
+            new.place(
+                LineKey { leaf, run: line.run, id: line.id },
+                (line.served, line.returned),
+                held,
+            );
         }
     }
     if left > 0 {
         let stand_in = new.add_stand_in(seats);
-        place(new, leaf, stand_in, 0, (0, 0), left);
+        new.place(LineKey { leaf, run: stand_in, id: 0 }, (0, 0), left);
     }
-}
-
-/// Opens a line that holds units which the counts already show as outstanding.
-fn place(new: &mut Ledger, leaf: Slot, run: Slot, id: u64, settled: (u64, u64), held: u64) {
-    let totals = LineTotals { granted: 0, served: settled.0, returned: settled.1 };
-    new.add_to_line(LineKey { leaf, run, id }, totals, |new, at| {
-        new.caps.restore_line(at, held);
-        held
-    });
-    new.totals.outstanding += held;
 }
 
 /// With no line yet.

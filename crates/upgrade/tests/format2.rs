@@ -1,10 +1,10 @@
 //! Random histories that the ledger of format 2 recorded, with rings, forgers and every command.
 //! The frozen rules must get from any of its snapshots to each later one.
 
-use countdown_ledger::format2::Upgradable;
 use countdown_ledger::{Ledger, Request};
 use countdown_model::command::{Command, RequestId};
 use countdown_model::{DeviceId, Position};
+use countdown_upgrade::Upgradable;
 
 /// Frames, and the snapshot that the old ledger wrote after them. A frame's time is its position.
 type Stage = (Vec<(Position, DeviceId, Vec<u8>)>, Vec<u8>);

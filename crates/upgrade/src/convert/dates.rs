@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use countdown_catalogue::shares::next_date;
+use countdown_ledger::import::Parts;
 use countdown_model::{Hash, ShareId};
 
+use crate::format2 as old;
 use crate::format2::audit::{AuditAction, Row};
-use crate::{Ledger, format2 as old};
 
 /// A grant is always for the newest version, so a change of root between two grants is a step on.
-pub(super) fn assign(old: &old::Ledger, new: &mut Ledger) {
+pub(super) fn assign(old: &old::Ledger, new: &mut Parts) {
     let mut latest = BTreeMap::<ShareId, (Hash, u64)>::new();
     let mut date = |share, root, at_unix_ms| {
         let (known, date) = latest.entry(share).or_insert((root, next_date(0, at_unix_ms)));
@@ -58,7 +59,7 @@ mod tests {
 
     use super::*;
     use crate::format2::messages::{Command, Issue, RequestId, Version};
-    use crate::ids::Scramble;
+    use countdown_counts::Scramble;
 
     #[test]
     fn old_grants_are_dated_in_the_order_of_their_versions_under_a_clock_that_stood_still() {
@@ -103,7 +104,7 @@ mod tests {
         apply(&mut old, Command::Renew { cap });
         apply(&mut old, publish(3));
 
-        let new = super::super::ledger(&old);
+        let new = super::super::parts(&old);
         let step = |date| (date - next_date(0, 0)) / 2_000;
         let steps: Vec<_> =
             new.caps.records().map(|(_, cap)| step(cap.published_unix_ms)).collect();
