@@ -66,7 +66,7 @@ BUGS = {
         ),
         ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
-            "ledger/src/counts.rs",
+            "counts/src/counts.rs",
             "let room = WINDOW - self[leaf].counts.window;",
             "let room = if BUG { WINDOW } else { WINDOW - self[leaf].counts.window };",
         ),
@@ -74,7 +74,7 @@ BUGS = {
     ],
     "reuse after a restart": [
         (
-            "ledger/src/counts.rs",
+            "counts/src/counts.rs",
             "Settlement { forfeited, ..Settlement::default() }",
             "if BUG { Settlement { returned: forfeited, ..Settlement::default() } } else"
             " { Settlement { forfeited, ..Settlement::default() } }",
@@ -92,9 +92,9 @@ BUGS = {
     ],
     "refill a peer that is not appointed": [
         (
-            "ledger/src/runs.rs",
-            "self.shares.appointment(share, device).is_some()",
-            "(BUG || self.shares.appointment(share, device).is_some())",
+            "ledger/src/rights.rs",
+            "!superseded && self.answers_for(share, device)",
+            "!superseded && (BUG || self.answers_for(share, device))",
         )
     ],
     "believe any totals": [
@@ -105,7 +105,7 @@ BUGS = {
             " if BUG { self.log(&Step::Settle { line, served, returned }); }",
         ),
         (
-            "ledger/src/counts.rs",
+            "counts/src/counts.rs",
             "|| after.settled() > after.granted",
             "|| (!BUG && after.settled() > after.granted)",
         ),
@@ -193,7 +193,7 @@ BUGS = {
         )
     ],
     "follow after a revocation": [
-        ("ledger/src/revoke.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
+        ("ledger/src/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
         (
             "ledger/src/check.rs",
             "ensure!(self.followers_are_sound(),",

@@ -10,8 +10,8 @@ use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Reader};
 use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, ScopeRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 /// The work of one page, in records looked at.
 const PAGE_WORK: usize = 32_768;

@@ -10,8 +10,8 @@ use countdown_model::CapId;
 use countdown_model::query::AuditAction;
 use countdown_tables::Slot;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 /// Beyond this many, the oldest row of the device that has made the most is pushed out.
 const RECENT_ROWS: u64 = 2_000_000;

@@ -8,53 +8,18 @@
 //! any one holder could undo the command for all.
 
 use countdown_counts::Cap;
-use countdown_model::command::{Done, RequestId};
+use countdown_model::CapId;
+use countdown_model::command::Done;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::AuditAction;
-use countdown_model::{CapId, Position};
 use countdown_tables::{DeviceRef, Slot};
-use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-use crate::command::Call;
-use crate::steps::Effects;
+use crate::call::{Call, Effects};
+use crate::state::Ledger;
+use crate::state::slices::BulkIssue;
 
 /// Making a record takes as long as revoking this many.
 const RECORDS_PER_ISSUE: usize = 4;
-
-/// They take turns.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct BulkIssues(imbl::Vector<BulkIssue>);
-
-#[derive(Clone, Serialize, Deserialize)]
-struct BulkIssue {
-    position: Position,
-    at_unix_ms: u64,
-    by: DeviceRef,
-    nonce: u64,
-    action: AuditAction,
-    model: Cap,
-    reads: u64,
-    holders: Vec<DeviceRef>,
-    /// For the first of the holders. Never empty.
-    made: Vec<CapId>,
-}
-
-impl BulkIssues {
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    /// The nonces of the commands that `by` waits for.
-    pub fn of(&self, by: DeviceRef) -> impl Iterator<Item = u64> {
-        self.0.iter().filter(move |issue| issue.by == by).map(|issue| issue.nonce)
-    }
-
-    /// Names the command that has just started one.
-    pub fn set_request(&mut self, id: RequestId) {
-        self.0.back_mut().expect("one has started").nonce = id.nonce;
-    }
-}
 
 impl Ledger {
     /// Most holders that one entry issues to.

@@ -7,7 +7,8 @@ use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 use countdown_tables::{Slot, ensure};
 
-use crate::{Ledger, credit};
+use crate::state::Ledger;
+use crate::state::credit::Index;
 
 impl Ledger {
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and
@@ -154,7 +155,7 @@ impl Ledger {
         let enrolled = self.runs.iter().flat_map(|(slot, run)| {
             run.enrolment.shares.iter().map(move |share| (*share, run.enrolment.epoch, slot))
         });
-        credit::Index::from_iter(enrolled) == self.credits.enrolled
+        Index::from_iter(enrolled) == self.credits.enrolled
     }
 
     fn check_scopes(&self) -> Result<(), String> {

@@ -1,43 +1,14 @@
 //! Applying a command once, for a device that may ask for it.
 
 use countdown_catalogue::audit::Row;
-use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::Refusal;
+use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
-use countdown_model::{DeviceId, Position, Refusal};
-use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::steps::{Effects, Refused, Request};
-use crate::sweep::unfinished;
-
-/// The command being applied: who asked, when, and what it has caused.
-pub struct Call<'a> {
-    pub position: Position,
-    pub at_unix_ms: u64,
-    pub by: DeviceRef,
-    pub effects: &'a mut Effects,
-}
-
-impl Call<'_> {
-    /// An audit row of this call, with no detail yet.
-    pub fn row(&self, action: AuditAction) -> Row {
-        Row {
-            position: self.position,
-            at_unix_ms: self.at_unix_ms,
-            by: self.by,
-            action,
-            device: None,
-            invitee: None,
-            share: None,
-            scope: None,
-            cap: None,
-            parent: None,
-            units: 0,
-            served: 0,
-            used: false,
-        }
-    }
-}
+use crate::call::{Call, Effects, unfinished};
+use crate::rights::stranger;
+use crate::state::Ledger;
+use crate::steps::{Refused, Request};
 
 impl Ledger {
     /// Applies a command to a ledger that no log or peer follows, as in a migration or a test.
@@ -100,17 +71,6 @@ impl Ledger {
         if let Some(device) = self.first_sent_by(by, id).filter(|_| *refusal != unfinished()) {
             self.requests.remember(device, id, position, Err(refusal.clone()));
         }
-    }
-
-    /// The member with this key, unless its request `id` has had a result.
-    pub(crate) fn first_sent_by(&self, key: DeviceId, id: RequestId) -> Option<DeviceRef> {
-        self.member(key).ok().filter(|device| self.requests.recall(*device, id).is_none())
-    }
-
-    /// The device with this key, unless it is a stranger or was removed.
-    pub(crate) fn member(&self, key: DeviceId) -> Result<DeviceRef, Refusal> {
-        let device = self.devices.by_key(key).ok_or_else(stranger)?;
-        if self.devices[device].removed { Err(Refusal::Removed) } else { Ok(device) }
     }
 
     fn dispatch(&mut self, call: &mut Call, command: &Command) -> Result<Done, Refusal> {
@@ -179,9 +139,4 @@ impl Ledger {
             Command::EndRun { run } => Ok(self.end_run(call, *run)),
         }
     }
-}
-
-fn stranger() -> Refusal {
-    let fault = "this device has not joined the group; ask an administrator for an invitation";
-    Refusal::Denied(fault.into())
 }

@@ -1,43 +1,20 @@
 //! What mirrors report of their copies, and what they are told to copy.
 
 use countdown_catalogue::copies::History;
-use countdown_catalogue::editions::Edition;
 use countdown_catalogue::pages::page;
-use countdown_catalogue::shares::{DATE_STEP_MS, Share};
-use countdown_model::command::{Done, Issue, Version};
+use countdown_model::command::{Done, Version};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
-use countdown_model::{Hash, Name, Refusal, ShareId, escape};
+use countdown_model::{Name, Refusal, ShareId, escape};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 /// The reason in a report is cut to this length.
 const MAX_REASON_CHARS: usize = 400;
 
 impl Ledger {
-    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one.
-    pub(crate) fn grant_copy(
-        &mut self,
-        call: &Call,
-        share: &Name,
-        root: Hash,
-        reads: u64,
-    ) -> Result<Done, Refusal> {
-        let Appointment { share_id, peer, scope, newest, missed, .. } =
-            self.own_appointment(call.by, share)?;
-        let Some(&version) = missed.iter().chain([&newest]).find(|it| it.root == root) else {
-            return Err(Refusal::Denied(format!(
-                "a mirror of `{share}` may copy only the newest version, and those that it missed"
-            )));
-        };
-        // A mirror makes no use of the number or the date.
-        let edition = Edition { version, ..self.newest_edition(share_id) };
-        let issue = Issue { to: vec![peer], reads, scope: Some(scope), leaves: Some(1) };
-        self.grant_version(call, share, edition, &issue, true)
-    }
-
     /// A report about an earlier target is ignored, so only one made after this can end the request.
     pub(crate) fn verify_copy(
         &mut self,
@@ -147,29 +124,6 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn newest_edition(&self, share: ShareId) -> Edition {
-        let Share { newest: version, published_unix_ms, .. } = self.shares[share];
-        let before = self.copies.histories.get(&share).map_or(0, |it| it.newest.version_number);
-        Edition { number: before + 1, version, published_unix_ms }
-    }
-
-    /// The newest version, and those just before it that are remembered.
-    pub(crate) fn recent_editions(&self, share: ShareId) -> impl Iterator<Item = Edition> {
-        (0..self.newest_edition(share).number).rev().map_while(move |it| self.edition(share, it))
-    }
-
-    /// The version that a [`Target`] numbers so, if it is a recent one. A replaced version gets the
-    /// latest date that it can have had.
-    fn edition(&self, share: ShareId, version_number: u64) -> Option<Edition> {
-        let (newest, number) = (self.newest_edition(share), version_number.checked_add(1)?);
-        let behind = newest.number.checked_sub(number)?;
-        let Some(skipped) = behind.checked_sub(1) else { return Some(newest) };
-        let version =
-            *self.copies.histories.get(&share)?.replaced.iter().nth_back(skipped as usize)?;
-        let published_unix_ms = newest.published_unix_ms.saturating_sub(behind * DATE_STEP_MS);
-        Some(Edition { number, version, published_unix_ms })
-    }
-
     /// The mirrors of a share, from `first` on. Only owners and administrators see other devices'.
     pub(crate) fn mirrors_page(
         &self,
@@ -189,7 +143,11 @@ impl Ledger {
         page(shares.filter_map(|share| Some((share.into(), self.appointment(share, peer)?))))
     }
 
-    fn own_appointment(&self, by: DeviceRef, share: &Name) -> Result<Appointment, Refusal> {
+    pub(crate) fn own_appointment(
+        &self,
+        by: DeviceRef,
+        share: &Name,
+    ) -> Result<Appointment, Refusal> {
         self.appointment(self.shares.named(share)?, by).ok_or_else(|| {
             Refusal::Denied(format!(
                 "this device is no mirror of `{share}`; ask an owner to add it"

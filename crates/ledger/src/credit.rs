@@ -9,86 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use countdown_model::refill::Epoch;
 use countdown_model::{Scope, ShareId, SharePath};
 use countdown_tables::Slot;
-use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-use crate::steps::Effects;
-
-/// Runs or leaves, by their share and epoch.
-pub type Index = imbl::OrdSet<(ShareId, Epoch, Slot)>;
-pub type SealKey = [u8; 32];
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Credits {
-    pub epoch: Epoch,
-    /// Format 3 sealed every advance with this.
-    pub format3_key: Option<SealKey>,
-    pub enrolled: Index,
-    /// Leaves that have credit, even of no units.
-    pub leaves: Index,
-    /// A run that was enrolled for all paths of these has died, so their credit may have been spent.
-    lost: imbl::OrdSet<(ShareId, Epoch)>,
-}
-
-/// What format 4 adds to [`Credits`].
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Claims {
-    /// For the present epoch, and for earlier ones that have runs enrolled.
-    keys: BTreeMap<Epoch, [SealKey; 2]>,
-    /// The appointments that runs had when they enrolled, unless those were for the whole share.
-    #[serde(deserialize_with = "countdown_tables::map")]
-    paths: imbl::OrdMap<(ShareId, Epoch, Slot), Scope>,
-    /// A run, a share, and a leaf whose credit no run in a higher slot can claim. Only that run's
-    /// claim can free the leaf, so the others' claims need not look at it.
-    awaited: imbl::OrdSet<(Slot, ShareId, Slot)>,
-    /// Leaves whose credit a dead run may have spent.
-    lost: imbl::OrdSet<Slot>,
-}
-
-/// The shares that a run is enrolled for, all in one epoch.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Enrolment {
-    pub epoch: Epoch,
-    pub shares: Vec<ShareId>,
-}
+use crate::call::Effects;
+use crate::state::Ledger;
+use crate::state::credit::{Claims, Enrolment, Index, SealKey};
 
 /// The runs or leaves of one share and epoch.
-fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
+pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
     index.range((share, epoch, 0)..=(share, epoch, Slot::MAX)).map(|(.., slot)| *slot)
 }
 
 impl Ledger {
-    /// Begins a leader's time in office, with the entry at `position`.
-    pub fn begin_epoch(&mut self, position: Epoch) {
-        self.leave_earlier_formats();
-        self.replay_format4_epoch(position);
-    }
-
-    /// Begins an epoch as a leader of format 4 did, which puts no later rules in force.
-    pub fn replay_format4_epoch(&mut self, position: Epoch) {
-        self.leave_format3();
-        let fallen = self.epoch();
-        self.orphan_credit(position);
-        let epochs = BTreeSet::from_iter(self.credits.enrolled.iter().map(|it| it.1));
-        self.added.claims.keys.retain(|epoch, _| epochs.contains(epoch));
-        let partial = self.added.claims.paths.keys().filter(|it| it.1 == fallen);
-        for share in BTreeSet::from_iter(partial.map(|it| it.0)) {
-            let leaves = within(&self.credits.leaves, share, fallen).collect();
-            self.await_claims(leaves, fallen, Slot::MAX, &mut Effects::default());
-        }
-    }
-
-    /// Begins an epoch under the rules that are in force, as a leader of format 3 did.
-    pub fn replay_epoch(&mut self, position: Epoch, key: SealKey) {
-        self.credits.format3_key.get_or_insert(key);
-        self.orphan_credit(position);
-    }
-
-    /// The latest leader's epoch.
-    pub fn epoch(&self) -> Epoch {
-        self.credits.epoch
-    }
-
     /// The credit of `leaf`, if that is the present leader's.
     pub(crate) fn own_credit(&self, leaf: Slot) -> Option<u64> {
         self.caps.get(leaf)?.credit().filter(|it| it.epoch == self.epoch()).map(|it| it.units)
@@ -204,7 +135,7 @@ impl Ledger {
             })
     }
 
-    fn orphan_credit(&mut self, position: Epoch) {
+    pub(crate) fn orphan_credit(&mut self, position: Epoch) {
         (self.credits.epoch, self.last_entry) = (position, 0);
         for (share, epoch) in BTreeSet::from_iter(self.credits.leaves.iter().map(|it| (it.0, it.1)))
         {
@@ -227,7 +158,13 @@ impl Ledger {
     }
 
     /// Has each leaf of one share wait for its first claimant up to `last`, or ends its credit.
-    fn await_claims(&mut self, leaves: Vec<Slot>, epoch: Epoch, last: Slot, effects: &mut Effects) {
+    pub(crate) fn await_claims(
+        &mut self,
+        leaves: Vec<Slot>,
+        epoch: Epoch,
+        last: Slot,
+        effects: &mut Effects,
+    ) {
         let mut by_scope = BTreeMap::new();
         for leaf in leaves {
             let (share, scope) = (self.caps[leaf].share, self.caps[leaf].scope);

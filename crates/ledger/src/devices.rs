@@ -9,9 +9,9 @@ use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Hash, Name, Refusal};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
 use crate::quotas::within;
+use crate::state::Ledger;
 
 impl Ledger {
     /// A second invitation for a name replaces the first.
@@ -89,23 +89,6 @@ impl Ledger {
         }
         let fault = format!("this device has already joined as `{name}`; use another home");
         Err(Refusal::Denied(fault))
-    }
-
-    /// Says whether `name` had an unused invitation.
-    pub(crate) fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
-        let was_open = self.devices.cancel_invitation(name);
-        if was_open {
-            let invitee = Some(name.clone());
-            self.record(Row { invitee, ..call.row(AuditAction::Removed) });
-        }
-        was_open
-    }
-
-    pub(crate) fn require_admin(&self, device: DeviceRef, action: &str) -> Result<(), Refusal> {
-        if self.devices[device].admin {
-            return Ok(());
-        }
-        Err(Refusal::Denied(format!("only an administrator may {action}; ask one")))
     }
 }
 

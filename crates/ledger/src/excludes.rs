@@ -5,8 +5,8 @@ use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     pub(crate) fn publish_on(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use countdown_tables::Slot;
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 impl Ledger {
     pub(crate) fn note_forfeit(&mut self, leaf: Slot, units: u64) {

@@ -5,43 +5,21 @@
 
 use countdown_catalogue::editions::Edition;
 use countdown_catalogue::following::{Following, Publication};
-use countdown_model::command::{Done, Issue, Version};
+use countdown_model::fetching::number;
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::limits::{FOLLOWED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::NoRoot;
-use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, ShareId};
+use countdown_model::{CapId, DeviceId, Hash, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::state::Ledger;
 
 impl Ledger {
-    /// The number of the share's newest version.
-    pub fn newest_number(&self, share: ShareId) -> u64 {
-        self.newest_edition(share).number
-    }
-
     /// What a live follower that `by` holds names now.
     pub fn followed(&self, by: DeviceId, cap: CapId) -> Result<Named, Refusal> {
         let by = self.member(by)?;
         let slot = self.live(cap, |slot| self.caps[slot].holder == by)?;
         self.named(slot).ok_or_else(|| Refusal::BadInput("the capability is pinned".into()))
-    }
-
-    pub(crate) fn grant_following(
-        &mut self,
-        call: &Call,
-        name: &Name,
-        issue: &Issue,
-    ) -> Result<Done, Refusal> {
-        let share = self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
-        self.require_confirmed(share)?;
-        let newest = self.newest_edition(share);
-        let edition = Edition { version: Version { root: NEWEST, ..newest.version }, ..newest };
-        let done = self.grant_version(call, name, edition, issue, false)?;
-        let first = Publication { row: 0, version: self.newest_named(share) };
-        self.added.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
-        Ok(done)
     }
 
     /// For a share that has just been published, before that gets its audit row.
@@ -134,8 +112,22 @@ impl Ledger {
             && frozen.keys().all(|it| self.caps.get(*it).is_some() && self.caps.is_revoked(*it))
     }
 
-    fn newest_named(&self, share: ShareId) -> Named {
+    pub(crate) fn newest_named(&self, share: ShareId) -> Named {
         let Edition { number, version, published_unix_ms } = self.newest_edition(share);
         Named { share, number, root: version.root, published_unix_ms }
+    }
+
+    /// The root that a fetch calls `wanted`, if a live capability names it.
+    pub(crate) fn live_root(&self, share: ShareId, wanted: u64) -> Option<Hash> {
+        let below = wanted.checked_sub(1).map(|below| {
+            let mut root = [0xff; 32];
+            root[..8].copy_from_slice(&below.to_be_bytes());
+            Hash(root)
+        });
+        let granted = self.caps.granted_roots(share, below).take_while(|it| number(it.0) == wanted);
+        let mut pinned = granted
+            .filter(|(root, for_mirror)| !for_mirror && *root != NEWEST)
+            .map(|(root, _)| root);
+        pinned.next().or_else(|| self.followed_roots(share).find(|root| number(*root) == wanted))
     }
 }

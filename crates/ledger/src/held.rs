@@ -9,15 +9,13 @@ use std::iter::successors;
 use countdown_catalogue::editions::{Edition, Editions};
 use countdown_catalogue::held::MirrorCopy;
 use countdown_catalogue::pages::page;
-use countdown_model::command::{Done, Issue};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{Page, UnheldShare, VersionView};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     /// `peer` has all of `scope` in this version.
@@ -35,24 +33,6 @@ impl Ledger {
         }
         copy.versions.add(it);
         copy.versions.drop_oldest(|edition| edition.number <= expired);
-    }
-
-    /// Grants the version `root`, which need not be the newest.
-    pub(crate) fn grant_held(
-        &mut self,
-        call: &Call,
-        name: &Name,
-        root: Hash,
-        issue: &Issue,
-    ) -> Result<Done, Refusal> {
-        if root == NEWEST {
-            return self.grant_following(call, name, issue);
-        }
-        let share = self.owned_share(call.by, name, "grant it")?;
-        let edition = self.held_edition(share, root).ok_or_else(|| {
-            Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
-        })?;
-        self.grant_version(call, name, edition, issue, false)
     }
 
     /// Refuses unless peers hold all of `scope` in this version, and then names one that they do.
@@ -125,7 +105,7 @@ impl Ledger {
     }
 
     /// The last version with this root, if that is the newest or a mirror holds it.
-    fn held_edition(&self, share: ShareId, root: Hash) -> Option<Edition> {
+    pub(crate) fn held_edition(&self, share: ShareId, root: Hash) -> Option<Edition> {
         let newest = Some(self.newest_edition(share)).filter(|it| it.version.root == root);
         let held = self.copies_of(share).filter_map(|copy| copy.versions.get(root));
         held.chain(newest).max_by_key(|it| it.number)

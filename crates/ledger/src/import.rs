@@ -11,11 +11,10 @@ use countdown_model::GroupId;
 use countdown_model::refill::LineTotals;
 use countdown_tables::{DeviceRef, Slot, Table};
 
-use crate::command::Call;
-use crate::lines::LineKey;
-use crate::runs::Run;
-use crate::steps::Effects;
-use crate::{Ledger, Totals};
+use crate::call::{Call, Effects};
+use crate::state::runs::Run;
+use crate::state::{Ledger, Totals};
+use crate::steps::LineKey;
 
 /// The converted records. No window has a line yet, whatever the counts show as outstanding.
 pub struct Parts {

@@ -1,4 +1,4 @@
-//! Making capabilities and adding to their counts: grant, delegate, top-up and renew.
+//! Issuing capabilities and adding to their counts: grant, delegate, top-up and renew.
 
 use countdown_catalogue::editions::Edition;
 use countdown_counts::Cap;
@@ -8,24 +8,10 @@ use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
-    pub(crate) fn grant(
-        &mut self,
-        call: &Call,
-        name: &Name,
-        issue: &Issue,
-        for_mirror: bool,
-    ) -> Result<Done, Refusal> {
-        let share = self.shares.named(name)?;
-        if !for_mirror && self.shares[share].is_owner(call.by) {
-            self.require_confirmed(share)?;
-        }
-        self.grant_version(call, name, self.newest_edition(share), issue, for_mirror)
-    }
-
     pub(crate) fn grant_version(
         &mut self,
         call: &Call,
@@ -205,85 +191,6 @@ impl Ledger {
         Ok(Done::Renewed { cap, receipt: Receipt { revoked, ..receipt } })
     }
 
-    pub(crate) fn require_room_to_renew(&self, slot: Slot) -> Result<(), Refusal> {
-        let subtree = self.caps[slot].subtree();
-        self.caps[slot].parent.map_or(Ok(()), |parent| {
-            self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())
-        })
-    }
-
-    /// Issues a capability like one that has just been revoked.
-    pub(crate) fn issue_again(&mut self, call: &Call, slot: Slot, reads: u64) -> CapId {
-        let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
-            self.caps[slot];
-        let published_unix_ms = self.caps[slot].published_unix_ms;
-        let model = Cap {
-            parent,
-            share,
-            root,
-            scope,
-            published_unix_ms,
-            for_mirror,
-            pooled,
-            leaves,
-            ..Cap::default()
-        };
-        let issuer = self.added.issuers.of(slot);
-        let id = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
-        if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
-            self.added.issuers.set(new, issuer);
-        }
-        id
-    }
-
-    /// Makes a copy of `model` for each holder. Everything has been checked.
-    pub(crate) fn issue(
-        &mut self,
-        call: &Call,
-        action: AuditAction,
-        model: &Cap,
-        reads: u64,
-        holders: &[DeviceRef],
-    ) -> Vec<CapId> {
-        let ids = self.make_records(call, action, model, reads, holders);
-        self.give_units(&ids, reads);
-        ids
-    }
-
-    pub(crate) fn give_units(&mut self, ids: &[CapId], reads: u64) {
-        for id in ids {
-            self.caps.add_units(self.caps.slot(*id).expect("it is live"), reads);
-        }
-    }
-
-    /// They have no units yet. `reads` is for their audit rows.
-    pub(crate) fn make_records(
-        &mut self,
-        call: &Call,
-        action: AuditAction,
-        model: &Cap,
-        reads: u64,
-        holders: &[DeviceRef],
-    ) -> Vec<CapId> {
-        let count = holders.len() as u64;
-        self.charge_capabilities(model.share, count);
-        let mut ids = Vec::with_capacity(holders.len());
-        for &holder in holders {
-            let audit_row = self.audit.next_row();
-            let slot = self.caps.insert(Cap { holder, audit_row, ..model.clone() });
-            if model.parent.is_none() {
-                self.shares.grants.insert((model.share, slot));
-                self.added.issuers.set(slot, call.by);
-            }
-            self.scopes.hold(model.scope);
-            self.scopes.add_user(call.by, model.scope);
-            self.record(self.row_about(call, action, slot, reads));
-            ids.push(self.caps.id(slot));
-        }
-        self.collect(holders.len());
-        ids
-    }
-
     fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
         if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
@@ -291,15 +198,6 @@ impl Ledger {
             return Err(Refusal::Denied(fault.into()));
         }
         Ok(slot)
-    }
-
-    /// The record of `id`, if `allowed` accepts it and it is not revoked.
-    pub(crate) fn live(&self, id: CapId, allowed: impl Fn(Slot) -> bool) -> Result<Slot, Refusal> {
-        match self.caps.slot(id)? {
-            slot if !allowed(slot) => Err(Refusal::NotYours),
-            slot if self.caps.is_revoked(slot) => Err(Refusal::Revoked),
-            slot => Ok(slot),
-        }
     }
 
     /// Checks what every issue must satisfy, and finds its holders.
@@ -334,32 +232,6 @@ impl Ledger {
     fn require_free(&self, parent: Slot, asked: u64) -> Result<(), Refusal> {
         let free = self.caps[parent].units().free;
         if asked <= free { Ok(()) } else { Err(Refusal::TooFewLeft { asked, free }) }
-    }
-
-    /// Checks the limit on leaves at `parent` and above, for a change in their worst leak.
-    pub(crate) fn require_leaves(
-        &self,
-        parent: Slot,
-        added: u64,
-        removed: u64,
-    ) -> Result<(), Refusal> {
-        for slot in self.caps.lineage(parent) {
-            let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
-            let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);
-            if needed > u64::from(*leaves) {
-                // Formats 3 and 4 keep a refusal's words in the state.
-                let advice = match self.replays_format4() {
-                    true => "ask for a capability with a higher `--leaves`",
-                    false => "ask its issuer for `countdown top-up --leaves`",
-                };
-                return Err(Refusal::Denied(format!(
-                    "this needs {needed} leaves under {}, whose limit on leaves is {leaves}; \
-                     revoke some, or {advice}",
-                    self.caps.id(slot)
-                )));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -7,7 +7,7 @@ use countdown_catalogue::issuers::{Grants, Issuers};
 use countdown_model::query::AuditAction;
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 impl Ledger {
     /// The grants that `device` answers for go to `heir`, or else are returned to be revoked.

@@ -1,48 +1,16 @@
 //! Moves units to and from lines, and keeps the runs' lists and the ledger's totals in step.
 
-use std::hint::black_box;
-
 use countdown_counts::{Line, LineRef, Settlement};
-use countdown_model::LineId;
 use countdown_model::refill::LineTotals;
 use countdown_tables::Slot;
-use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::state::Ledger;
+use crate::steps::LineKey;
 
 /// No honest total comes near this, and sums of totals below it cannot overflow.
 pub const MAX_TOTAL: u64 = 1 << 62;
-/// Leaves whose records fit the first-level cache together.
-pub const WARMED_TOGETHER: usize = 32;
-
-/// Names a line, whether it is open or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LineKey {
-    pub leaf: Slot,
-    pub run: Slot,
-    pub id: LineId,
-}
 
 impl Ledger {
-    /// Reads into the processor's cache all that a refill of `leaves` will change. Making one change
-    /// is a chain of misses. Here nothing comes in between, so the misses overlap.
-    pub(crate) fn warm(&self, leaves: impl Iterator<Item = Slot> + Clone) {
-        let caps = leaves.filter_map(|leaf| self.caps.get(leaf));
-        let mut sum = 0;
-        for cap in caps.clone() {
-            sum ^= u64::from(cap.holder) ^ cap.units().free ^ cap.subtree().served ^ cap.window();
-            sum ^= u64::from(cap.pooled);
-        }
-        for cap in caps {
-            sum ^= self.devices.reads[cap.holder];
-            sum = cap
-                .lines()
-                .iter()
-                .fold(sum, |sum, line| sum ^ line.id ^ line.totals.served ^ u64::from(line.entry));
-        }
-        black_box(sum);
-    }
-
     pub(crate) fn line(&self, at: LineRef) -> &Line {
         &self.caps[at.leaf].lines()[at.index]
     }

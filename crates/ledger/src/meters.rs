@@ -1,40 +1,22 @@
 //! Running totals of the devices and capabilities that may be reading now.
 //!
 //! The ledger has no clock, so the caller asks twice and works out the rates. A leaf that reads has
-//! a line open, unless it comes and goes between two questions. [`Recent`] remembers those.
+//! a line open, unless it comes and goes between two questions. `Recent` remembers those.
 
 use countdown_catalogue::pages::page;
 use countdown_model::oversight::Meter;
 use countdown_model::query::Page;
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::DeviceRef;
 
-use crate::Ledger;
+use crate::state::Ledger;
+use crate::state::recent::RECENT;
 
-const RECENT: usize = 4_096;
 /// Most places that one page looks at.
 const PAGE_PLACES: usize = 8_192;
 /// A cursor is the number of a list and a place in it. The runs' lists of lines follow these two.
 const DEVICES: u32 = 0;
 const RECENT_LEAVES: u32 = 1;
 const FIRST_RUN: u32 = 2;
-
-/// Leaves that have lately reported reads. One pushes out another whose slot has the same low bits.
-/// It is not stored, and decides nothing.
-#[derive(Clone)]
-pub struct Recent(Box<[Slot; RECENT]>);
-
-impl Default for Recent {
-    fn default() -> Self {
-        Self(Box::new([Slot::MAX; RECENT]))
-    }
-}
-
-impl Recent {
-    #[inline]
-    pub fn note(&mut self, leaf: Slot) {
-        self.0[leaf as usize % RECENT] = leaf;
-    }
-}
 
 impl Ledger {
     /// Every device for an administrator, and the leaves that `by` may revoke. A leaf may come more

@@ -9,8 +9,8 @@ use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Safe to repeat. What a former owner granted to others stays.
@@ -62,22 +62,6 @@ impl Ledger {
         }
         let follows = |slot: &Slot| self.caps[*slot].share == share && self.caps[*slot].follows();
         self.revoke_all(call, self.caps.held_by(device, 0).filter(follows).collect());
-    }
-
-    /// The share of that name, if `by` owns it.
-    pub(crate) fn owned_share(
-        &self,
-        by: DeviceRef,
-        name: &Name,
-        action: &str,
-    ) -> Result<ShareId, Refusal> {
-        let share = self.shares.named(name)?;
-        if self.shares[share].is_owner(by) {
-            return Ok(share);
-        }
-        Err(Refusal::Denied(format!(
-            "only the owners of `{name}` may {action}; `countdown owners {name}` lists them"
-        )))
     }
 
     /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.

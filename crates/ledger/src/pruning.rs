@@ -16,8 +16,8 @@ use countdown_model::query::{AuditAction, KeptVersion, VersionView};
 use countdown_model::{Hash, Name, Refusal, ShareId};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Safe to repeat.
@@ -71,18 +71,6 @@ impl Ledger {
             self.added.held.retain(share, |_| false);
             self.copies.keep_replaced(share, 0);
         }
-    }
-
-    pub(crate) fn is_ended(&self, share: ShareId) -> bool {
-        self.added.pruning.ended.contains(&share)
-    }
-
-    pub(crate) fn require_shared(&self, share: ShareId) -> Result<(), Refusal> {
-        if !self.is_ended(share) {
-            return Ok(());
-        }
-        let name = &self.shares[share].name;
-        Err(Refusal::NoSuchName(format!("`{name}` was unshared; share it again to use it")))
     }
 
     /// The next kept versions, in the order of their roots. Paging by root misses none that stays.
@@ -142,10 +130,5 @@ impl Ledger {
             self.copies.appointed(share, peer, scope, scope);
             self.added.pruning.due.insert((share, peer));
         }
-    }
-
-    pub(crate) fn mirrors_of(&self, share: ShareId) -> Vec<DeviceRef> {
-        let share = &self.shares[share];
-        share.appointments.keys().copied().filter(|peer| *peer != share.publisher).collect()
     }
 }

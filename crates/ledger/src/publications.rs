@@ -3,8 +3,8 @@
 use countdown_model::ShareId;
 use countdown_model::query::Publication;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     /// For a share that has just been published. Publishing the same version again changes nothing.

@@ -6,14 +6,12 @@ use std::iter::successors;
 use countdown_catalogue::pages::page;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::query::{
-    Answer, CapState, CapView, DeviceView, Page, Query, Reach, ShareView,
-};
+use countdown_model::query::{Answer, CapView, DeviceView, Page, Query, Reach, ShareView};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Refusal, ShareId, escape};
 use countdown_tables::{DeviceRef, Found, Slot};
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 /// Most capabilities that one question looks at.
 const IDS_SEARCHED: usize = 20_000;
@@ -125,17 +123,6 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn terms(&self, slot: Slot) -> Terms {
-        let cap = &self.caps[slot];
-        Terms {
-            holder: self.devices[cap.holder].key,
-            share: cap.share,
-            root: cap.root,
-            scope: self.scopes[cap.scope].clone(),
-            for_mirror: cap.for_mirror,
-        }
-    }
-
     fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.caps.slot(id)?;
         if self.may_revoke(by, slot) { Ok(slot) } else { Err(Refusal::NotYours) }
@@ -195,16 +182,6 @@ impl Ledger {
         };
         let views = successors(Some(start), after).map(|slot| self.cap_view(slot));
         Ok(page(views.map(|view| (u64::from_be_bytes(view.id.0), view))))
-    }
-
-    pub(crate) fn cap_state(&self, slot: Slot) -> CapState {
-        if self.caps.is_revoked(slot) {
-            CapState::Revoked
-        } else if self.caps.is_exhausted(slot) {
-            CapState::Exhausted
-        } else {
-            CapState::Live
-        }
     }
 
     fn cap_view(&self, slot: Slot) -> CapView {

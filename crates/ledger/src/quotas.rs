@@ -10,7 +10,7 @@ use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_COPIES, 
 use countdown_model::{Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 impl Ledger {
     /// The figures of the publisher of `share`.

@@ -8,7 +8,7 @@ use countdown_model::command::{Holding, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 impl Ledger {
     /// The leaves with units out, at or under the capabilities that `is_chosen` accepts, in order.

@@ -9,10 +9,10 @@ use countdown_model::relay::RelayView;
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Name, Refusal};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
 use crate::quotas::within;
 use crate::runs::ADDRESS_BYTES;
+use crate::state::Ledger;
 
 impl Ledger {
     pub(crate) fn invite_relay(

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::issuers::Grants;
-use countdown_counts::Selection;
+use countdown_counts::{Authority, Selection};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Also cancels an unused invitation. Safe to repeat, and a repeat may add `destroyed`.
@@ -105,5 +105,36 @@ impl Ledger {
             *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
         };
         std::iter::once(preferred).chain(0..self.devices.count()).find(stays)
+    }
+
+    pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {
+        let holder = self.devices.named(name)?;
+        // An appointment lets a mirror grant itself a repair, so it must end too.
+        for share in self.shares.served_by(holder, 0).collect::<Vec<_>>() {
+            let record = &self.shares[share];
+            let serves_its_own = record.publisher == holder && record.is_owner(holder);
+            if !serves_its_own && (record.is_owner(call.by) || self.devices[call.by].admin) {
+                self.end_appointment(call, share, holder);
+            }
+        }
+        for share in Vec::from_iter(self.format5.on_demand.served_by(holder, 0)) {
+            if self.shares[share].is_owner(call.by) || self.devices[call.by].admin {
+                self.end_on_demand(call, share, holder);
+            }
+        }
+        let owned = self.shares.owned_by(call.by, 0).collect();
+        let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
+        let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };
+        Ok(Done::Revoked(self.revoke_selected(call, selection)))
+    }
+
+    /// Says whether `name` had an unused invitation.
+    pub(crate) fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
+        let was_open = self.devices.cancel_invitation(name);
+        if was_open {
+            let invitee = Some(name.clone());
+            self.record(Row { invitee, ..call.row(AuditAction::Removed) });
+        }
+        was_open
     }
 }

@@ -1,11 +1,12 @@
-//! Founding a group from a backup.
+//! Founding a group, afresh or from a backup.
 
+use countdown_catalogue::devices::Device;
 use countdown_model::query::{AuditAction, Confirmer};
-use countdown_model::{DeviceId, GroupId, Name, Refusal, ShareId};
+use countdown_model::{DeviceId, GroupId, Name, Refusal};
+use serde::Serialize;
 
-use crate::Ledger;
-use crate::command::Call;
-use crate::steps::Effects;
+use crate::call::{Call, Effects};
+use crate::state::Ledger;
 
 impl Ledger {
     /// The first ledger of a group that the administrator `by` restores from this one. It keeps what
@@ -32,22 +33,77 @@ impl Ledger {
         Ok(ledger)
     }
 
-    pub(crate) fn require_confirmed(&self, share: ShareId) -> Result<(), Refusal> {
-        let Some(confirmer) = self.added.unconfirmed.0.get(&share) else { return Ok(()) };
-        let share = &self.shares[share];
-        let step = match confirmer {
-            Confirmer::Publisher => {
-                format!(
-                    "restart `countdown serve` on `{}` or share it again",
-                    self.devices[share.publisher].name
-                )
-            }
-            Confirmer::AnyOwner => "have the owner with the latest files share it again".into(),
-        };
-        Err(Refusal::Unavailable(format!(
-            "`{}` may have had later versions than the backup that this group was restored from; \
-             {step}, or name a version with `--version`",
-            share.name
-        )))
+    /// The ledger of a new group, whose only device is its first administrator.
+    pub fn found(group: GroupId, admin: DeviceId, admin_name: Name) -> Self {
+        let mut ledger = Self::empty(group);
+        ledger.devices.admit(admin, admin_name, true, None);
+        ledger.leave_earlier_formats();
+        ledger
     }
+
+    /// This ledger as the start of another group. Devices, shares and the audit trail are kept. No
+    /// capability, run or invitation is: the backup may predate its revocation or use. It may
+    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`MemberRights`].
+    pub fn restored_as(&self, group: GroupId, trusted: impl Fn(&Name) -> bool) -> Self {
+        let mut ledger = Self::empty(group);
+        ledger.devices = self.devices.restored();
+        ledger.shares = self.shares.restored();
+        ledger.scopes = self.scopes.clone();
+        ledger.audit = self.audit.clone();
+        for (slot, cap) in self.caps.records() {
+            ledger.close_rows(self.caps.id(slot), cap);
+            if !cap.is_revoked() {
+                ledger.scopes.remove_user(cap.scope, cap.may_have_served());
+            }
+            ledger.scopes.release(cap.scope);
+        }
+        ledger.scopes.trim();
+        ledger.leave_earlier_formats();
+        ledger.format5 = self.format5.restored();
+        ledger.added.unlogged = self.added.unlogged.clone();
+        ledger.added.fates.copy_forfeits(&self.added.fates);
+        ledger.added.held = self.added.held.clone();
+        ledger.added.relays = self.added.relays.clone();
+        ledger.copies = self.copies.restored(&self.shares);
+        ledger.added.pruning.ended = self.added.pruning.ended.clone();
+        ledger.drop_ended_appointments();
+        for device in 0..ledger.devices.count() {
+            if !trusted(&ledger.devices[device].name) {
+                ledger.devices[device].admin = false;
+                ledger.drop_appointments(device);
+                ledger.drop_on_demand(device);
+                ledger.drop_ownerships(device);
+            }
+        }
+        ledger
+    }
+
+    /// Every device that was not removed, in the order of joining.
+    pub fn member_rights(&self) -> Vec<MemberRights> {
+        let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let powers = |device| {
+            let Device { name, key, admin, .. } = self.devices[device].clone();
+            let on_demand = self.format5.on_demand.served_by(device, 0);
+            let mirrors = std::collections::BTreeSet::from_iter(
+                self.shares.mirrored_by(device).chain(on_demand),
+            );
+            let mirrors = mirrors.into_iter().map(|s| self.shares[s].name.clone());
+            let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
+            let owns = owned.filter(|share| share.publisher != device).map(|s| s.name.clone());
+            MemberRights { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }
+        };
+        members.map(powers).collect()
+    }
+}
+
+/// What a member can reach without being granted it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MemberRights {
+    pub name: Name,
+    pub key: DeviceId,
+    pub admin: bool,
+    /// The shares that it is appointed to. It may fetch their newest versions unasked.
+    pub mirrors: Vec<Name>,
+    /// The shares that it owns and another device publishes. It may grant them to itself.
+    pub owns: Vec<Name>,
 }

@@ -1,18 +1,14 @@
-//! Revocation, and the collection of revoked records.
+//! Revocation: at once if it fits one entry, and otherwise by a sweep.
 
-use countdown_counts::{Authority, Cap, Selection, Source};
+use countdown_counts::{Cap, Selection};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
-use countdown_model::{CapId, Name, Refusal};
-use countdown_tables::{DeviceRef, Found, Slot};
+use countdown_model::{CapId, Refusal};
+use countdown_tables::{Found, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
-use crate::steps::Effects;
+use crate::call::{Call, Effects};
+use crate::state::Ledger;
 use crate::sweep::RECORDS_PER_ROW;
-
-/// Revoked records that are kept, so that their figures can still be shown.
-const KEPT_RECORDS: u64 = 100_000;
 
 impl Ledger {
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
@@ -23,38 +19,6 @@ impl Ledger {
             Found::NeverIssued => return Err(Refusal::UnknownCapability),
         };
         Ok(Done::Revoked(self.revoke_all(call, caps)))
-    }
-
-    pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {
-        let holder = self.devices.named(name)?;
-        // An appointment lets a mirror grant itself a repair, so it must end too.
-        for share in self.shares.served_by(holder, 0).collect::<Vec<_>>() {
-            let record = &self.shares[share];
-            let serves_its_own = record.publisher == holder && record.is_owner(holder);
-            if !serves_its_own && (record.is_owner(call.by) || self.devices[call.by].admin) {
-                self.end_appointment(call, share, holder);
-            }
-        }
-        for share in Vec::from_iter(self.format5.on_demand.served_by(holder, 0)) {
-            if self.shares[share].is_owner(call.by) || self.devices[call.by].admin {
-                self.end_on_demand(call, share, holder);
-            }
-        }
-        let owned = self.shares.owned_by(call.by, 0).collect();
-        let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
-        let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };
-        Ok(Done::Revoked(self.revoke_selected(call, selection)))
-    }
-
-    /// Whether `by` holds the capability or an ancestor, owns the share or is an administrator.
-    pub(crate) fn may_revoke(&self, by: DeviceRef, slot: Slot) -> bool {
-        self.caps[slot].holder == by || self.devices[by].admin || self.is_issuer_side(by, slot)
-    }
-
-    /// Whether `by` holds an ancestor or owns the share.
-    pub(crate) fn is_issuer_side(&self, by: DeviceRef, slot: Slot) -> bool {
-        self.shares[self.caps[slot].share].is_owner(by)
-            || self.caps.lineage(slot).skip(1).any(|ancestor| self.caps[ancestor].holder == by)
     }
 
     /// Revokes each of `caps` that is still live, with all that is derived from it.
@@ -115,28 +79,6 @@ impl Ledger {
         self.mark_revoked(call, top)
     }
 
-    /// Returns how many records it marked, and how many free units left `top`.
-    pub(crate) fn mark_revoked(&mut self, call: &mut Call, top: Slot) -> (u64, u64) {
-        let returned = self.caps[top].units().returned;
-        // Lines behind a fence were told when it went up.
-        let was_fenced = self.caps.is_revoked(top);
-        let revoked = self.caps.revoke_tree(top);
-        for &slot in &revoked {
-            // Credit of no units is not outstanding, so no search for busy leaves has found it.
-            self.return_credit(slot, call.effects);
-            self.freeze(slot);
-            let cap = &self.caps[slot];
-            let (share, in_force) = (cap.share, cap.in_force());
-            self.scopes.remove_user(cap.scope, cap.may_have_served());
-            self.caps.note_revoked(slot);
-            self.discharge_capabilities(share, u64::from(!in_force));
-        }
-        call.effects.freed.push(top);
-        call.effects.marked += revoked.len() as u64;
-        call.effects.revoked.extend(revoked.iter().filter(|_| !was_fenced));
-        (revoked.len() as u64, self.caps[top].units().returned - returned)
-    }
-
     /// The leader that logs a revocation advances no more under it, so its credit leaks nothing.
     pub(crate) fn return_credit_under(&mut self, top: Slot, effects: &mut Effects) {
         for leaf in [top].into_iter().chain(self.busy_leaves_under(top)) {
@@ -144,60 +86,8 @@ impl Ledger {
         }
     }
 
-    /// All that `selection` may name, from `first` on.
-    pub(crate) fn candidates(
-        &self,
-        selection: &Selection,
-        first: (Source, Slot),
-    ) -> impl Iterator<Item = (Source, Slot)> {
-        // The slot at which a source begins, unless it is wholly behind.
-        let from = move |source| match first {
-            (current, slot) if current == source => Some(slot),
-            (current, _) => (current < source).then_some(0),
-        };
-        let listed = from(Source::Listed).into_iter().flat_map(|first| {
-            let rest = &selection.listed[selection.listed.partition_point(|slot| *slot < first)..];
-            rest.iter().map(|slot| (Source::Listed, *slot))
-        });
-        let held = selection.holder.zip(from(Source::Holder)).into_iter();
-        let held = held.flat_map(|(holder, first)| self.caps.held_by(holder, first));
-        let done = selection.shares.partition_point(|share| Source::Share(*share) < first.0);
-        let granted = selection.shares[done..].iter().flat_map(move |&share| {
-            let first = from(Source::Share(share)).unwrap_or_default();
-            self.shares.grants_of(share, first).map(move |slot| (Source::Share(share), slot))
-        });
-        let issued = selection.granted.iter().enumerate().flat_map(move |(at, grants)| {
-            let rest =
-                from(Source::Granted(at)).into_iter().flat_map(|first| grants.range(first..));
-            rest.map(move |slot| (Source::Granted(at), *slot))
-        });
-        listed.chain(held.map(|slot| (Source::Holder, slot))).chain(granted).chain(issued)
-    }
-
     pub(crate) fn busy_leaves_of(&self, selection: &Selection) -> Vec<Slot> {
         let slots = self.candidates(selection, Default::default()).map(|(_, slot)| slot);
         self.busy_leaves(slots, |slot| selection.names(&self.caps, slot))
-    }
-
-    /// Forgets old revoked records, in step with `issued` new ones. Only issuing makes the ledger
-    /// grow, so collecting here bounds it and keeps the work out of a revocation's way.
-    pub(crate) fn collect(&mut self, issued: usize) {
-        for _ in 0..2 * issued {
-            if self.caps.revoked_count() <= KEPT_RECORDS {
-                return;
-            }
-            let Some(slot) = self.caps.revoked.pop_front() else { return };
-            let cap = &self.caps[slot];
-            if cap.children > 0 || cap.window() > 0 || cap.credit().is_some() {
-                self.caps.revoked.push_back(slot);
-                continue;
-            }
-            let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
-            self.shares.grants.remove(&(cap.share, slot));
-            self.added.issuers.forget(slot);
-            self.added.following.forget(slot);
-            self.close_rows(id, &cap);
-            self.scopes.release(cap.scope);
-        }
     }
 }

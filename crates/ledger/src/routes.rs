@@ -16,10 +16,10 @@ use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Name, Refusal, Scope, SharePath};
-use countdown_tables::{DeviceRef, Paged};
+use countdown_tables::{DeviceRef, Paged, Slot};
 use foldhash::quality::FixedState;
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 /// Most peers named for one folder, file or frame range.
 const PEERS_PER_ITEM: usize = 32;
@@ -87,6 +87,17 @@ impl Ledger {
             devices: self.devices.records(),
             relays: self.relays(),
         })
+    }
+
+    pub(crate) fn terms(&self, slot: Slot) -> Terms {
+        let cap = &self.caps[slot];
+        Terms {
+            holder: self.devices[cap.holder].key,
+            share: cap.share,
+            root: cap.root,
+            scope: self.scopes[cap.scope].clone(),
+            for_mirror: cap.for_mirror,
+        }
     }
 }
 

@@ -2,58 +2,17 @@
 
 use countdown_model::command::{Done, RunLocation};
 use countdown_model::limits::RUNS_HOLDING;
-use countdown_model::{DeviceId, Refusal, RunId, ShareId};
+use countdown_model::{DeviceId, Refusal, RunId};
 use countdown_tables::{DeviceRef, Found, Slot};
-use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-use crate::command::Call;
-use crate::credit::Enrolment;
+use crate::call::{Call, Effects};
 use crate::quotas::within;
-use crate::steps::Effects;
+use crate::state::Ledger;
+use crate::state::credit::Enrolment;
+use crate::state::runs::Run;
 
 /// A DNS name of 253 bytes, a colon and a port.
 pub const ADDRESS_BYTES: usize = 259;
-
-/// A run that has not ended. Its [`RunId`] is its serial in the table of runs.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Run {
-    pub device: DeviceRef,
-    pub location: RunLocation,
-    /// It may settle its lines, but gets no more units.
-    pub superseded: bool,
-    /// The highest batch applied.
-    pub sequence: u64,
-    pub holding: u64,
-    /// The leaf of each of its lines, by the line's `entry`.
-    pub leaves: Vec<Option<Slot>>,
-    pub vacant: Vec<u32>,
-    pub enrolment: Enrolment,
-}
-
-impl Run {
-    pub fn add_line(&mut self, leaf: Slot) -> u32 {
-        let entry = self.vacant.pop().unwrap_or_else(|| {
-            self.leaves.push(None);
-            self.leaves.len() as u32 - 1
-        });
-        self.leaves[entry as usize] = Some(leaf);
-        entry
-    }
-
-    pub fn remove_line(&mut self, entry: u32) {
-        self.leaves[entry as usize] = None;
-        self.vacant.push(entry);
-    }
-
-    fn may_hold_units(&self) -> bool {
-        self.open_lines() > 0 || !self.enrolment.shares.is_empty()
-    }
-
-    pub fn open_lines(&self) -> usize {
-        self.leaves.len() - self.vacant.len()
-    }
-}
 
 impl Ledger {
     /// The run `id`, if it is `key`'s and has not ended.
@@ -67,12 +26,6 @@ impl Ledger {
     pub fn address_of(&self, key: DeviceId, id: RunId) -> Option<&str> {
         let run = Some(&self.runs[self.run_of(key, id)?]).filter(|run| !run.superseded)?;
         self.devices[run.device].address.as_deref()
-    }
-
-    /// Whether the run may get units for `share`.
-    pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
-        let Run { superseded, device, .. } = self.runs[run];
-        !superseded && self.answers_for(share, device)
     }
 
     pub(crate) fn start_run(
@@ -154,12 +107,6 @@ impl Ledger {
             }
         }
         forfeited
-    }
-
-    /// Has the leader follow up a change to the appointment of `device`.
-    pub(crate) fn on_reappointed(&self, device: DeviceRef, share: ShareId, effects: &mut Effects) {
-        let serving = self.devices[device].runs.iter().filter(|run| !self.runs[**run].superseded);
-        effects.reappointed.extend(serving.map(|run| (self.runs.serial(*run), share)));
     }
 
     /// A superseded run with no line left is as good as ended: both are only ever told to stop.

@@ -8,10 +8,14 @@ use countdown_model::command::Command;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::COMMAND_BYTES;
+use countdown_tables::DeviceRef;
 
+use crate::call::unfinished;
+use crate::state::{Ledger, Standing};
 use crate::steps::Request;
-use crate::sweep::unfinished;
-use crate::{Ledger, Standing};
+
+/// Every refill is checked against every fence, so one device may not have more under way.
+const LARGE_COMMANDS_PER_DEVICE: usize = 8;
 
 impl Ledger {
     /// Refuses a command that is too large for the log, or that brings a name which is not fit.
@@ -49,5 +53,26 @@ impl Ledger {
         let devices = &mut self.devices;
         devices.lookalikes = devices.by_name.keys().chain(devices.invited.keys()).collect();
         self.shares.lookalikes = self.shares.by_name.keys().collect();
+    }
+
+    /// Whether `command` must wait for earlier large ones of its device.
+    pub(crate) fn has_too_much_under_way(&self, by: DeviceRef, command: &Command) -> bool {
+        use Command::{Appoint, Delegate, Dismiss, Grant, Renew, RenewAlone, Revoke, RevokeHolder};
+        let sweeps = || self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
+        let under_way = match command {
+            Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
+            Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
+            Command::RevokeGrants { .. } => sweeps(),
+            Grant { issue, .. }
+            | Delegate { issue, .. }
+            | Command::GrantVersion { issue, .. }
+            | Command::DelegatePinned { issue, .. }
+                if issue.to.len() > self.holders_in_slice() =>
+            {
+                self.added.bulk_issues.of(by).count()
+            }
+            _ => 0,
+        };
+        under_way >= LARGE_COMMANDS_PER_DEVICE
     }
 }

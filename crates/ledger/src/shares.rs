@@ -1,16 +1,15 @@
-//! Publishing a version, and appointing the peers that serve it.
+//! Publishing a version of a share.
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::lookalikes::Order;
-use countdown_catalogue::scopes::weight;
 use countdown_catalogue::shares::{Share, next_date};
 use countdown_model::command::{Done, Version};
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 impl Ledger {
     pub(crate) fn publish(
@@ -91,155 +90,4 @@ impl Ledger {
         self.set_appointment(share, call.by, Some(Scope::everything()));
         Ok(())
     }
-
-    pub(crate) fn appoint(
-        &mut self,
-        call: &mut Call,
-        share: &Name,
-        peer: &Name,
-        scope: &Scope,
-    ) -> Result<Done, Refusal> {
-        let share = self.owned_share(call.by, share, "appoint its peers")?;
-        self.require_shared(share)?;
-        let peer = self.devices.member(peer)?;
-        self.require_not_publisher(share, peer)?;
-        self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
-        self.set_appointment(share, peer, Some(scope.clone()));
-        self.on_reappointed(peer, share, call.effects);
-        self.added.held.appointed(share, peer, scope);
-        let appointed = Some(self.scopes.intern(call.by, scope));
-        let row = call.row(AuditAction::Appointed);
-        self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
-        self.revoke_beyond_appointment(call, share, peer);
-        Ok(Done::Ok)
-    }
-
-    pub(crate) fn require_not_publisher(
-        &self,
-        share: ShareId,
-        peer: DeviceRef,
-    ) -> Result<(), Refusal> {
-        if self.shares[share].publisher == peer { Err(is_the_publisher()) } else { Ok(()) }
-    }
-
-    /// Safe to repeat.
-    pub(crate) fn dismiss(
-        &mut self,
-        call: &mut Call,
-        share: &Name,
-        peer: &Name,
-    ) -> Result<Done, Refusal> {
-        let share = self.owned_share(call.by, share, "dismiss its peers")?;
-        let peer = self.devices.named(peer)?;
-        if self.shares[share].publisher == peer && self.shares[share].is_owner(peer) {
-            return Err(is_the_publisher());
-        }
-        if !self.replays_format4() {
-            return Ok(Done::Revoked(self.dismiss_wholly(call, share, peer)));
-        }
-        self.dismiss_peer(call, share, peer);
-        Ok(Done::Ok)
-    }
-
-    pub(crate) fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
-        if self.answers_for(share, peer) {
-            self.end_appointments(call, share, peer);
-            self.revoke_beyond_appointment(call, share, peer);
-        }
-    }
-
-    /// Revokes the capabilities that `peer` has for copying paths that it is not appointed to.
-    pub(crate) fn revoke_beyond_appointment(
-        &mut self,
-        call: &mut Call,
-        share: ShareId,
-        peer: DeviceRef,
-    ) {
-        let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
-        let fetched = self.fetch_scope(share, peer);
-        let beyond = live.filter(|cap| {
-            let scope = &self.scopes[self.caps[*cap].scope];
-            match self.caps[*cap].fetches() {
-                true => fetched.as_ref() != Some(scope),
-                false => !self.shares.is_appointed_to(share, peer, scope),
-            }
-        });
-        self.revoke_all(call, beyond.collect());
-    }
-
-    /// The capabilities that `peer` has, or had, for copying `share`.
-    pub(crate) fn held_for_mirroring(
-        &self,
-        share: ShareId,
-        peer: DeviceRef,
-    ) -> impl Iterator<Item = Slot> {
-        let held = self.caps.derived.for_mirror.range((peer, share, 0)..=(peer, share, Slot::MAX));
-        held.map(|(.., slot)| *slot)
-    }
-
-    pub(crate) fn end_appointment(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
-        self.set_appointment(share, peer, None);
-        // A share that closes with its lost publisher can be opened again from its mirrors' copies.
-        if !self.devices[self.shares[share].publisher].removed {
-            self.added.held.forget(share, peer);
-        }
-        let row = call.row(AuditAction::Dismissed);
-        self.record(Row { device: Some(peer), share: Some(share), ..row });
-        self.on_reappointed(peer, share, call.effects);
-    }
-
-    /// For a peer that has no run.
-    pub(crate) fn drop_appointments(&mut self, peer: DeviceRef) {
-        for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {
-            self.set_appointment(share, peer, None);
-        }
-    }
-
-    /// For a restored ledger. A share that had ended may have been published since, so its mirrors
-    /// must not be told to delete their copies.
-    pub(crate) fn drop_ended_appointments(&mut self) {
-        for share in self.added.pruning.ended.clone() {
-            self.mirrors_of(share).into_iter().for_each(|it| self.set_appointment(share, it, None));
-        }
-    }
-
-    /// Records where `peer` listens, or that it does not, and keeps routes in step.
-    pub(crate) fn set_address(&mut self, peer: DeviceRef, address: Option<String>) {
-        let running = address.is_some();
-        if std::mem::replace(&mut self.devices[peer].address, address).is_some() == running {
-            return;
-        }
-        self.format5.on_demand.set_running(peer, running);
-        for share in self.shares.served_by(peer, 0).collect::<Vec<_>>() {
-            let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
-            mirrors.set(peer, &appointments[&peer], running);
-        }
-    }
-
-    fn set_appointment(&mut self, share: ShareId, peer: DeviceRef, scope: Option<Scope>) {
-        self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
-        if scope.is_none() {
-            self.added.to_verify.remove(&(share, peer));
-            self.added.pruning.due.remove(&(share, peer));
-        }
-        let before = self.shares.appointment(share, peer).map_or(0, weight);
-        self.owned_mut(share).appointed_bytes -= u64::from(before);
-        self.owned_mut(share).appointed_bytes += u64::from(scope.as_ref().map_or(0, weight));
-        let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
-        if let Some(earlier) = appointments.remove(&peer) {
-            mirrors.set(peer, &earlier, false);
-            self.shares.by_peer.remove(&(peer, share));
-        }
-        if let Some(scope) = scope {
-            mirrors.set(peer, &scope, self.devices[peer].address.is_some());
-            appointments.insert(peer, scope);
-            self.shares.by_peer.insert((peer, share));
-        }
-    }
-}
-
-fn is_the_publisher() -> Refusal {
-    let fault =
-        "that device published the newest version and serves it in place; name another peer";
-    Refusal::BadInput(fault.into())
 }

@@ -5,27 +5,9 @@
 //! of those runs is proven dead. Then they are forfeited.
 
 use countdown_tables::{DeviceRef, Slot};
-use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
-use crate::runs::Run;
-
-/// For each stand-in, the runs that may still be alive, with what each last said that it held.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct StandIns(
-    #[serde(deserialize_with = "countdown_tables::map")] imbl::OrdMap<Slot, Vec<Run>>,
-);
-
-impl StandIns {
-    pub fn contains(&self, run: Slot) -> bool {
-        self.0.contains_key(&run)
-    }
-
-    /// What the runs of `device` last said that they held of these units.
-    pub fn reported_by(&self, device: DeviceRef) -> u64 {
-        self.0.values().flatten().filter(|run| run.device == device).map(|run| run.holding).sum()
-    }
-}
+use crate::state::Ledger;
+use crate::state::runs::Run;
 
 impl Ledger {
     /// Adds a stand-in for `runs`, of which there is at least one. Receipts name the first's device.

@@ -8,64 +8,21 @@
 //! [`Caps::is_revoked`]: countdown_counts::Caps::is_revoked
 //! [`Step::Slice`]: crate::steps::Step::Slice
 
-use countdown_counts::{Selection, Source};
-use countdown_model::command::{Command, Done, RequestId};
+use countdown_counts::Selection;
+use countdown_model::command::{Done, RequestId};
 use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Position, Refusal};
 use countdown_tables::{DeviceRef, Slot};
-use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use crate::Ledger;
-use crate::command::Call;
-use crate::steps::Effects;
+use crate::call::{Call, Effects, unfinished};
+use crate::state::Ledger;
+use crate::state::slices::Sweep;
 
-/// Most records that one entry revokes.
-const SLICE: u32 = 2_048;
 /// A slice counts this many records in place of revoking one.
 const COUNTED_PER_RECORD: usize = 8;
 /// An audit row takes as long as this many records.
 pub const RECORDS_PER_ROW: usize = 6;
-/// Every refill is checked against every fence, so one device may not have more under way.
-const LARGE_COMMANDS_PER_DEVICE: usize = 8;
-const UNFINISHED: &str = "a large command is being finished; try again";
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Sweeps {
-    /// In the order in which they began, which [`Ledger::count_slice`] relies on. They take turns.
-    pending: imbl::Vector<Sweep>,
-    slice: u32,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Sweep {
-    selection: Arc<Selection>,
-    /// The command's, for its audit rows.
-    position: Position,
-    at_unix_ms: u64,
-    by: DeviceRef,
-    /// The selection is gone through twice: quickly for the receipt's count, and then to revoke.
-    counted: bool,
-    count: u64,
-    next: (Source, Slot),
-    /// From a top down to the record in hand, each with the slot at which its next child is sought.
-    path: Vec<(Slot, Slot)>,
-    /// The capability that is issued anew at the end.
-    renews: Option<Slot>,
-    /// The command's nonce and result, while that lacks the count or the new capability.
-    owed: Option<(u64, Done)>,
-}
-
-impl Default for Sweeps {
-    fn default() -> Self {
-        Self { pending: Default::default(), slice: SLICE }
-    }
-}
-
-/// The result of a command that must be sent again, with the same id, until it has another.
-pub fn unfinished() -> Refusal {
-    Refusal::Unavailable(UNFINISHED.into())
-}
 
 impl Ledger {
     /// Sets how many records one entry revokes, so that tests can sweep small trees. Every replica
@@ -77,11 +34,6 @@ impl Ledger {
     /// Revocations that are in force, and have records left to mark.
     pub fn sweeps(&self) -> usize {
         self.added.sweeps.pending.len()
-    }
-
-    /// Format 3 revoked any number in one entry.
-    pub(crate) fn slice(&self) -> usize {
-        if self.replays_format3() { usize::MAX } else { self.added.sweeps.slice as usize }
     }
 
     /// Fences `selection` off. Returns how many capabilities that revokes, if one slice can count them.
@@ -126,27 +78,6 @@ impl Ledger {
         }
     }
 
-    /// Whether `command` must wait for earlier large ones of its device.
-    pub(crate) fn has_too_much_under_way(&self, by: DeviceRef, command: &Command) -> bool {
-        use Command::{Appoint, Delegate, Dismiss, Grant, Renew, RenewAlone, Revoke, RevokeHolder};
-        let sweeps = || self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
-        let under_way = match command {
-            Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
-            Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
-            Command::RevokeGrants { .. } => sweeps(),
-            Grant { issue, .. }
-            | Delegate { issue, .. }
-            | Command::GrantVersion { issue, .. }
-            | Command::DelegatePinned { issue, .. }
-                if issue.to.len() > self.holders_in_slice() =>
-            {
-                self.added.bulk_issues.of(by).count()
-            }
-            _ => 0,
-        };
-        under_way >= LARGE_COMMANDS_PER_DEVICE
-    }
-
     /// Whether a revocation that was sent by `position` has yet to free something.
     pub(crate) fn sweeps_up_to(&self, position: Position) -> bool {
         self.added.sweeps.pending.iter().any(|sweep| sweep.position <= position)
@@ -178,20 +109,8 @@ impl Ledger {
         owed.chain(self.added.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
     }
 
-    /// Whether [`Self::do_slice`] has work.
-    pub(crate) fn has_slice(&self) -> bool {
-        self.sweeps() + self.added.bulk_issues.count() > 0
-    }
-
-    /// Carries on with the commands that were too large for their own entries.
-    pub(crate) fn do_slice(&mut self, effects: &mut Effects) {
-        self.issue_slice(effects);
-        self.sweep(effects);
-        self.scopes.trim();
-    }
-
     /// Does one slice of the sweep whose turn it is.
-    fn sweep(&mut self, effects: &mut Effects) {
+    pub(crate) fn sweep(&mut self, effects: &mut Effects) {
         let Some(last) = self.sweeps().checked_sub(1) else { return };
         // Format 4 took turns by moving the first to the end, which lost their order.
         let (from, to) = if self.replays_format4() {

@@ -10,7 +10,7 @@ use countdown_model::query::{Appointee, AuditAction, AuditRecord, DeviceRole, Pa
 use countdown_model::{CapId, Name};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
+use crate::state::Ledger;
 
 /// About the most rows and ancestors that one question looks at, so that a narrow filter does not
 /// hold up the group.

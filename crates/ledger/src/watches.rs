@@ -5,8 +5,8 @@ use countdown_model::query::WatchTrouble;
 use countdown_model::{Name, Refusal, ShareId, escape};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
-use crate::command::Call;
+use crate::call::Call;
+use crate::state::Ledger;
 
 /// A reason is cut to this length.
 const MAX_REASON_CHARS: usize = 600;

@@ -16,10 +16,11 @@ use super::grants::Allocation;
 use super::habits::Visit;
 use super::outbox::Out;
 use super::parking::LineRequest;
-use crate::Standing;
-use crate::lines::{LineKey, MAX_TOTAL, WARMED_TOGETHER};
-use crate::runs::Run;
-use crate::steps::Step;
+use crate::lines::MAX_TOTAL;
+use crate::state::Standing;
+use crate::state::runs::Run;
+use crate::steps::{LineKey, Step};
+use crate::warming::WARMED_TOGETHER;
 
 /// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
 const LINES_PER_RUN: usize = 8;

@@ -9,7 +9,7 @@ use super::dispenser::{Advanced, Permit};
 use super::habits::Visit;
 use super::parking::{Awaited, LineRequest};
 use super::policy::{self, Ask};
-use crate::lines::LineKey;
+use crate::steps::LineKey;
 
 /// What a line got.
 pub struct Allocation {

@@ -24,9 +24,9 @@ use countdown_model::refill::{Epoch, RunStatus, Update, Verdict};
 use countdown_model::{DeviceId, Refusal, RunId};
 use countdown_tables::{Found, Slot};
 
-use crate::Ledger;
-use crate::lines::LineKey;
-use crate::steps::{Effects, Refused, Request, Step, Steps};
+use crate::call::Effects;
+use crate::state::Ledger;
+use crate::steps::{LineKey, Refused, Request, Step, Steps};
 
 use dispenser::Dispenser;
 use habits::Habits;

@@ -12,7 +12,7 @@ use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
 use super::policy::MIN_LEFTOVER;
-use crate::lines::LineKey;
+use crate::steps::LineKey;
 
 /// The units that a line gets before the next has its turn, so that a backlog cannot keep a shrunken
 /// window to itself. With shorter turns, the small remainders of a window never merge again.

@@ -4,7 +4,7 @@
 //! and so each builds records of its own. Once those are a noticeable part, the allocator keeps a
 //! clone as of some entry, and the replica swaps its ledger for that when the entry has committed.
 
-use crate::Ledger;
+use crate::state::Ledger;
 use crate::steps::Steps;
 
 /// After a clone, each page that refills change is copied once. So clones must be rare.

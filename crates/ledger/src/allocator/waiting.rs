@@ -10,9 +10,9 @@ use countdown_model::limits::WINDOW;
 use countdown_model::{DeviceId, Position, Refusal};
 use countdown_tables::DeviceRef;
 
-use crate::Ledger;
+use crate::call::unfinished;
+use crate::state::Ledger;
 use crate::steps::Request;
-use crate::sweep::unfinished;
 
 /// Senders that give up leave their rows behind. A command whose row is dropped only waits anew.
 const MAX_ROWS: usize = 4_096;

@@ -17,8 +17,7 @@ use countdown_tables::{Found, Slot};
 use foldhash::fast::FixedState;
 
 use super::Allocator;
-use crate::lines::LineKey;
-use crate::steps::Step;
+use crate::steps::{LineKey, Step};
 
 use seals::Keys;
 

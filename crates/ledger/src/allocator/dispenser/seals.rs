@@ -12,9 +12,8 @@ use countdown_model::{RunId, encode_into};
 use countdown_tables::{Found, Slot};
 
 use crate::allocator::Allocator;
-use crate::credit::SealKey;
-use crate::lines::LineKey;
-use crate::steps::Step;
+use crate::state::credit::SealKey;
+use crate::steps::{LineKey, Step};
 
 #[derive(Clone)]
 pub struct Keys {

@@ -1,0 +1,139 @@
+//! Changes appointments, and keeps routes, quotas and copies in step. The caller revokes what lapses.
+
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::on_demand::{Appointed, OnDemand};
+use countdown_catalogue::scopes::weight;
+use countdown_catalogue::shares::Share;
+use countdown_model::query::AuditAction;
+use countdown_model::{Scope, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::call::{Call, Effects};
+use crate::state::Ledger;
+
+impl Ledger {
+    pub(crate) fn set_appointment(
+        &mut self,
+        share: ShareId,
+        peer: DeviceRef,
+        scope: Option<Scope>,
+    ) {
+        self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
+        if scope.is_none() {
+            self.added.to_verify.remove(&(share, peer));
+            self.added.pruning.due.remove(&(share, peer));
+        }
+        let before = self.shares.appointment(share, peer).map_or(0, weight);
+        self.owned_mut(share).appointed_bytes -= u64::from(before);
+        self.owned_mut(share).appointed_bytes += u64::from(scope.as_ref().map_or(0, weight));
+        let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
+        if let Some(earlier) = appointments.remove(&peer) {
+            mirrors.set(peer, &earlier, false);
+            self.shares.by_peer.remove(&(peer, share));
+        }
+        if let Some(scope) = scope {
+            mirrors.set(peer, &scope, self.devices[peer].address.is_some());
+            appointments.insert(peer, scope);
+            self.shares.by_peer.insert((peer, share));
+        }
+    }
+
+    pub(crate) fn set_on_demand(&mut self, share: ShareId, peer: DeviceRef, scope: Option<&Scope>) {
+        let before = self.on_demand_scope(share, peer).map_or(0, weight);
+        self.owned_mut(share).appointed_bytes -= u64::from(before);
+        self.owned_mut(share).appointed_bytes += u64::from(scope.map_or(0, weight));
+        let OnDemand { shares, by_peer, .. } = &mut self.format5.on_demand;
+        let Appointed { appointments, running } = shares.entry(share).or_default();
+        if let Some(earlier) = appointments.remove(&peer) {
+            running.set(peer, &earlier, false);
+            by_peer.remove(&(peer, share));
+        }
+        if let Some(scope) = scope {
+            running.set(peer, scope, self.devices[peer].address.is_some());
+            appointments.insert(peer, scope.clone());
+            by_peer.insert((peer, share));
+        }
+    }
+
+    /// Records where `peer` listens, or that it does not, and keeps routes in step.
+    pub(crate) fn set_address(&mut self, peer: DeviceRef, address: Option<String>) {
+        let running = address.is_some();
+        if std::mem::replace(&mut self.devices[peer].address, address).is_some() == running {
+            return;
+        }
+        self.format5.on_demand.set_running(peer, running);
+        for share in self.shares.served_by(peer, 0).collect::<Vec<_>>() {
+            let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
+            mirrors.set(peer, &appointments[&peer], running);
+        }
+    }
+
+    /// Has the leader follow up a change to the appointment of `device`.
+    pub(crate) fn on_reappointed(&self, device: DeviceRef, share: ShareId, effects: &mut Effects) {
+        let serving = self.devices[device].runs.iter().filter(|run| !self.runs[**run].superseded);
+        effects.reappointed.extend(serving.map(|run| (self.runs.serial(*run), share)));
+    }
+
+    /// Ends whichever of the two kinds `peer` has. The caller revokes its leaves.
+    pub(crate) fn end_appointments(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        self.end_on_demand(call, share, peer);
+        if self.shares.appointment(share, peer).is_some() {
+            self.end_appointment(call, share, peer);
+        }
+    }
+
+    pub(crate) fn end_appointment(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        self.set_appointment(share, peer, None);
+        // A share that closes with its lost publisher can be opened again from its mirrors' copies.
+        if !self.devices[self.shares[share].publisher].removed {
+            self.added.held.forget(share, peer);
+        }
+        let row = call.row(AuditAction::Dismissed);
+        self.record(Row { device: Some(peer), share: Some(share), ..row });
+        self.on_reappointed(peer, share, call.effects);
+    }
+
+    /// Ends the on-demand appointment of `peer`, if it has one. The caller revokes its leaves.
+    pub(crate) fn end_on_demand(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        if self.on_demand_scope(share, peer).is_some() {
+            self.set_on_demand(share, peer, None);
+            let row = call.row(AuditAction::Dismissed);
+            self.record(Row { device: Some(peer), share: Some(share), ..row });
+            self.on_reappointed(peer, share, call.effects);
+        }
+    }
+
+    /// The caller revokes the share's grants.
+    pub(crate) fn end_all_on_demand(&mut self, call: &mut Call, share: ShareId) {
+        for peer in self.format5.on_demand.of(share).appointments.keys() {
+            self.end_on_demand(call, share, *peer);
+        }
+    }
+
+    /// For a peer that has no run.
+    pub(crate) fn drop_appointments(&mut self, peer: DeviceRef) {
+        for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {
+            self.set_appointment(share, peer, None);
+        }
+    }
+
+    /// For a peer that has no run, and no live capability.
+    pub(crate) fn drop_on_demand(&mut self, peer: DeviceRef) {
+        for share in Vec::from_iter(self.format5.on_demand.served_by(peer, 0)) {
+            self.set_on_demand(share, peer, None);
+        }
+    }
+
+    /// For a restored ledger. A share that had ended may have been published since, so its mirrors
+    /// must not be told to delete their copies.
+    pub(crate) fn drop_ended_appointments(&mut self) {
+        for share in self.added.pruning.ended.clone() {
+            self.mirrors_of(share).into_iter().for_each(|it| self.set_appointment(share, it, None));
+        }
+    }
+
+    pub(crate) fn mirrors_of(&self, share: ShareId) -> Vec<DeviceRef> {
+        let share = &self.shares[share];
+        share.appointments.keys().copied().filter(|peer| *peer != share.publisher).collect()
+    }
+}

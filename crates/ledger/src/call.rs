@@ -1,0 +1,60 @@
+//! The command that is being applied, and what it leaves for the leader to follow up.
+
+use countdown_catalogue::audit::Row;
+use countdown_model::command::Done;
+use countdown_model::query::AuditAction;
+use countdown_model::{Position, Refusal, RunId, ShareId};
+use countdown_tables::{DeviceRef, Slot};
+
+const UNFINISHED: &str = "a large command is being finished; try again";
+
+/// The command being applied: who asked, when, and what it has caused.
+pub struct Call<'a> {
+    pub position: Position,
+    pub at_unix_ms: u64,
+    pub by: DeviceRef,
+    pub effects: &'a mut Effects,
+}
+
+impl Call<'_> {
+    /// An audit row of this call, with no detail yet.
+    pub fn row(&self, action: AuditAction) -> Row {
+        Row {
+            position: self.position,
+            at_unix_ms: self.at_unix_ms,
+            by: self.by,
+            action,
+            device: None,
+            invitee: None,
+            share: None,
+            scope: None,
+            cap: None,
+            parent: None,
+            units: 0,
+            served: 0,
+            used: false,
+        }
+    }
+}
+
+/// What steps have done that the leader must follow up.
+#[derive(Clone, Default)]
+pub struct Effects {
+    pub result: Option<Result<Done, Refusal>>,
+    /// Capabilities that have more free units, or more room in their window.
+    pub freed: Vec<Slot>,
+    pub revoked: Vec<Slot>,
+    /// A fence went up, so leaves that have no units out were revoked without being listed.
+    pub fenced: bool,
+    /// How many records were marked as revoked.
+    pub marked: u64,
+    /// Runs that must stop.
+    pub superseded: Vec<RunId>,
+    /// Runs whose appointment to a share has changed or ended.
+    pub reappointed: Vec<(RunId, ShareId)>,
+}
+
+/// The result of a command that must be sent again, with the same id, until it has another.
+pub fn unfinished() -> Refusal {
+    Refusal::Unavailable(UNFINISHED.into())
+}

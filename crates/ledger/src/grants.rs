@@ -1,0 +1,134 @@
+//! The ways to be granted a share. Each finds its version, and checks who asks.
+
+use countdown_catalogue::editions::Edition;
+use countdown_catalogue::following::Publication;
+use countdown_counts::Cap;
+use countdown_model::command::{Done, Issue, Version};
+use countdown_model::fetching::ANY_LIVE;
+use countdown_model::following::NEWEST;
+use countdown_model::limits::{COUNT, HOLDERS_PER_CALL};
+use countdown_model::mirror::Appointment;
+use countdown_model::query::AuditAction;
+use countdown_model::{Hash, Name, Refusal};
+use countdown_tables::Slot;
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+/// The most leaves that one command makes, which keeps it short.
+const LEAVES_AT_ONCE: usize = 512;
+
+impl Ledger {
+    pub(crate) fn grant(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        issue: &Issue,
+        for_mirror: bool,
+    ) -> Result<Done, Refusal> {
+        let share = self.shares.named(name)?;
+        if !for_mirror && self.shares[share].is_owner(call.by) {
+            self.require_confirmed(share)?;
+        }
+        self.grant_version(call, name, self.newest_edition(share), issue, for_mirror)
+    }
+
+    /// Grants the version `root`, which need not be the newest.
+    pub(crate) fn grant_held(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        root: Hash,
+        issue: &Issue,
+    ) -> Result<Done, Refusal> {
+        if root == NEWEST {
+            return self.grant_following(call, name, issue);
+        }
+        let share = self.owned_share(call.by, name, "grant it")?;
+        let edition = self.held_edition(share, root).ok_or_else(|| {
+            Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
+        })?;
+        self.grant_version(call, name, edition, issue, false)
+    }
+
+    pub(crate) fn grant_following(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        issue: &Issue,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
+        self.require_confirmed(share)?;
+        let newest = self.newest_edition(share);
+        let edition = Edition { version: Version { root: NEWEST, ..newest.version }, ..newest };
+        let done = self.grant_version(call, name, edition, issue, false)?;
+        let first = Publication { row: 0, version: self.newest_named(share) };
+        self.added.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
+        Ok(done)
+    }
+
+    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one.
+    pub(crate) fn grant_copy(
+        &mut self,
+        call: &Call,
+        share: &Name,
+        root: Hash,
+        reads: u64,
+    ) -> Result<Done, Refusal> {
+        let Appointment { share_id, peer, scope, newest, missed, .. } =
+            self.own_appointment(call.by, share)?;
+        let Some(&version) = missed.iter().chain([&newest]).find(|it| it.root == root) else {
+            return Err(Refusal::Denied(format!(
+                "a mirror of `{share}` may copy only the newest version, and those that it missed"
+            )));
+        };
+        // A mirror makes no use of the number or the date.
+        let edition = Edition { version, ..self.newest_edition(share_id) };
+        let issue = Issue { to: vec![peer], reads, scope: Some(scope), leaves: Some(1) };
+        self.grant_version(call, share, edition, &issue, true)
+    }
+
+    /// Gives the caller `total` leaves for fetching, but no more than the share has other peers.
+    pub(crate) fn grant_fetches(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        total: u32,
+    ) -> Result<Done, Refusal> {
+        let share = self.shares.named(name)?;
+        self.require_shared(share)?;
+        let scope = self.fetch_scope(share, call.by).ok_or_else(|| {
+            Refusal::Denied(format!("this device is no mirror of `{name}`; ask an owner to add it"))
+        })?;
+        let peers = self.shares[share].appointments.len()
+            + self.format5.on_demand.of(share).appointments.len();
+        let sources = peers.saturating_sub(1).clamp(1, HOLDERS_PER_CALL);
+        // A revoked leaf keeps its place while units are out, so no receipt passes 64 for each source.
+        let is_in_force = |slot: &Slot| self.caps[*slot].fetches() && self.caps[*slot].in_force();
+        let in_force = Vec::from_iter(self.held_for_mirroring(share, call.by).filter(is_in_force));
+        let live = in_force.iter().filter(|slot| !self.caps.is_revoked(**slot));
+        let mut ids = Vec::from_iter(live.map(|slot| self.caps.id(*slot)));
+        let wanted = (total.max(1) as usize).saturating_sub(ids.len());
+        let more = wanted.min(sources.saturating_sub(in_force.len())).min(LEAVES_AT_ONCE);
+        if more + ids.len() == 0 {
+            let fault = "this mirror's earlier fetches still have units out; try later";
+            return Err(Refusal::Unavailable(fault.into()));
+        }
+        if more > 0 {
+            self.require_room_for_capabilities(share, more)?;
+            self.scopes.require_room(call.by, &scope)?;
+            let model = Cap {
+                share,
+                root: ANY_LIVE,
+                published_unix_ms: self.shares[share].published_unix_ms,
+                scope: self.scopes.intern(call.by, &scope),
+                for_mirror: true,
+                leaves: 1,
+                ..Cap::default()
+            };
+            let holders = vec![call.by; more];
+            ids.extend(self.issue(call, AuditAction::GrantedFetches, &model, COUNT, &holders));
+        }
+        Ok(Done::Issued(ids))
+    }
+}

@@ -1,0 +1,111 @@
+//! Appointing and dismissing mirrors, and revoking what they may no longer copy or fetch.
+
+use countdown_catalogue::audit::Row;
+use countdown_model::command::{Done, Receipt};
+use countdown_model::query::AuditAction;
+use countdown_model::{Name, Refusal, Scope, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::rights::is_the_publisher;
+use crate::state::Ledger;
+
+impl Ledger {
+    pub(crate) fn appoint(
+        &mut self,
+        call: &mut Call,
+        share: &Name,
+        peer: &Name,
+        scope: &Scope,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, share, "appoint its peers")?;
+        self.require_shared(share)?;
+        let peer = self.devices.member(peer)?;
+        self.require_not_publisher(share, peer)?;
+        self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
+        self.set_appointment(share, peer, Some(scope.clone()));
+        self.on_reappointed(peer, share, call.effects);
+        self.added.held.appointed(share, peer, scope);
+        let appointed = Some(self.scopes.intern(call.by, scope));
+        let row = call.row(AuditAction::Appointed);
+        self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
+        self.revoke_beyond_appointment(call, share, peer);
+        Ok(Done::Ok)
+    }
+
+    pub(crate) fn appoint_on_demand(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        peer: &Name,
+        scope: &Scope,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "appoint its peers")?;
+        self.require_shared(share)?;
+        let peer = self.devices.member(peer)?;
+        self.require_not_publisher(share, peer)?;
+        self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
+        self.set_on_demand(share, peer, Some(scope));
+        let appointed = Some(self.scopes.intern(call.by, scope));
+        let row = call.row(AuditAction::AppointedOnDemand);
+        self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
+        self.revoke_beyond_appointment(call, share, peer);
+        Ok(Done::Ok)
+    }
+
+    /// Safe to repeat.
+    pub(crate) fn dismiss(
+        &mut self,
+        call: &mut Call,
+        share: &Name,
+        peer: &Name,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, share, "dismiss its peers")?;
+        let peer = self.devices.named(peer)?;
+        if self.shares[share].publisher == peer && self.shares[share].is_owner(peer) {
+            return Err(is_the_publisher());
+        }
+        if !self.replays_format4() {
+            return Ok(Done::Revoked(self.dismiss_wholly(call, share, peer)));
+        }
+        self.dismiss_peer(call, share, peer);
+        Ok(Done::Ok)
+    }
+
+    pub(crate) fn dismiss_peer(&mut self, call: &mut Call, share: ShareId, peer: DeviceRef) {
+        if self.answers_for(share, peer) {
+            self.end_appointments(call, share, peer);
+            self.revoke_beyond_appointment(call, share, peer);
+        }
+    }
+
+    /// Ends both kinds of appointment, and says how many fetches can still be served.
+    pub(crate) fn dismiss_wholly(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+        peer: DeviceRef,
+    ) -> Receipt {
+        self.end_appointments(call, share, peer);
+        self.revoke_all(call, self.held_for_mirroring(share, peer).collect())
+    }
+
+    /// Revokes the capabilities that `peer` has for copying paths that it is not appointed to.
+    pub(crate) fn revoke_beyond_appointment(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+        peer: DeviceRef,
+    ) {
+        let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
+        let fetched = self.fetch_scope(share, peer);
+        let beyond = live.filter(|cap| {
+            let scope = &self.scopes[self.caps[*cap].scope];
+            match self.caps[*cap].fetches() {
+                true => fetched.as_ref() != Some(scope),
+                false => !self.shares.is_appointed_to(share, peer, scope),
+            }
+        });
+        self.revoke_all(call, beyond.collect());
+    }
+}

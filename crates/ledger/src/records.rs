@@ -1,0 +1,142 @@
+//! Makes the records of capabilities once a command is allowed, and collects revoked ones.
+
+use countdown_counts::Cap;
+use countdown_model::limits::WINDOW;
+use countdown_model::query::AuditAction;
+use countdown_model::{CapId, Refusal};
+use countdown_tables::{DeviceRef, Slot};
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+/// Revoked records that are kept, so that their figures can still be shown.
+const KEPT_RECORDS: u64 = 100_000;
+
+impl Ledger {
+    /// Makes a copy of `model` for each holder. Everything has been checked.
+    pub(crate) fn issue(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        model: &Cap,
+        reads: u64,
+        holders: &[DeviceRef],
+    ) -> Vec<CapId> {
+        let ids = self.make_records(call, action, model, reads, holders);
+        self.give_units(&ids, reads);
+        ids
+    }
+
+    /// Issues a capability like one that has just been revoked.
+    pub(crate) fn issue_again(&mut self, call: &Call, slot: Slot, reads: u64) -> CapId {
+        let Cap { parent, holder, share, root, scope, for_mirror, pooled, leaves, .. } =
+            self.caps[slot];
+        let published_unix_ms = self.caps[slot].published_unix_ms;
+        let model = Cap {
+            parent,
+            share,
+            root,
+            scope,
+            published_unix_ms,
+            for_mirror,
+            pooled,
+            leaves,
+            ..Cap::default()
+        };
+        let issuer = self.added.issuers.of(slot);
+        let id = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
+        if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
+            self.added.issuers.set(new, issuer);
+        }
+        id
+    }
+
+    /// They have no units yet. `reads` is for their audit rows.
+    pub(crate) fn make_records(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        model: &Cap,
+        reads: u64,
+        holders: &[DeviceRef],
+    ) -> Vec<CapId> {
+        let count = holders.len() as u64;
+        self.charge_capabilities(model.share, count);
+        let mut ids = Vec::with_capacity(holders.len());
+        for &holder in holders {
+            let audit_row = self.audit.next_row();
+            let slot = self.caps.insert(Cap { holder, audit_row, ..model.clone() });
+            if model.parent.is_none() {
+                self.shares.grants.insert((model.share, slot));
+                self.added.issuers.set(slot, call.by);
+            }
+            self.scopes.hold(model.scope);
+            self.scopes.add_user(call.by, model.scope);
+            self.record(self.row_about(call, action, slot, reads));
+            ids.push(self.caps.id(slot));
+        }
+        self.collect(holders.len());
+        ids
+    }
+
+    pub(crate) fn give_units(&mut self, ids: &[CapId], reads: u64) {
+        for id in ids {
+            self.caps.add_units(self.caps.slot(*id).expect("it is live"), reads);
+        }
+    }
+
+    /// Checks the limit on leaves at `parent` and above, for a change in their worst leak.
+    pub(crate) fn require_leaves(
+        &self,
+        parent: Slot,
+        added: u64,
+        removed: u64,
+    ) -> Result<(), Refusal> {
+        for slot in self.caps.lineage(parent) {
+            let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
+            let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);
+            if needed > u64::from(*leaves) {
+                // Formats 3 and 4 keep a refusal's words in the state.
+                let advice = match self.replays_format4() {
+                    true => "ask for a capability with a higher `--leaves`",
+                    false => "ask its issuer for `countdown top-up --leaves`",
+                };
+                return Err(Refusal::Denied(format!(
+                    "this needs {needed} leaves under {}, whose limit on leaves is {leaves}; \
+                     revoke some, or {advice}",
+                    self.caps.id(slot)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn require_room_to_renew(&self, slot: Slot) -> Result<(), Refusal> {
+        let subtree = self.caps[slot].subtree();
+        self.caps[slot].parent.map_or(Ok(()), |parent| {
+            self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())
+        })
+    }
+
+    /// Forgets old revoked records, in step with `issued` new ones. Only issuing makes the ledger
+    /// grow, so collecting here bounds it and keeps the work out of a revocation's way.
+    pub(crate) fn collect(&mut self, issued: usize) {
+        for _ in 0..2 * issued {
+            if self.caps.revoked_count() <= KEPT_RECORDS {
+                return;
+            }
+            let Some(slot) = self.caps.revoked.pop_front() else { return };
+            let cap = &self.caps[slot];
+            if cap.children > 0 || cap.window() > 0 || cap.credit().is_some() {
+                self.caps.revoked.push_back(slot);
+                continue;
+            }
+            let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
+            self.shares.grants.remove(&(cap.share, slot));
+            self.added.issuers.forget(slot);
+            self.added.following.forget(slot);
+            self.close_rows(id, &cap);
+            self.scopes.release(cap.scope);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The state that formats 4 and 5 add. See [`crate::snapshot`].
+
+use countdown_catalogue::excludes::Excludes;
+use countdown_catalogue::fates::Fates;
+use countdown_catalogue::following::Following;
+use countdown_catalogue::held::HeldVersions;
+use countdown_catalogue::issuers::Issuers;
+use countdown_catalogue::on_demand::OnDemand;
+use countdown_catalogue::pruning::Pruning;
+use countdown_catalogue::publications::Publications;
+use countdown_catalogue::relays::Relays;
+use countdown_catalogue::unconfirmed::Unconfirmed;
+use countdown_catalogue::unlogged::Unlogged;
+use countdown_catalogue::watches::Watches;
+use countdown_model::ShareId;
+use countdown_tables::DeviceRef;
+use serde::{Deserialize, Serialize};
+
+use crate::state::credit::Claims;
+use crate::state::slices::{BulkIssues, Sweeps};
+
+/// A snapshot of format 3 is read with the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Format4 {
+    /// Whether the rules of format 4 are in force.
+    pub in_force: bool,
+    pub bulk_issues: BulkIssues,
+    pub sweeps: Sweeps,
+    pub unconfirmed: Unconfirmed,
+    pub unlogged: Unlogged,
+    /// The copies that must be hashed before they are next reported complete.
+    pub to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
+    pub claims: Claims,
+    pub held: HeldVersions,
+    pub issuers: Issuers,
+    pub fates: Fates,
+    pub relays: Relays,
+    pub pruning: Pruning,
+    pub following: Following,
+}
+
+/// A snapshot of an earlier format is read with the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Format5 {
+    /// Whether the rules of format 5 are in force.
+    pub in_force: bool,
+    pub on_demand: OnDemand,
+    pub excludes: Excludes,
+    pub publications: Publications,
+    pub watches: Watches,
+    /// The place in the list of sweeps of the one whose turn it last was.
+    pub last_sweep_turn: usize,
+}
+
+impl Format5 {
+    /// What a group that is restored from a backup starts with.
+    pub fn restored(&self) -> Self {
+        Self {
+            in_force: true,
+            on_demand: self.on_demand.restored(),
+            excludes: self.excludes.clone(),
+            publications: self.publications.clone(),
+            ..Self::default()
+        }
+    }
+}
