@@ -67,8 +67,8 @@ BUGS = {
         ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
             "counts/src/counts.rs",
-            "let room = WINDOW - self[leaf].counts.window;",
-            "let room = if BUG { WINDOW } else { WINDOW - self[leaf].counts.window };",
+            "let room = WINDOW - self.tree[leaf].counts.window;",
+            "let room = if BUG { WINDOW } else { WINDOW - self.tree[leaf].counts.window };",
         ),
         ("ledger/src/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
     ],

@@ -1,53 +1,26 @@
-//! The forest of capabilities, and the ways to find one in it.
+//! The ways to find a capability: by its id, its holder or its version. No count rests on these.
 
-use std::iter::successors;
-use std::ops::{Index, IndexMut};
+use std::ops::{Deref, DerefMut};
 
 use countdown_model::fetching::ANY_LIVE;
-use countdown_model::following::NEWEST;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
-use countdown_tables::{DeviceRef, Found, ScopeRef, Slot, Table, slot_of};
+use countdown_tables::{DeviceRef, Found, Slot, Table, slot_of};
 use serde::{Deserialize, Serialize};
-use triomphe::Arc;
 
-use crate::counts::Counts;
+use crate::counts::{Cap, CountedTree};
 use crate::ids::Scramble;
-use crate::selection::Selection;
+use crate::tree::Tree;
 
-/// One capability.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Cap {
-    pub parent: Option<Slot>,
-    pub holder: DeviceRef,
-    pub share: ShareId,
-    /// [`NEWEST`] if it follows.
-    pub root: Hash,
-    /// The date of that version, or 0 if it takes its version from its parent.
-    pub published_unix_ms: u64,
-    pub scope: ScopeRef,
-    pub for_mirror: bool,
-    pub pooled: bool,
-    /// The limit on leaves.
-    pub leaves: u32,
-    pub children: u32,
-    /// The audit row of its issue.
-    pub audit_row: u64,
-    pub counts: Counts,
-}
-
+/// A [`CountedTree`], as which it can be used, with its indexes.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Caps {
-    pub scramble: Scramble,
-    pub table: Table<Cap>,
-    pub by_parent: imbl::OrdSet<(Slot, Slot)>,
-    pub by_holder: imbl::OrdSet<(DeviceRef, Slot)>,
+    scramble: Scramble,
+    tree: CountedTree,
+    by_holder: imbl::OrdSet<(DeviceRef, Slot)>,
     /// Ids as big-endian numbers, so that a prefix is a range.
-    pub by_id: imbl::OrdSet<u64>,
+    by_id: imbl::OrdSet<u64>,
     /// Revoked records, next to be collected first.
     pub revoked: imbl::Vector<Slot>,
-    /// What is revoked and not yet all marked so. Stored with the sweeps that mark it.
-    #[serde(skip)]
-    pub fences: Vec<Arc<Selection>>,
     #[serde(skip)]
     pub derived: Derived,
 }
@@ -63,22 +36,6 @@ pub struct Derived {
     live_grants: imbl::OrdMap<(ShareId, Hash, bool), u64>,
     /// The audit rows at which each share's live followers were granted.
     followers: imbl::OrdSet<(ShareId, u64)>,
-}
-
-impl Cap {
-    pub fn follows(&self) -> bool {
-        self.root == NEWEST
-    }
-
-    /// Whether it is a mirror's leaf for fetching.
-    pub fn fetches(&self) -> bool {
-        self.root == ANY_LIVE
-    }
-
-    /// False for a grant, and for a child that was pinned under a follower.
-    pub fn inherits_version(&self) -> bool {
-        self.parent.is_some() && self.published_unix_ms == 0
-    }
 }
 
 impl Derived {
@@ -102,16 +59,43 @@ impl Derived {
 
 impl Caps {
     pub fn new(group: GroupId) -> Self {
-        Self {
-            scramble: Scramble::of(group),
-            table: Default::default(),
-            by_parent: Default::default(),
-            by_holder: Default::default(),
-            by_id: Default::default(),
-            revoked: Default::default(),
-            fences: Vec::new(),
-            derived: Derived::default(),
-        }
+        let (table, by_parent, by_holder, by_id, revoked) = Default::default();
+        Self::restored(Scramble::of(group), table, by_parent, by_holder, by_id, revoked)
+    }
+
+    /// From the records and indexes of an older stored format.
+    pub fn restored(
+        scramble: Scramble,
+        table: Table<Cap>,
+        by_parent: imbl::OrdSet<(Slot, Slot)>,
+        by_holder: imbl::OrdSet<(DeviceRef, Slot)>,
+        by_id: imbl::OrdSet<u64>,
+        revoked: imbl::Vector<Slot>,
+    ) -> Self {
+        let tree = CountedTree::new(Tree { table, by_parent });
+        let mut caps = Self { scramble, tree, by_holder, by_id, revoked, derived: <_>::default() };
+        caps.derived = caps.derive();
+        caps
+    }
+
+    /// Adds a record. It is live, and has no units yet.
+    pub fn insert(&mut self, cap: Cap) -> Slot {
+        let Cap { holder, share, for_mirror, .. } = cap;
+        self.derived.note_life(&cap, true);
+        let slot = self.tree.insert_live(cap);
+        self.derived.for_mirror.extend(for_mirror.then_some((holder, share, slot)));
+        self.by_holder.insert((holder, slot));
+        self.by_id.insert(u64::from_be_bytes(self.id(slot).0));
+        slot
+    }
+
+    /// Forgets a revoked record that has an empty window and no child.
+    pub fn remove(&mut self, slot: Slot) -> Cap {
+        self.by_id.remove(&u64::from_be_bytes(self.id(slot).0));
+        let cap = self.tree.collect(slot);
+        self.by_holder.remove(&(cap.holder, slot));
+        self.derived.for_mirror.remove(&(cap.holder, cap.share, slot));
+        cap
     }
 
     pub fn derive(&self) -> Derived {
@@ -158,12 +142,8 @@ impl Caps {
 
     /// The record in `slot` has just been marked revoked.
     pub fn note_revoked(&mut self, slot: Slot) {
-        self.derived.note_life(&self.table[slot], false);
+        self.derived.note_life(&self.tree[slot], false);
         self.revoked.push_back(slot);
-    }
-
-    pub fn count(&self) -> u64 {
-        self.table.count()
     }
 
     pub fn revoked_count(&self) -> u64 {
@@ -172,40 +152,6 @@ impl Caps {
 
     pub fn is_sound(&self) -> bool {
         self.table.is_sound() && self.revoked_count() <= self.count()
-    }
-
-    pub fn has_room(&self, more: usize) -> bool {
-        self.table.has_room(more)
-    }
-
-    /// Adds a record. It is live, and has no units yet.
-    pub fn insert(&mut self, cap: Cap) -> Slot {
-        let Cap { parent, holder, share, for_mirror, .. } = cap;
-        self.derived.note_life(&cap, true);
-        let slot = self.table.insert(cap);
-        self.derived.for_mirror.extend(for_mirror.then_some((holder, share, slot)));
-        if let Some(parent) = parent {
-            self.by_parent.insert((parent, slot));
-            self[parent].children += 1;
-        }
-        self.count_as_live(slot);
-        self.by_holder.insert((holder, slot));
-        self.by_id.insert(u64::from_be_bytes(self.id(slot).0));
-        slot
-    }
-
-    /// Forgets a revoked record that has an empty window and no child.
-    pub fn remove(&mut self, slot: Slot) -> Cap {
-        self.by_id.remove(&u64::from_be_bytes(self.id(slot).0));
-        self.count_as_collected(slot);
-        let cap = self.table.remove(slot);
-        self.by_holder.remove(&(cap.holder, slot));
-        self.derived.for_mirror.remove(&(cap.holder, cap.share, slot));
-        if let Some(parent) = cap.parent {
-            self.by_parent.remove(&(parent, slot));
-            self[parent].children -= 1;
-        }
-        cap
     }
 
     pub fn id(&self, slot: Slot) -> CapId {
@@ -230,14 +176,6 @@ impl Caps {
         }
     }
 
-    pub fn get(&self, slot: Slot) -> Option<&Cap> {
-        self.table.get(slot)
-    }
-
-    pub fn records(&self) -> impl Iterator<Item = (Slot, &Cap)> {
-        self.table.iter()
-    }
-
     /// The ids from `first` to `last`, read as big-endian numbers.
     pub fn ids_between(&self, first: u64, last: u64) -> impl Iterator<Item = CapId> {
         self.by_id.range(first..=last).map(|id| CapId(id.to_be_bytes()))
@@ -247,68 +185,20 @@ impl Caps {
     pub fn held_by(&self, holder: DeviceRef, first: Slot) -> impl Iterator<Item = Slot> {
         self.by_holder.range((holder, first)..=(holder, Slot::MAX)).map(|(_, slot)| *slot)
     }
-
-    /// The children of `parent` in slots from `first` on.
-    pub fn children(&self, parent: Slot, first: Slot) -> impl Iterator<Item = Slot> {
-        self.by_parent.range((parent, first)..=(parent, Slot::MAX)).map(|(_, slot)| *slot)
-    }
-
-    /// `slot`, then its ancestors up to the root.
-    pub fn lineage(&self, slot: Slot) -> impl Iterator<Item = Slot> {
-        successors(Some(slot), |slot| self[*slot].parent)
-    }
-
-    /// `top` and the descendants reached through those that `enter` accepts, parents first.
-    pub fn subtree(&self, top: Slot, enter: impl Fn(&Cap) -> bool) -> Vec<Slot> {
-        self.search([top].into_iter(), |_| true, enter, usize::MAX).expect("there is no limit")
-    }
-
-    /// The same for each of `tops` that `start` accepts, unless that means looking at more than `most`.
-    pub fn search(
-        &self,
-        tops: impl Iterator<Item = Slot>,
-        start: impl Fn(Slot) -> bool,
-        enter: impl Fn(&Cap) -> bool,
-        mut most: usize,
-    ) -> Option<Vec<Slot>> {
-        let mut found = Vec::new();
-        for top in tops {
-            most = most.checked_sub(1)?;
-            found.extend(start(top).then_some(top));
-        }
-        let mut visited = 0;
-        while let Some(&parent) = found.get(visited) {
-            most = most.checked_sub(self[parent].children as usize)?;
-            if self[parent].children > 0 {
-                found.extend(self.children(parent, 0).filter(|child| enter(&self[*child])));
-            }
-            visited += 1;
-        }
-        Some(found)
-    }
-
-    /// The counts that a leaf draws on: its own, and its ancestors' up to the first that is not pooled.
-    pub fn drawn_on(&self, leaf: Slot) -> impl Iterator<Item = Slot> {
-        successors(Some(leaf), |slot| self[*slot].parent.filter(|_| self[*slot].pooled))
-    }
-
-    /// Whether a count that the leaf draws on has nothing free and nothing outstanding.
-    pub fn is_exhausted(&self, leaf: Slot) -> bool {
-        self.drawn_on(leaf).map(|slot| self[slot].units()).any(|it| it.free + it.outstanding == 0)
-    }
 }
 
-impl Index<Slot> for Caps {
-    type Output = Cap;
+impl Deref for Caps {
+    type Target = CountedTree;
 
-    fn index(&self, slot: Slot) -> &Cap {
-        &self.table[slot]
-    }
-}
-
-impl IndexMut<Slot> for Caps {
     #[inline(always)]
-    fn index_mut(&mut self, slot: Slot) -> &mut Cap {
-        &mut self.table[slot]
+    fn deref(&self) -> &CountedTree {
+        &self.tree
+    }
+}
+
+impl DerefMut for Caps {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut CountedTree {
+        &mut self.tree
     }
 }

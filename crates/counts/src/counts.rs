@@ -4,14 +4,30 @@
 //! which a peer spends from, or in the credit that a leader passes on to lines. Every function here
 //! clamps the amounts that it is given, so no caller can overdraw a count or overfill a window.
 
+use std::ops::Deref;
+
 use countdown_model::LineId;
 use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 use countdown_model::refill::{Epoch, LineTotals};
 use countdown_tables::Slot;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
-use crate::caps::{Cap, Caps};
+use crate::selection::Selection;
+use crate::tree::{Record, Tree};
+
+/// One capability.
+pub type Cap = Record<Counts>;
+
+/// All capabilities. Other code reads it as a [`Tree`], and gets no record to write to.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CountedTree {
+    tree: Tree<Counts>,
+    /// What is revoked and not yet all marked so. Stored with the sweeps that mark it.
+    #[serde(skip)]
+    fences: Vec<Arc<Selection>>,
+}
 
 /// Where one capability's units are. A revoked one has only revoked descendants, and no free unit.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +101,7 @@ impl Settlement {
 
 impl Counts {
     /// Counts from an older stored format, with nothing in the window. Its units are put back with
-    /// [`Caps::restore_line`], and the ledger's `check` tells whether all adds up.
+    /// [`CountedTree::restore_line`], and the ledger's `check` tells whether all adds up.
     pub fn restored(revoked: bool, units: Units, subtree: Subtree, spent: [u64; 2]) -> Self {
         let [delegated_to_collected, own_served] = spent;
         Self { revoked, units, subtree, delegated_to_collected, own_served, ..Self::default() }
@@ -93,7 +109,7 @@ impl Counts {
 }
 
 impl Cap {
-    /// Whether the record is marked so. [`Caps::is_revoked`] also knows of those that soon will be.
+    /// Whether the record is marked so. [`CountedTree::is_revoked`] also knows of those that soon will be.
     pub fn is_revoked(&self) -> bool {
         self.counts.revoked
     }
@@ -137,11 +153,59 @@ impl Cap {
     }
 }
 
+impl Deref for CountedTree {
+    type Target = Tree<Counts>;
+
+    #[inline(always)]
+    fn deref(&self) -> &Tree<Counts> {
+        &self.tree
+    }
+}
+
 /// Counts.
-impl Caps {
+impl CountedTree {
+    pub(crate) fn new(tree: Tree<Counts>) -> Self {
+        Self { tree, fences: Vec::new() }
+    }
+
+    /// Adds a live record. It has no unit until [`Self::add_units`], whatever `cap` says.
+    pub(crate) fn insert_live(&mut self, cap: Cap) -> Slot {
+        let slot = self.tree.attach(Cap { counts: Counts::default(), ..cap });
+        self.change_lineage(Some(slot), |counts, _| counts.subtree.live += 1);
+        slot
+    }
+
+    /// Forgets a record, and leaves with its parent what it has spent.
+    pub(crate) fn collect(&mut self, slot: Slot) -> Cap {
+        let Units { granted, returned, .. } = self.tree[slot].counts.units;
+        if let Some(parent) = self.reserves_from(slot) {
+            parent.delegated_to_collected += granted - returned;
+        }
+        self.tree.detach(slot)
+    }
+
+    /// The limit is the ledger's to keep. No count or window rests on it.
+    pub fn raise_limit_on_leaves(&mut self, slot: Slot, more: u32) {
+        self.tree[slot].leaves += more;
+    }
+
+    pub fn fences(&self) -> &[Arc<Selection>] {
+        &self.fences
+    }
+
+    /// The caller must keep a fence up until every record behind it is marked.
+    pub fn set_fences(&mut self, fences: Vec<Arc<Selection>>) {
+        self.fences = fences;
+    }
+
+    /// Whether a count that the leaf draws on has nothing free and nothing outstanding.
+    pub fn is_exhausted(&self, leaf: Slot) -> bool {
+        self.drawn_on(leaf).map(|slot| self[slot].units()).any(|it| it.free + it.outstanding == 0)
+    }
+
     /// Whether a revocation has reached the capability, even if its record is not yet marked.
     pub fn is_revoked(&self, slot: Slot) -> bool {
-        self[slot].counts.revoked || self.is_fenced(slot)
+        self.tree[slot].counts.revoked || self.is_fenced(slot)
     }
 
     #[inline]
@@ -149,15 +213,10 @@ impl Caps {
         self.fences.iter().any(|fence| fence.covers(self, slot))
     }
 
-    /// Counts a record that was just inserted as live. It has no unit until [`Self::add_units`].
-    pub fn count_as_live(&mut self, slot: Slot) {
-        self.change_lineage(Some(slot), |counts, _| counts.subtree.live += 1);
-    }
-
     /// Raises a live count. The units come from the parent, unless there is none or the capability is
     /// pooled, which makes its count only a ceiling.
     pub fn add_units(&mut self, slot: Slot, units: u64) {
-        let mut units = units.min(COUNT - self[slot].counts.units.granted);
+        let mut units = units.min(COUNT - self.tree[slot].counts.units.granted);
         if self.is_revoked(slot) {
             return;
         }
@@ -166,14 +225,14 @@ impl Caps {
             parent.units.free -= units;
             parent.units.delegated += units;
         }
-        let own = &mut self[slot].counts.units;
+        let own = &mut self.tree[slot].counts.units;
         own.granted += units;
         own.free += units;
     }
 
     /// Revokes `top` and all below it, and returns those that were live, children first.
     pub fn revoke_tree(&mut self, top: Slot) -> Vec<Slot> {
-        let Counts { revoked: false, subtree: before, .. } = self[top].counts else {
+        let Counts { revoked: false, subtree: before, .. } = self.tree[top].counts else {
             return Vec::new();
         };
         // Children come first, so that free units climb the whole way in one pass.
@@ -181,7 +240,7 @@ impl Caps {
             if before.live == 1 { vec![top] } else { self.subtree(top, |cap| !cap.counts.revoked) };
         live.reverse();
         for &slot in &live {
-            let counts = &mut self[slot].counts;
+            let counts = &mut self.tree[slot].counts;
             counts.revoked = true;
             counts.subtree.live = 0;
             counts.subtree.revoked_outstanding = counts.subtree.outstanding;
@@ -192,31 +251,23 @@ impl Caps {
                 parent.units.free += free;
             }
         }
-        self.change_lineage(self[top].parent, |counts, _| {
+        self.change_lineage(self.tree[top].parent, |counts, _| {
             counts.subtree.live -= before.live;
             counts.subtree.revoked_outstanding += before.outstanding - before.revoked_outstanding;
         });
         live
     }
 
-    /// Leaves with the parent what a record that is about to be forgotten has spent.
-    pub fn count_as_collected(&mut self, slot: Slot) {
-        let Units { granted, returned, .. } = self[slot].counts.units;
-        if let Some(parent) = self.reserves_from(slot) {
-            parent.delegated_to_collected += granted - returned;
-        }
-    }
-
     fn reserves_from(&mut self, slot: Slot) -> Option<&mut Counts> {
-        let parent = self[slot].parent.filter(|_| !self[slot].pooled)?;
-        Some(&mut self[parent].counts)
+        let parent = self.tree[slot].parent.filter(|_| !self.tree[slot].pooled)?;
+        Some(&mut self.tree[parent].counts)
     }
 
     /// Changes `first` and each of its ancestors. `change` is also told whether that one is pooled.
     fn change_lineage(&mut self, first: Option<Slot>, mut change: impl FnMut(&mut Counts, bool)) {
         let mut next = first;
         while let Some(slot) = next {
-            let cap = &mut self[slot];
+            let cap = &mut self.tree[slot];
             change(&mut cap.counts, cap.pooled);
             next = cap.parent;
         }
@@ -224,10 +275,10 @@ impl Caps {
 }
 
 /// Windows.
-impl Caps {
+impl CountedTree {
     /// Opens a line that holds nothing, whatever its totals say.
     pub fn open_line(&mut self, leaf: Slot, line: Line) -> LineRef {
-        let lines = &mut self[leaf].counts.lines;
+        let lines = &mut self.tree[leaf].counts.lines;
         // Most leaves only ever have one line, and a vector's first growth is to four.
         lines.reserve_exact(usize::from(lines.is_empty()));
         lines.push(Line { totals: line.totals.emptied(), ..line });
@@ -236,13 +287,13 @@ impl Caps {
 
     /// Forgets the line if it holds nothing.
     pub fn close_line(&mut self, at: LineRef) -> Option<Line> {
-        let lines = &mut self[at.leaf].counts.lines;
+        let lines = &mut self.tree[at.leaf].counts.lines;
         (lines[at.index].totals.held() == 0).then(|| lines.swap_remove(at.index))
     }
 
     /// Gives a line units that the [restored](Counts::restored) counts already show as outstanding.
     pub fn restore_line(&mut self, at: LineRef, held: u64) {
-        self[at.leaf].counts.window += held;
+        self.tree[at.leaf].counts.window += held;
         self.totals_mut(at).granted += held;
     }
 
@@ -255,7 +306,8 @@ impl Caps {
 
     /// Moves units from the credit of `epoch` onto a line. Returns how many.
     pub fn grant_from_credit(&mut self, at: LineRef, epoch: Epoch, units: u64) -> u64 {
-        let credit = self[at.leaf].counts.credit.as_mut().filter(|credit| credit.epoch == epoch);
+        let credit =
+            self.tree[at.leaf].counts.credit.as_mut().filter(|credit| credit.epoch == epoch);
         let Some(credit) = credit else { return 0 };
         let units = units.min(credit.units);
         credit.units -= units;
@@ -265,17 +317,17 @@ impl Caps {
 
     /// Moves free units into the credit of `epoch`, unless the leaf has another's. Returns how many.
     pub fn add_credit(&mut self, leaf: Slot, epoch: Epoch, units: u64) -> u64 {
-        let before = self[leaf].counts.credit.unwrap_or(Credit { epoch, units: 0 });
+        let before = self.tree[leaf].counts.credit.unwrap_or(Credit { epoch, units: 0 });
         let units = if before.epoch == epoch { self.draw(leaf, units) } else { 0 };
         if units > 0 {
-            self[leaf].counts.credit = Some(Credit { epoch, units: before.units + units });
+            self.tree[leaf].counts.credit = Some(Credit { epoch, units: before.units + units });
         }
         units
     }
 
     /// Takes the credit out of the window. The caller must know that no run can spend any more of it.
     pub fn end_credit(&mut self, leaf: Slot, maybe_spent: bool) -> Settlement {
-        let units = self[leaf].counts.credit.take().map_or(0, |credit| credit.units);
+        let units = self.tree[leaf].counts.credit.take().map_or(0, |credit| credit.units);
         let (forfeited, returned) = if maybe_spent { (units, 0) } else { (0, units) };
         self.release(leaf, Settlement { served: 0, returned, forfeited })
     }
@@ -300,19 +352,19 @@ impl Caps {
     }
 
     fn totals_mut(&mut self, at: LineRef) -> &mut LineTotals {
-        &mut self[at.leaf].counts.lines[at.index].totals
+        &mut self.tree[at.leaf].counts.lines[at.index].totals
     }
 
     /// Puts as many of `units` into the window as it and every count that the leaf draws on allow.
     /// A revoked leaf has none free, or is behind a fence.
     fn draw(&mut self, leaf: Slot, units: u64) -> u64 {
-        let room = WINDOW - self[leaf].counts.window;
-        let frees = self.drawn_on(leaf).map(|slot| self[slot].counts.units.free);
+        let room = WINDOW - self.tree[leaf].counts.window;
+        let frees = self.drawn_on(leaf).map(|slot| self.tree[slot].counts.units.free);
         let units = frees.fold(units.min(room), u64::min);
         if units == 0 || self.is_fenced(leaf) {
             return 0;
         }
-        self[leaf].counts.window += units;
+        self.tree[leaf].counts.window += units;
         let mut drawing = true;
         self.change_lineage(Some(leaf), |counts, pooled| {
             counts.subtree.outstanding += units;
@@ -328,7 +380,7 @@ impl Caps {
     /// Books units that leave the window. Returned ones pass through revoked capabilities to the
     /// nearest live one.
     fn release(&mut self, leaf: Slot, settlement: Settlement) -> Settlement {
-        let (total, own) = (settlement.total(), &mut self[leaf].counts);
+        let (total, own) = (settlement.total(), &mut self.tree[leaf].counts);
         own.window -= total;
         own.own_served += settlement.served;
         let under_revoked = if own.revoked { total } else { 0 };
@@ -360,6 +412,7 @@ mod tests {
     use countdown_model::GroupId;
 
     use super::*;
+    use crate::Caps;
 
     #[test]
     fn a_count_is_clamped_and_a_collected_child_leaves_what_it_spent() {
@@ -374,7 +427,7 @@ mod tests {
         caps.grant(at, 3);
         caps.settle(at, 3, 0);
         caps.revoke_tree(leaf);
-        caps.count_as_collected(leaf);
+        caps.remove(leaf);
         assert_eq!(caps[root].delegated_to_collected(), 3);
     }
 

@@ -7,8 +7,10 @@ mod caps;
 mod counts;
 mod ids;
 mod selection;
+mod tree;
 
-pub use caps::{Cap, Caps};
-pub use counts::{Counts, Credit, Line, LineRef, Settlement, Subtree};
+pub use caps::Caps;
+pub use counts::{Cap, CountedTree, Counts, Credit, Line, LineRef, Settlement, Subtree};
 pub use ids::Scramble;
 pub use selection::{Authority, Selection, Source};
+pub use tree::{Record, Tree};

@@ -4,7 +4,7 @@ use countdown_model::ShareId;
 use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::caps::Caps;
+use crate::tree::Tree;
 
 /// Capabilities to revoke, each with all that is derived from it. Which ones those are is settled
 /// when it is made: no later grant or change of owners adds any, or takes any away.
@@ -45,21 +45,21 @@ pub enum Source {
 
 impl Selection {
     /// Whether it names `slot` or an ancestor.
-    pub fn covers(&self, caps: &Caps, slot: Slot) -> bool {
+    pub fn covers<C: Clone>(&self, caps: &Tree<C>, slot: Slot) -> bool {
         caps.lineage(slot).any(|above| self.names(caps, above))
     }
 
-    pub fn names(&self, caps: &Caps, slot: Slot) -> bool {
+    pub fn names<C: Clone>(&self, caps: &Tree<C>, slot: Slot) -> bool {
         self.source(caps, slot).is_some()
     }
 
     /// Whether `source` is the first to name `slot`, and no ancestor is named.
-    pub fn is_top(&self, caps: &Caps, source: Source, slot: Slot) -> bool {
+    pub fn is_top<C: Clone>(&self, caps: &Tree<C>, source: Source, slot: Slot) -> bool {
         self.source(caps, slot) == Some(source)
             && !caps.lineage(slot).skip(1).any(|above| self.names(caps, above))
     }
 
-    fn source(&self, caps: &Caps, slot: Slot) -> Option<Source> {
+    fn source<C: Clone>(&self, caps: &Tree<C>, slot: Slot) -> Option<Source> {
         let cap = caps.get(slot).filter(|cap| cap.audit_row < self.before_row)?;
         let allows = |Authority { device, owned }: &Authority| {
             owned.binary_search(&cap.share).is_ok()

@@ -59,7 +59,7 @@ impl Ledger {
         let mut page =
             if first == 0 { self.standing_access(share, wanted) } else { <_>::default() };
         let mut comparer = Comparer { ledger: self, wanted, last: None, work: 0 };
-        for slot in first..self.caps.table.slots() {
+        for slot in first..self.caps.slots() {
             comparer.work += 1;
             if comparer.work > PAGE_WORK || page.capabilities.len() == PAGE_ROWS {
                 page.next = Some(slot.into());
@@ -69,7 +69,7 @@ impl Ledger {
             if listing == Listing::Grants && cap.parent.is_some() {
                 continue;
             }
-            comparer.work += self.caps.fences.len();
+            comparer.work += self.caps.fences().len();
             let is_revoked = self.caps.is_revoked(slot);
             let can_read = !is_revoked || (cap.window() > 0 && listing != Listing::Grants);
             if can_read && comparer.meets(cap.scope) {

@@ -34,7 +34,7 @@ impl Ledger {
             history.push_back(newest);
         }
         // What lies behind a fence is frozen only as it is marked, and needs its version until then.
-        let fenced = self.caps.fences.iter().map(|fence| fence.before_row).min();
+        let fenced = self.caps.fences().iter().map(|fence| fence.before_row).min();
         while history.len() > FOLLOWED_VERSIONS && fenced.is_none_or(|row| history[1].row < row) {
             history.pop_front();
         }
@@ -54,7 +54,7 @@ impl Ledger {
         if let Some(last) = frozen.get(&slot) {
             return Some(*last);
         }
-        let fences = self.caps.fences.iter().filter(|fence| fence.covers(&self.caps, slot));
+        let fences = self.caps.fences().iter().filter(|fence| fence.covers(&self.caps, slot));
         let end = fences.map(|fence| fence.before_row).min().unwrap_or(u64::MAX);
         histories.get(&cap.share)?.iter().rfind(|it| it.row < end).map(|it| it.version)
     }

@@ -33,8 +33,7 @@ pub struct Import(Ledger);
 
 impl Import {
     pub fn new(parts: Parts) -> Self {
-        let Parts { group, devices, shares, scopes, mut caps, runs, audit, totals } = parts;
-        caps.derived = caps.derive();
+        let Parts { group, devices, shares, scopes, caps, runs, audit, totals } = parts;
         Self(Ledger { devices, shares, scopes, caps, runs, audit, totals, ..Ledger::empty(group) })
     }
 

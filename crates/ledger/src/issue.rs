@@ -144,7 +144,7 @@ impl Ledger {
         } else if reads > 0 {
             self.top_up(call, id, reads)?;
         }
-        self.caps[slot].leaves += more;
+        self.caps.raise_limit_on_leaves(slot, more);
         self.record(self.row_about(call, AuditAction::LeavesAdded, slot, more.into()));
         Ok(Done::Ok)
     }

@@ -81,7 +81,8 @@ impl Ledger {
 
     pub(crate) fn give_units(&mut self, ids: &[CapId], reads: u64) {
         for id in ids {
-            self.caps.add_units(self.caps.slot(*id).expect("it is live"), reads);
+            let slot = self.caps.slot(*id).expect("it is live");
+            self.caps.add_units(slot, reads);
         }
     }
 

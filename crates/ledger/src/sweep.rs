@@ -5,7 +5,7 @@
 //! children first, a slice in each [`Step::Slice`]. That frees their units, scopes and quotas. Sweeps
 //! are part of the state, so a new leader carries them on.
 //!
-//! [`Caps::is_revoked`]: countdown_counts::Caps::is_revoked
+//! [`Caps::is_revoked`]: countdown_counts::CountedTree::is_revoked
 //! [`Step::Slice`]: crate::steps::Step::Slice
 
 use countdown_counts::Selection;
@@ -164,7 +164,7 @@ impl Ledger {
     /// Hands the selections to the code that changes counts, which does not store them.
     pub(crate) fn raise_fences(&mut self) {
         let pending = self.added.sweeps.pending.iter();
-        self.caps.fences = pending.map(|sweep| sweep.selection.clone()).collect();
+        self.caps.set_fences(pending.map(|sweep| sweep.selection.clone()).collect());
     }
 
     fn complete(
@@ -198,7 +198,7 @@ impl Ledger {
     fn count_slice(&self, sweep: &mut Sweep) {
         let (caps, selection) = (&self.caps, sweep.selection.clone());
         // What an earlier revocation has fenced off is in that one's count.
-        let earlier = caps.fences.iter().take_while(|fence| !Arc::ptr_eq(fence, &selection));
+        let earlier = caps.fences().iter().take_while(|fence| !Arc::ptr_eq(fence, &selection));
         let mut candidates = self.candidates(&selection, sweep.next);
         for (source, slot) in candidates.by_ref().take(self.slice() * COUNTED_PER_RECORD) {
             if selection.is_top(caps, source, slot)

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use countdown_catalogue::shares::next_date;
-use countdown_ledger::import::Parts;
+use countdown_catalogue::shares::{Shares, next_date};
+use countdown_counts::Cap;
 use countdown_model::{Hash, ShareId};
+use countdown_tables::Table;
 
 use crate::format2 as old;
 use crate::format2::audit::{AuditAction, Row};
 
 /// A grant is always for the newest version, so a change of root between two grants is a step on.
-pub(super) fn assign(old: &old::Ledger, new: &mut Parts) {
+pub(super) fn assign(old: &old::Ledger, caps: &mut Table<Cap>, shares: &mut Shares) {
     let mut latest = BTreeMap::<ShareId, (Hash, u64)>::new();
     let mut date = |share, root, at_unix_ms| {
         let (known, date) = latest.entry(share).or_insert((root, next_date(0, at_unix_ms)));
@@ -25,14 +26,14 @@ pub(super) fn assign(old: &old::Ledger, new: &mut Parts) {
     grants.sort_unstable();
     for (issue, slot) in grants {
         let at_unix_ms = row(old, issue).map_or(0, |row| row.at_unix_ms);
-        let cap = &mut new.caps[slot];
+        let cap = &mut caps[slot];
         cap.published_unix_ms = date(cap.share, cap.root, at_unix_ms);
     }
     let rows = old.audit.by_number.values().map(|slot| &old.audit.rows[*slot]);
     let publishes = rows.filter(|row| matches!(row.action, AuditAction::Published));
     let published: BTreeMap<_, _> = publishes.map(|row| (row.share, row.at_unix_ms)).collect();
-    for id in 0..new.shares.count() {
-        let share = &mut new.shares.all[id];
+    for id in 0..shares.count() {
+        let share = &mut shares.all[id];
         let at_unix_ms = published.get(&Some(id)).copied().unwrap_or(0);
         share.published_unix_ms = date(id, share.newest.root, at_unix_ms);
     }

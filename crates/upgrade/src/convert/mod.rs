@@ -28,12 +28,16 @@ pub fn ledger(old: &old::Ledger) -> Ledger {
 }
 
 fn parts(old: &old::Ledger) -> Parts {
-    let mut parts = Parts {
+    let old::caps::Caps { scramble, table, by_parent, by_holder, by_id, revoked } =
+        old.caps.clone();
+    let (mut table, mut shares) = (table.map(cap), shares(&old.shares, &old.devices, &old.caps));
+    dates::assign(old, &mut table, &mut shares);
+    Parts {
         group: old.group,
         devices: devices(&old.devices),
-        shares: shares(&old.shares, &old.devices, &old.caps),
+        shares,
         scopes: scopes(&old.scopes),
-        caps: caps(&old.caps),
+        caps: Caps::restored(scramble, table, by_parent, by_holder, by_id, revoked),
         runs: old.runs.map(run),
         audit: trail(&old.audit),
         totals: Totals {
@@ -42,9 +46,7 @@ fn parts(old: &old::Ledger) -> Parts {
             forfeited: old.totals.forfeited,
             ..Totals::default()
         },
-    };
-    dates::assign(old, &mut parts);
-    parts
+    }
 }
 
 /// Puts each unit of a leaf's window on a line. A line that had no seat keeps its own. The rest
@@ -85,19 +87,6 @@ fn run(old: &old::runs::Run) -> Run {
         leaves: Vec::new(),
         vacant: Vec::new(),
         enrolment: Default::default(),
-    }
-}
-
-fn caps(old: &old::caps::Caps) -> Caps {
-    Caps {
-        scramble: old.scramble,
-        table: old.table.map(cap),
-        by_parent: old.by_parent.clone(),
-        by_holder: old.by_holder.clone(),
-        by_id: old.by_id.clone(),
-        revoked: old.revoked.clone(),
-        fences: Vec::new(),
-        derived: Default::default(),
     }
 }
 
