@@ -49,18 +49,18 @@ BUGS = {
     ],
     "64 for each peer": [
         (
-            "ledger/src/allocator/grants.rs",
+            "allocator/src/grants.rs",
             "let allowance = policy::allow(ask);",
             "let ask = if BUG { Ask { window: ask.held, ..ask } } else { ask };"
             " let allowance = policy::allow(ask);",
         ),
         (
-            "ledger/src/allocator/grants.rs",
+            "allocator/src/grants.rs",
             "WINDOW - ask.window - credit",
             "if BUG { WINDOW } else { WINDOW - ask.window - credit }",
         ),
         (
-            "ledger/src/allocator/policy.rs",
+            "allocator/src/policy.rs",
             "fn max_held(others: u64) -> u64 {",
             "fn max_held(others: u64) -> u64 { let others = if BUG { 0 } else { others };",
         ),
@@ -99,10 +99,10 @@ BUGS = {
     ],
     "believe any totals": [
         (
-            "ledger/src/allocator/batches.rs",
+            "allocator/src/batches.rs",
             "let (served, returned) = (reported.served, reported.returned);",
             "let (served, returned) = (reported.served, reported.returned);"
-            " if BUG { self.log(&Step::Settle { line, served, returned }); }",
+            " if BUG { self.draft.log(&Step::Settle { line, served, returned }); }",
         ),
         (
             "counts/src/counts.rs",
@@ -112,37 +112,37 @@ BUGS = {
     ],
     "advance uncommitted credit": [
         (
-            "ledger/src/allocator/dispenser/mod.rs",
+            "allocator/src/advances/mod.rs",
             "credit.saturating_sub(pending)",
             "credit.saturating_sub(if BUG { 0 } else { pending })",
         )
     ],
     "advance before the enrolment commits": [
         (
-            "ledger/src/allocator/dispenser/mod.rs",
+            "allocator/src/advances/mod.rs",
             "if *entry > *committed",
             "if (*entry > *committed && !BUG)",
         )
     ],
     "book no claims": [
         (
-            "ledger/src/allocator/dispenser/mod.rs",
-            "self.book_claims(run, batch);",
-            "if !BUG { self.book_claims(run, batch); }",
+            "allocator/src/advances/mod.rs",
+            "book_claims(draft, run, batch);",
+            "if !BUG { book_claims(draft, run, batch); }",
         )
     ],
     "book claims without a seal": [
         (
-            "ledger/src/allocator/dispenser/seals.rs",
+            "allocator/src/advances/seals.rs",
             "u128::from_le_bytes(seal_of(",
             "BUG || u128::from_le_bytes(seal_of(",
         )
     ],
     "seal with a key that is not logged": [
         (
-            "ledger/src/allocator/dispenser/seals.rs",
-            "keys.next.is_none()",
-            "{ if BUG { keys.in_use = keys.draw(); return } keys.next.is_none() }",
+            "allocator/src/advances/seals.rs",
+            "self.next.is_none()",
+            "{ if BUG { self.in_use = self.draw(); return } self.next.is_none() }",
         )
     ],
     "free orphaned credit at once": [

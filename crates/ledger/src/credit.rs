@@ -21,7 +21,7 @@ pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item
 
 impl Ledger {
     /// The credit of `leaf`, if that is the present leader's.
-    pub(crate) fn own_credit(&self, leaf: Slot) -> Option<u64> {
+    pub fn own_credit(&self, leaf: Slot) -> Option<u64> {
         self.caps.get(leaf)?.credit().filter(|it| it.epoch == self.epoch()).map(|it| it.units)
     }
 
@@ -46,7 +46,7 @@ impl Ledger {
         self.added.claims.keys.insert(self.epoch(), keys);
     }
 
-    pub(crate) fn seal_keys(&self, epoch: Epoch) -> impl Iterator<Item = &SealKey> {
+    pub fn seal_keys(&self, epoch: Epoch) -> impl Iterator<Item = &SealKey> {
         self.added.claims.keys.get(&epoch).into_iter().flatten()
     }
 
@@ -69,12 +69,12 @@ impl Ledger {
     }
 
     /// The paths that a run is enrolled for, unless those are the whole share.
-    pub(crate) fn enrolled_paths(&self, run: Slot, share: ShareId) -> Option<&Scope> {
+    pub fn enrolled_paths(&self, run: Slot, share: ShareId) -> Option<&Scope> {
         self.added.claims.paths.get(&(share, self.runs[run].enrolment.epoch, run))
     }
 
     /// Whether the leader that enrolled `run` may advance it the credit of `leaf`.
-    pub(crate) fn may_have_credit(&self, run: Slot, leaf: Slot) -> bool {
+    pub fn may_have_credit(&self, run: Slot, leaf: Slot) -> bool {
         let cap = &self.caps[leaf];
         // A revoked leaf's paths may have been forgotten.
         let compared = self.enrolled_paths(run, cap.share).zip(self.scopes.get(cap.scope));
@@ -95,7 +95,7 @@ impl Ledger {
     }
 
     /// Whether the run may have advances of an earlier leader that the ledger does not know.
-    pub(crate) fn owes_claims(&self, run: Slot) -> bool {
+    pub fn owes_claims(&self, run: Slot) -> bool {
         let Enrolment { epoch, shares } = &self.runs[run].enrolment;
         !shares.is_empty() && *epoch < self.epoch()
     }

@@ -4,13 +4,12 @@
 //! [`Steps`] in the same order reaches the same state.
 //!
 //! The module `counts` conserves units, and clamps whatever it is asked for. The leader's
-//! [`Allocator`] decides the amounts, so its policy can break no promise and is not stored.
+//! allocator decides the amounts, so its policy can break no promise and is not stored.
 
 pub mod import;
 pub mod snapshot;
 
 mod access;
-mod allocator;
 mod appointments;
 mod audit;
 mod bulk;
@@ -28,6 +27,7 @@ mod grants;
 mod held;
 mod issue;
 mod issuers;
+mod leading;
 mod lines;
 mod marking;
 mod meters;
@@ -59,12 +59,14 @@ mod versions;
 mod warming;
 mod watches;
 
-pub use allocator::Allocator;
-pub use call::unfinished;
+pub use call::{Effects, unfinished};
 #[cfg(debug_assertions)]
 pub use countdown_tables::records_touched;
+pub use lines::MAX_TOTAL;
 pub use restoring::MemberRights;
 pub use routes::RouteTable;
+pub use state::credit::SealKey;
 pub use state::runs::Run;
 pub use state::{Ledger, Standing, Totals};
-pub use steps::{LineKey, Request, Steps};
+pub use steps::{LineKey, Refused, Request, Step, Steps};
+pub use warming::WARMED_TOGETHER;

@@ -11,12 +11,12 @@ use crate::steps::LineKey;
 pub const MAX_TOTAL: u64 = 1 << 62;
 
 impl Ledger {
-    pub(crate) fn line(&self, at: LineRef) -> &Line {
+    pub fn line(&self, at: LineRef) -> &Line {
         &self.caps[at.leaf].lines()[at.index]
     }
 
     #[inline]
-    pub(crate) fn find_line(&self, key: LineKey) -> Option<LineRef> {
+    pub fn find_line(&self, key: LineKey) -> Option<LineRef> {
         let mut lines = self.caps.get(key.leaf)?.lines().iter();
         let index = lines.position(|line| line.run == key.run && line.id == key.id)?;
         Some(LineRef { leaf: key.leaf, index })
@@ -24,7 +24,7 @@ impl Ledger {
 
     /// The line's totals. One that is not open holds nothing, and has what its peer `reported`.
     #[inline(always)]
-    pub(crate) fn line_totals(&self, key: LineKey, reported: LineTotals) -> LineTotals {
+    pub fn line_totals(&self, key: LineKey, reported: LineTotals) -> LineTotals {
         self.find_line(key).map_or(reported.emptied(), |at| self.line(at).totals)
     }
 
@@ -75,7 +75,7 @@ impl Ledger {
     }
 
     /// The open lines of a run.
-    pub(crate) fn lines_of(&self, run: Slot) -> Vec<LineKey> {
+    pub fn lines_of(&self, run: Slot) -> Vec<LineKey> {
         let listed = (0..).zip(&self.runs[run].leaves);
         let key = |(entry, leaf): (u32, &Option<Slot>)| {
             let mut lines = self.caps[(*leaf)?].lines().iter();

@@ -41,7 +41,7 @@ impl Ledger {
     }
 
     /// The leaves that have units out which they drew on `count`.
-    pub(crate) fn pool(&self, count: Slot) -> Vec<Slot> {
+    pub fn pool(&self, count: Slot) -> Vec<Slot> {
         let mut leaves = self.busy_leaves_under(count);
         leaves.retain(|leaf| self.caps.drawn_on(*leaf).any(|drawn_on| drawn_on == count));
         leaves

@@ -37,7 +37,13 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn apply(&mut self, step: &Step, effects: &mut Effects) {
+    /// For the leader's copy, which applies each step as it is decided: they are now in this entry.
+    pub fn close_entry(&mut self, steps: &Steps) {
+        self.last_entry = steps.serial;
+    }
+
+    /// Applies one step, and adds to `effects` what the leader must follow up.
+    pub fn apply(&mut self, step: &Step, effects: &mut Effects) {
         match *step {
             Step::Command(ref request) => effects.result = Some(self.execute(request, effects)),
             Step::Refused(ref refused) => self.remember_refusal(refused),
@@ -86,7 +92,7 @@ impl Ledger {
     }
 
     /// Whether [`Self::do_slice`] has work.
-    pub(crate) fn has_slice(&self) -> bool {
+    pub fn has_slice(&self) -> bool {
         self.sweeps() + self.added.bulk_issues.count() > 0
     }
 

@@ -115,7 +115,7 @@ impl Ledger {
     }
 
     /// Whether the run may get units for `share`.
-    pub(crate) fn may_serve(&self, run: Slot, share: ShareId) -> bool {
+    pub fn may_serve(&self, run: Slot, share: ShareId) -> bool {
         let Run { superseded, device, .. } = self.runs[run];
         !superseded && self.answers_for(share, device)
     }

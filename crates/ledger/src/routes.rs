@@ -89,7 +89,7 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn terms(&self, slot: Slot) -> Terms {
+    pub fn terms(&self, slot: Slot) -> Terms {
         let cap = &self.caps[slot];
         Terms {
             holder: self.devices[cap.holder].key,

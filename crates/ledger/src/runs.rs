@@ -16,7 +16,7 @@ pub const ADDRESS_BYTES: usize = 259;
 
 impl Ledger {
     /// The run `id`, if it is `key`'s and has not ended.
-    pub(crate) fn run_of(&self, key: DeviceId, id: RunId) -> Option<Slot> {
+    pub fn run_of(&self, key: DeviceId, id: RunId) -> Option<Slot> {
         let Found::At(run) = self.runs.find(id) else { return None };
         let is_own = self.devices[self.runs[run].device].key == key;
         (is_own && !self.stand_ins.contains(run)).then_some(run)

@@ -20,7 +20,7 @@ const LARGE_COMMANDS_PER_DEVICE: usize = 8;
 impl Ledger {
     /// Refuses a command that is too large for the log, or that brings a name which is not fit.
     /// Keeps one out of the log that could only be told to wait.
-    pub(crate) fn screen(&self, request: &Request) -> Result<(), Refusal> {
+    pub fn screen(&self, request: &Request) -> Result<(), Refusal> {
         if encoded_size(&request.command) > COMMAND_BYTES {
             return Err(Refusal::over_limit("bytes in a command", COMMAND_BYTES));
         }

@@ -12,7 +12,7 @@ pub const WARMED_TOGETHER: usize = 32;
 impl Ledger {
     /// Reads into the processor's cache all that a refill of `leaves` will change. Making one change
     /// is a chain of misses. Here nothing comes in between, so the misses overlap.
-    pub(crate) fn warm(&self, leaves: impl Iterator<Item = Slot> + Clone) {
+    pub fn warm(&self, leaves: impl Iterator<Item = Slot> + Clone) {
         let caps = leaves.filter_map(|leaf| self.caps.get(leaf));
         let mut sum = 0;
         for cap in caps.clone() {

@@ -1,7 +1,8 @@
 //! Histories that the ledger of format 4 recorded, from the tests that it had. Never record them
 //! again: a rule that changes needs a branch for format 4, as `snapshot.rs` describes.
 
-use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_allocator::Allocator;
+use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Issue, RequestId, Version};
 use countdown_model::{Hash, Name, Position};
 use serde::Deserialize;

@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
+use countdown_allocator::Allocator;
 use countdown_budget::{Budget, Leaf, Time};
-use countdown_ledger::{Allocator, Ledger, Request};
+use countdown_ledger::{Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, WINDOW};

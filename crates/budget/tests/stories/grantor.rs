@@ -4,8 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use countdown_allocator::Allocator;
 use countdown_budget::{Leaf, Time};
-use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{Answer, Query, Units};

@@ -18,8 +18,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use countdown_allocator::Allocator;
 use countdown_host::stalls::Stopwatch;
-use countdown_ledger::{Allocator, Ledger, Request, Steps};
+use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
 use countdown_model::refill::Notice;

@@ -3,7 +3,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countdown_ledger::{Allocator, Ledger, Request, Steps, unfinished};
+use countdown_allocator::Allocator;
+use countdown_ledger::{Ledger, Request, Steps, unfinished};
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
 use countdown_model::query::{Answer, CapView, Query};
 use countdown_model::refill::{Batch, LineTotals, Notice, Report, Update, Verdict};

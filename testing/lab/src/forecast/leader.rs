@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use countdown_allocator::Allocator;
 use countdown_budget::{Leaf, Time};
-use countdown_ledger::{Allocator, Ledger, Request};
+use countdown_ledger::{Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::refill::Notice;
 use countdown_model::{DeviceId, GroupId, Hash, Name, RunId, Scope};

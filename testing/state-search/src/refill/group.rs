@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use countdown_ledger::{Allocator, Ledger, Request};
+use countdown_allocator::Allocator;
+use countdown_ledger::{Ledger, Request};
 use countdown_model::command::{Command, Done, Issue, RequestId, Version};
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, Notice};

@@ -8,7 +8,8 @@ mod events;
 use std::collections::VecDeque;
 use std::iter::successors;
 
-use countdown_ledger::{Allocator, Ledger};
+use countdown_allocator::Allocator;
+use countdown_ledger::Ledger;
 use countdown_model::Scope;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::CapState;

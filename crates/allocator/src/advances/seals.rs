@@ -7,13 +7,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use countdown_ledger::{LineKey, SealKey, Step};
 use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance};
 use countdown_model::{RunId, encode_into};
 use countdown_tables::{Found, Slot};
 
-use crate::allocator::Allocator;
-use crate::state::credit::SealKey;
-use crate::steps::{LineKey, Step};
+use crate::draft::Draft;
 
 #[derive(Clone)]
 pub struct Keys {
@@ -51,47 +50,43 @@ impl Keys {
         self.drawn += 1;
         blake3::keyed_hash(&self.secret, &self.drawn.to_le_bytes()).into()
     }
-}
 
-impl Allocator {
     /// Logs a key for the first run to enrol. No advance that is not yet logged has an earlier one.
-    pub(super) fn start_key(&mut self) {
-        let keys = &mut self.dispenser.keys;
-        let key = keys.draw();
-        (keys.in_use, keys.next) = (key, None);
-        self.log(&Step::SealKeys(Box::new([key; 2])));
+    pub fn start(&mut self, draft: &mut Draft) {
+        let key = self.draw();
+        (self.in_use, self.next) = (key, None);
+        draft.log(&Step::SealKeys(Box::new([key; 2])));
     }
 
     /// Logs the next key, in place of the one before the present one. All that was sealed with that
     /// is earlier in the log, so it needs no claim wherever this step is replayed.
-    pub(super) fn rotate_key(&mut self) {
-        let keys = &mut self.dispenser.keys;
-        if keys.next.is_none() {
-            let (in_use, next) = (keys.in_use, keys.draw());
-            self.log(&Step::SealKeys(Box::new([in_use, next])));
-            self.dispenser.keys.next = Some((self.outbox.serial(), next));
+    pub fn rotate(&mut self, draft: &mut Draft) {
+        if self.next.is_none() {
+            let (in_use, next) = (self.in_use, self.draw());
+            draft.log(&Step::SealKeys(Box::new([in_use, next])));
+            self.next = Some((draft.outbox.serial(), next));
         }
     }
+}
 
-    /// Logs the advances that an earlier leader gave the run, and did not live to commit.
-    pub(super) fn book_claims(&mut self, run: Slot, batch: &Batch) {
-        let record = &self.ledger.runs[run];
-        let epoch = record.enrolment.epoch;
-        let is_due = |advance: &&Advance| {
-            // Whole numbers, so that the time taken does not tell how many bytes were right.
-            let shown = u128::from_le_bytes(advance.seal);
-            let made = |key| u128::from_le_bytes(seal_of(key, epoch, batch.run, advance)) == shown;
-            advance.sequence > record.sequence && self.ledger.seal_keys(epoch).any(made)
-        };
-        let due = batch.claims.iter().filter(is_due).map(|it| ((it.sequence, it.part), it));
-        for advance in due.collect::<BTreeMap<_, _>>().into_values() {
-            for &LineAdvance { cap, line: id, before, units } in &advance.lines {
-                if let Found::At(leaf) = self.ledger.caps.find(cap) {
-                    let line = LineKey { leaf, run, id };
-                    // The renunciation that this advance came after may not have committed.
-                    self.close_if_renounced(line, before);
-                    self.log(&Step::Claim { line, before, units });
-                }
+/// Logs the advances that an earlier leader gave the run, and did not live to commit.
+pub fn book_claims(draft: &mut Draft, run: Slot, batch: &Batch) {
+    let record = &draft.ledger.runs()[run];
+    let epoch = record.enrolment.epoch;
+    let is_due = |advance: &&Advance| {
+        // Whole numbers, so that the time taken does not tell how many bytes were right.
+        let shown = u128::from_le_bytes(advance.seal);
+        let made = |key| u128::from_le_bytes(seal_of(key, epoch, batch.run, advance)) == shown;
+        advance.sequence > record.sequence && draft.ledger.seal_keys(epoch).any(made)
+    };
+    let due = batch.claims.iter().filter(is_due).map(|it| ((it.sequence, it.part), it));
+    for advance in due.collect::<BTreeMap<_, _>>().into_values() {
+        for &LineAdvance { cap, line: id, before, units } in &advance.lines {
+            if let Found::At(leaf) = draft.ledger.caps().find(cap) {
+                let line = LineKey { leaf, run, id };
+                // The renunciation that this advance came after may not have committed.
+                draft.close_if_renounced(line, before);
+                draft.log(&Step::Claim { line, before, units });
             }
         }
     }

@@ -11,7 +11,8 @@ use countdown_model::limits::WINDOW;
 use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
-use super::parking::LineRequest;
+use crate::parking::LineRequest;
+use crate::policy::Visit;
 
 /// A leaf hops from this many moves on. One move is a new home, and two are a stray read.
 const MOVES_OF_A_HOPPER: u8 = 3;
@@ -19,18 +20,6 @@ const MOVES_OF_A_HOPPER: u8 = 3;
 const LEADS: [u64; 2] = [WINDOW / 4, WINDOW];
 /// Moves, and leaves that no longer report, are forgotten at this many calls of [`Habits::age`].
 const MAX_AGE: u8 = 2;
-
-/// What a line is to its leaf.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Visit {
-    /// The leaf's spare units rest there.
-    Home,
-    /// The leaf reads there beside its home, so the line gets only what reads wait for.
-    Side,
-    /// The leaf has no home, and may have credit.
-    #[default]
-    Hop,
-}
 
 /// The leaves that have lately asked for units.
 #[derive(Clone, Debug, Default)]

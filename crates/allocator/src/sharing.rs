@@ -4,8 +4,7 @@
 //! and so each builds records of its own. Once those are a noticeable part, the allocator keeps a
 //! clone as of some entry, and the replica swaps its ledger for that when the entry has committed.
 
-use crate::state::Ledger;
-use crate::steps::Steps;
+use countdown_ledger::{Ledger, Steps};
 
 /// After a clone, each page that refills change is copied once. So clones must be rare.
 const MIN_CHANGES: u64 = 16_384;
@@ -22,23 +21,24 @@ pub struct Sharing {
 
 impl Sharing {
     pub fn new(ledger: &Ledger) -> Self {
-        Self { row: ledger.audit.next_row(), revoked: 0, copy: None }
+        Self { row: ledger.trail().next_row(), revoked: 0, copy: None }
     }
 
     /// Every step that `ledger` has applied is in an entry that has gone to the log. Since the
     /// last call, `revoked` records were marked.
     pub fn on_level(&mut self, ledger: &Ledger, revoked: u64) {
         self.revoked += revoked;
-        let changes = ledger.audit.next_row() - self.row + self.revoked;
-        let records = ledger.caps.count() + ledger.audit.rows.count();
+        let changes = ledger.trail().next_row() - self.row + self.revoked;
+        let records = ledger.caps().count() + ledger.trail().rows.count();
         if changes >= MIN_CHANGES.max(records / PART) && self.copy.is_none() {
             *self = Self { copy: Some(Box::new(ledger.clone())), ..Self::new(ledger) };
         }
     }
 
     pub fn take(&mut self, steps: &Steps) -> Option<Ledger> {
-        let is_level =
-            |copy: &mut Box<Ledger>| (copy.epoch(), copy.last_entry) == (steps.epoch, steps.serial);
+        let is_level = |copy: &mut Box<Ledger>| {
+            (copy.epoch(), copy.last_entry()) == (steps.epoch, steps.serial)
+        };
         self.copy.take_if(is_level).map(|copy| *copy)
     }
 }

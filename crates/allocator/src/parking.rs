@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use countdown_ledger::LineKey;
 use countdown_model::RunId;
 use countdown_model::refill::LineTotals;
 use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
-use super::policy::MIN_LEFTOVER;
-use crate::steps::LineKey;
+use crate::policy::MIN_LEFTOVER;
 
 /// The units that a line gets before the next has its turn, so that a backlog cannot keep a shrunken
 /// window to itself. With shorter turns, the small remainders of a window never merge again.

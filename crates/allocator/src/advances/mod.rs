@@ -3,7 +3,7 @@
 //! An advance must come from credit that is committed, and go to a run whose committed enrolment
 //! covers the leaf. Then the credit covers it in whatever part of the leader's log survives.
 //!
-//! A [`Permit`] shows that for one report. Only [`Allocator::grant`] turns one into [`Advances`],
+//! A [`Permit`] shows that for one report. Only [`Advancer::grant`] turns one into [`Advances`],
 //! as it logs the same units, and nothing else can be sealed.
 
 mod seals;
@@ -11,18 +11,18 @@ mod seals;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hint::black_box;
 
+use countdown_ledger::{LineKey, Step};
 use countdown_model::refill::{Advance, Batch, LineAdvance, LineTotals};
 use countdown_model::{CapId, RunId, ShareId};
 use countdown_tables::{Found, Slot};
 use foldhash::fast::FixedState;
 
-use super::Allocator;
-use crate::steps::{LineKey, Step};
+use crate::draft::Draft;
 
-use seals::Keys;
+use seals::{Keys, book_claims};
 
 #[derive(Clone, Debug)]
-pub struct Dispenser {
+pub struct Advancer {
     keys: Keys,
     /// The serial of the last entry that has committed.
     committed: u64,
@@ -86,7 +86,7 @@ impl Permit<'_> {
     }
 }
 
-impl Dispenser {
+impl Advancer {
     pub fn new(secret: [u8; 32]) -> Self {
         let (leaves, runs) = Default::default();
         Self { keys: Keys::new(secret), committed: 0, leaves, runs }
@@ -119,34 +119,33 @@ impl Dispenser {
             .find(|(_, units)| later.checked_sub(*units).map(|rest| later = rest).is_none());
         needed.map(|(entry, _)| *entry)
     }
-}
 
-impl Allocator {
     /// Books a batch's claims, and logs its sequence. A stopped run's sequence is of no more use.
-    pub(super) fn begin_batch(&mut self, run: Slot, batch: &Batch) -> Advances {
-        let (sequence, owes_claims) = (batch.sequence, self.ledger.owes_claims(run));
+    pub fn begin_batch(&self, draft: &mut Draft, run: Slot, batch: &Batch) -> Advances {
+        let (sequence, owes_claims) = (batch.sequence, draft.ledger.owes_claims(run));
         if owes_claims {
-            self.book_claims(run, batch);
+            book_claims(draft, run, batch);
         }
-        if owes_claims || !self.ledger.runs[run].superseded {
-            self.log(&Step::Batch { run, sequence });
+        if owes_claims || !draft.ledger.runs()[run].superseded {
+            draft.log(&Step::Batch { run, sequence });
         }
         let at_once = Vec::with_capacity(if batch.near { batch.reports.len() } else { 0 });
-        let (entry, deferred) = (self.outbox.serial(), BTreeMap::new());
+        let (entry, deferred) = (draft.outbox.serial(), BTreeMap::new());
         Advances { run: batch.run, sequence, entry, at_once, deferred }
     }
 
     /// Notes that an appointed run asks for units of `cap`, and enrols it if the leaf has credit.
     /// Says whether the leaf has asked lately, and gives a permit if the run may have advances.
-    pub(super) fn on_ask<'a>(
+    pub fn on_ask<'a>(
         &mut self,
+        draft: &mut Draft,
         advances: &'a mut Advances,
         cap: CapId,
         line: LineKey,
     ) -> (bool, Option<Permit<'a>>) {
         let LineKey { leaf: slot, run, .. } = line;
-        let Dispenser { leaves, runs, committed, .. } = &mut self.dispenser;
-        let (mut busy, share) = (true, self.ledger.caps[slot].share);
+        let Advancer { leaves, runs, committed, .. } = self;
+        let (mut busy, share) = (true, draft.ledger.caps()[slot].share);
         let watched = leaves.len();
         let leaf = leaves.entry(slot).or_insert_with(|| {
             busy = false;
@@ -157,9 +156,9 @@ impl Allocator {
             run.idle = false;
             run.enrolments.iter_mut().find(|it| it.share == share)
         });
-        let Some(credit) = self.ledger.own_credit(slot) else { return (busy, None) };
+        let Some(credit) = draft.ledger.own_credit(slot) else { return (busy, None) };
         let Some(Enrolment { entry, meets, .. }) = enrolment else {
-            self.enrol(run, share);
+            self.enrol(draft, run, share);
             return (true, None);
         };
         let is_covered = meets.as_mut().is_none_or(|known| {
@@ -167,7 +166,7 @@ impl Allocator {
             if known.len() > 2 * watched {
                 known.clear();
             }
-            *known.entry(cap).or_insert_with(|| self.ledger.may_have_credit(run, slot))
+            *known.entry(cap).or_insert_with(|| draft.ledger.may_have_credit(run, slot))
         });
         if *entry > *committed || !is_covered {
             return (true, None);
@@ -182,8 +181,9 @@ impl Allocator {
     }
 
     /// Logs a grant. With a `permit`, the units that come from the credit are also advanced.
-    pub(super) fn grant(
+    pub fn grant(
         &mut self,
+        draft: &mut Draft,
         (line, reported): (LineKey, LineTotals),
         (from_credit, from_count): (u8, u8),
         permit: Option<Permit>,
@@ -191,9 +191,9 @@ impl Allocator {
         let mut advanced = Advanced::default();
         if let Some(Permit { advances, cap, line: permitted, committed_credit }) = permit {
             assert_eq!(line, permitted, "a permit is for one line");
-            let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
+            let credit = draft.ledger.own_credit(line.leaf).unwrap_or(0);
             let (before, units) =
-                (self.ledger.line_totals(line, reported), credit.min(from_credit.into()));
+                (draft.ledger.line_totals(line, reported), credit.min(from_credit.into()));
             let part = |from: u64, to: u64| {
                 let before = LineTotals { granted: before.granted + from, ..before };
                 LineAdvance { cap, line: line.id, before, units: (to - from) as u8 }
@@ -201,14 +201,14 @@ impl Allocator {
             advanced.at_once = units.min(committed_credit);
             advances.at_once.extend((advanced.at_once > 0).then(|| part(0, advanced.at_once)));
             if units > committed_credit
-                && let Some(entry) = self.dispenser.entry_leaving(line.leaf, credit - units)
-                && entry < self.outbox.serial()
+                && let Some(entry) = self.entry_leaving(line.leaf, credit - units)
+                && entry < draft.outbox.serial()
             {
                 advances.deferred.entry(entry).or_default().push(part(advanced.at_once, units));
                 advanced.deferred = Some(entry);
             }
         }
-        self.log(&Step::Grant { line, reported, from_credit, from_count });
+        draft.log(&Step::Grant { line, reported, from_credit, from_count });
         advanced
     }
 
@@ -216,65 +216,60 @@ impl Allocator {
     ///
     /// A successor takes a logged sequence to mean that all of that batch's advances are logged. So
     /// if the batch has spilled into another entry, this fails with the lines of its answer.
-    pub(super) fn seal(
+    pub fn seal(
         &self,
+        draft: &Draft,
         advances: Advances,
     ) -> Result<impl Iterator<Item = Advance> + use<>, Vec<LineAdvance>> {
         let Advances { run, sequence, entry, at_once, deferred } = advances;
-        if entry != self.outbox.serial() {
+        if entry != draft.outbox.serial() {
             return Err(at_once);
         }
-        let seal = self.dispenser.keys.sealer(self.epoch(), run);
+        let seal = self.keys.sealer(draft.ledger.epoch(), run);
         let parts = (!at_once.is_empty()).then_some((0, at_once)).into_iter().chain(deferred);
         Ok(parts.map(move |(part, lines)| seal(Advance { sequence, part, lines, seal: [0; 16] })))
     }
 
-    pub(super) fn add_credit(&mut self, leaf: Slot, units: u8) {
-        self.log(&Step::AddCredit { leaf, units });
-        let Dispenser { leaves, committed, .. } = &mut self.dispenser;
+    pub fn add_credit(&mut self, draft: &mut Draft, leaf: Slot, units: u8) {
+        draft.log(&Step::AddCredit { leaf, units });
+        let Advancer { leaves, committed, .. } = self;
         let top_ups = &mut leaves.entry(leaf).or_default().top_ups;
         top_ups.retain(|(entry, _)| entry > committed);
-        top_ups.push((self.outbox.serial(), units.into()));
+        top_ups.push((draft.outbox.serial(), units.into()));
     }
 
-    pub(super) fn return_credit(&mut self, leaf: Slot) {
-        if self.ledger.own_credit(leaf).is_some() {
-            self.log(&Step::ReturnCredit { leaf });
-        }
-    }
-
-    pub(super) fn unenrol(&mut self, id: RunId) {
-        if self.dispenser.runs.remove(&id).is_some()
-            && let Found::At(run) = self.ledger.runs.find(id)
+    pub fn unenrol(&mut self, draft: &mut Draft, id: RunId) {
+        if self.runs.remove(&id).is_some()
+            && let Found::At(run) = draft.ledger.runs().find(id)
         {
-            self.log(&Step::Unenrol { run });
+            draft.log(&Step::Unenrol { run });
         }
     }
 
     /// Ends the credit of leaves, and the enrolment of runs, that have not asked since the last call.
-    pub(super) fn end_idle(&mut self) {
-        let Dispenser { leaves, runs, .. } = &mut self.dispenser;
+    pub fn end_idle(&mut self, draft: &mut Draft) {
+        let Advancer { leaves, runs, .. } = self;
         let leaves = leaves.extract_if(|_, leaf| std::mem::replace(&mut leaf.idle, true));
         let runs = runs
             .iter_mut()
             .filter_map(|(id, run)| std::mem::replace(&mut run.idle, true).then_some(*id));
         let (leaves, runs) =
             (BTreeSet::from_iter(leaves.map(|it| it.0)), BTreeSet::from_iter(runs));
-        leaves.into_iter().for_each(|leaf| self.return_credit(leaf));
-        runs.into_iter().for_each(|run| self.unenrol(run));
-        if !self.dispenser.runs.is_empty() {
-            self.rotate_key();
+        leaves.into_iter().for_each(|leaf| draft.return_credit(leaf));
+        runs.into_iter().for_each(|run| self.unenrol(draft, run));
+        if !self.runs.is_empty() {
+            self.keys.rotate(draft);
         }
     }
 
-    fn enrol(&mut self, run: Slot, share: ShareId) {
-        if self.dispenser.runs.is_empty() {
-            self.start_key();
+    fn enrol(&mut self, draft: &mut Draft, run: Slot, share: ShareId) {
+        if self.runs.is_empty() {
+            self.keys.start(draft);
         }
-        self.log(&Step::Enrol { run, share });
-        let meets = self.ledger.enrolled_paths(run, share).map(|_| HashMap::default());
-        let enrolment = Enrolment { share, entry: self.outbox.serial(), meets };
-        let run = self.dispenser.runs.entry(self.ledger.runs.serial(run)).or_default();
+        draft.log(&Step::Enrol { run, share });
+        let meets = draft.ledger.enrolled_paths(run, share).map(|_| HashMap::default());
+        let enrolment = Enrolment { share, entry: draft.outbox.serial(), meets };
+        let run = self.runs.entry(draft.ledger.runs().serial(run)).or_default();
         run.enrolments.push(enrolment);
     }
 }

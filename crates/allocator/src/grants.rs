@@ -1,15 +1,14 @@
 //! Meeting a line's need, or parking the line and recalling units for it.
 
+use countdown_ledger::LineKey;
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Update, Verdict};
 use countdown_tables::Slot;
 
-use super::Allocator;
-use super::dispenser::{Advanced, Permit};
-use super::habits::Visit;
-use super::parking::{Awaited, LineRequest};
-use super::policy::{self, Ask};
-use crate::steps::LineKey;
+use crate::advances::{Advanced, Permit};
+use crate::parking::{Awaited, LineRequest};
+use crate::policy::{self, Ask, Visit};
+use crate::state::Allocator;
 
 /// What a line got.
 pub struct Allocation {
@@ -21,7 +20,7 @@ pub struct Allocation {
 impl Allocator {
     /// Gives a line what the policy allows, and parks it if that is not enough. Older parked lines
     /// must have had their turn. A `busy` leaf also has its credit topped up.
-    pub(super) fn allocate(
+    pub(crate) fn allocate(
         &mut self,
         demand: LineRequest,
         visit: Visit,
@@ -29,7 +28,7 @@ impl Allocator {
         permit: Option<Permit>,
     ) -> Allocation {
         let LineRequest { line, reported, .. } = demand;
-        let credit = self.ledger.own_credit(line.leaf).unwrap_or(0);
+        let credit = self.draft.ledger.own_credit(line.leaf).unwrap_or(0);
         let advanceable = permit.as_ref().map(Permit::committed_credit);
         let ask = Ask { advanceable, visit, ..self.ask(&demand) };
         let allowance = policy::allow(ask);
@@ -41,7 +40,12 @@ impl Allocator {
         let units = from_credit + from_count;
         let advanced = match units {
             0 => Advanced::default(),
-            _ => self.grant((line, reported), (from_credit as u8, from_count as u8), permit),
+            _ => self.advancer.grant(
+                &mut self.draft,
+                (line, reported),
+                (from_credit as u8, from_count as u8),
+                permit,
+            ),
         };
         if busy {
             self.top_up_credit(line.leaf, allowance.credit);
@@ -49,7 +53,7 @@ impl Allocator {
 
         let verdict = if units >= ask.need {
             self.verdict_for_met(line, ask.contended)
-        } else if self.ledger.caps.is_exhausted(line.leaf) {
+        } else if self.draft.ledger.caps().is_exhausted(line.leaf) {
             self.parking.remove(line);
             Verdict::Exhausted
         } else {
@@ -60,9 +64,9 @@ impl Allocator {
     }
 
     /// Lets parked lines have whatever the steps so far have freed.
-    pub(super) fn wake_freed(&mut self) {
-        while let Some(slot) = self.effects.freed.pop() {
-            if self.parking.count() > 0 && self.ledger.caps.get(slot).is_some() {
+    pub(crate) fn wake_freed(&mut self) {
+        while let Some(slot) = self.draft.effects.freed.pop() {
+            if self.parking.count() > 0 && self.draft.ledger.caps().get(slot).is_some() {
                 self.wake(slot);
             }
         }
@@ -70,12 +74,12 @@ impl Allocator {
 
     /// Serves, in order, the lines that wait for `slot` or an ancestor, after units came back there.
     /// Says whether one that waited for its window got any.
-    pub(super) fn wake(&mut self, slot: Slot) -> bool {
+    pub(crate) fn wake(&mut self, slot: Slot) -> bool {
         let awaited = |count: &Slot| self.parking.is_awaited(Awaited::Count(*count));
-        let counts: Vec<_> = self.ledger.caps.lineage(slot).filter(awaited).collect();
+        let counts: Vec<_> = self.draft.ledger.caps().lineage(slot).filter(awaited).collect();
         for count in counts.into_iter().rev() {
             // Each turn either takes the first line out of this queue or leaves the count dry.
-            while let units = self.ledger.caps[count].units()
+            while let units = self.draft.ledger.caps()[count].units()
                 && (units.free > 0 || units.outstanding == 0)
                 && let Some(demand) = self.parking.first_for(Awaited::Count(count))
             {
@@ -99,16 +103,16 @@ impl Allocator {
     fn serve_parked(&mut self, demand: LineRequest) -> bool {
         let Allocation { units, verdict, .. } = self.allocate(demand, Visit::Hop, false, None);
         if units > 0 || verdict == Verdict::Exhausted {
-            let update = self.update(demand.line, verdict);
-            self.outbox.after_commit(demand.run).updates.push(update);
+            let update = self.draft.update(demand.line, verdict);
+            self.draft.outbox.after_commit(demand.run).updates.push(update);
         }
         units > 0
     }
 
     fn ask(&self, demand: &LineRequest) -> Ask {
-        let (caps, LineKey { leaf, run, .. }) = (&self.ledger.caps, demand.line);
-        let credit = self.ledger.own_credit(leaf).unwrap_or(0);
-        let totals = self.ledger.line_totals(demand.line, demand.reported);
+        let (caps, LineKey { leaf, run, .. }) = (self.draft.ledger.caps(), demand.line);
+        let credit = self.draft.ledger.own_credit(leaf).unwrap_or(0);
+        let totals = self.draft.ledger.line_totals(demand.line, demand.reported);
         let lines = caps[leaf].lines();
         let mut ask = Ask {
             need: demand.need.saturating_sub(totals.granted),
@@ -133,18 +137,18 @@ impl Allocator {
     }
 
     fn is_contended(&self, leaf: Slot) -> bool {
-        let mut counts = self.ledger.caps.drawn_on(leaf);
+        let mut counts = self.draft.ledger.caps().drawn_on(leaf);
         self.parking.count() > 0
             && (self.parking.is_awaited(Awaited::Window(leaf))
                 || counts.any(|count| self.parking.is_awaited(Awaited::Count(count))))
     }
 
     fn top_up_credit(&mut self, leaf: Slot, target: u64) {
-        let before = self.ledger.own_credit(leaf);
-        let is_orphaned = before.is_none() && self.ledger.caps[leaf].credit().is_some();
+        let before = self.draft.ledger.own_credit(leaf);
+        let is_orphaned = before.is_none() && self.draft.ledger.caps()[leaf].credit().is_some();
         let units = target.saturating_sub(before.unwrap_or(0)).min(WINDOW);
         if units > 0 && !is_orphaned {
-            self.add_credit(leaf, units as u8);
+            self.advancer.add_credit(&mut self.draft, leaf, units as u8);
         }
     }
 
@@ -152,7 +156,7 @@ impl Allocator {
     fn verdict_for_met(&mut self, line: LineKey, was_contended: bool) -> Verdict {
         if was_contended {
             self.parking.remove(line);
-            if self.is_contended(line.leaf) && self.ledger.find_line(line).is_some() {
+            if self.is_contended(line.leaf) && self.draft.ledger.find_line(line).is_some() {
                 return Verdict::Recall;
             }
         }
@@ -162,32 +166,32 @@ impl Allocator {
     /// Only the first to wait looks for units to recall. While the wait lasts, a line that reports
     /// or gets units is recalled by the same update.
     fn park(&mut self, demand: LineRequest, units: u64) {
-        let (caps, leaf) = (&self.ledger.caps, demand.line.leaf);
+        let (caps, leaf) = (self.draft.ledger.caps(), demand.line.leaf);
         let dry = caps.drawn_on(leaf).find(|count| caps[*count].units().free == 0);
         let awaited = dry.map_or(Awaited::Window(leaf), Awaited::Count);
         let leaves = match awaited {
             _ if self.parking.is_awaited(awaited) => Vec::new(),
-            Awaited::Count(count) => self.ledger.pool(count),
+            Awaited::Count(count) => self.draft.ledger.pool(count),
             Awaited::Window(leaf) => vec![leaf],
         };
         self.parking.park(demand, awaited, units);
         for leaf in leaves {
             if dry.is_some() {
-                self.return_credit(leaf);
+                self.draft.return_credit(leaf);
             }
             self.recall(leaf);
         }
     }
 
     fn recall(&mut self, leaf: Slot) {
-        let (cap, id) = (&self.ledger.caps[leaf], self.ledger.caps.id(leaf));
+        let (cap, id) = (&self.draft.ledger.caps()[leaf], self.draft.ledger.caps().id(leaf));
         // A revoked leaf's lines have already been told to give everything back.
-        for open in cap.lines().iter().filter(|_| !self.ledger.caps.is_revoked(leaf)) {
+        for open in cap.lines().iter().filter(|_| !self.draft.ledger.caps().is_revoked(leaf)) {
             let line = LineKey { leaf, run: open.run, id: open.id };
             if !self.parking.contains(line) {
                 let verdict = Verdict::Recall;
                 let update = Update { cap: id, line: line.id, granted: 0, verdict, terms: None };
-                self.outbox.at_once(self.ledger.runs.serial(line.run), update);
+                self.draft.outbox.at_once(self.draft.ledger.runs().serial(line.run), update);
             }
         }
     }

@@ -3,24 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use countdown_ledger::{LineKey, MAX_TOTAL, Run, Standing, Step, WARMED_TOGETHER};
 use countdown_model::limits::LINES_HELD;
-use countdown_model::refill::{
-    Batch, LineAdvance, LineTotals, Notice, Report, RunStatus, Update, Verdict,
-};
+use countdown_model::refill::{Batch, LineAdvance, Notice, Report, RunStatus, Update, Verdict};
 use countdown_model::{DeviceId, RunId, ShareId};
 use countdown_tables::{Found, Slot};
 
-use super::Allocator;
-use super::dispenser::Advances;
-use super::grants::Allocation;
-use super::habits::Visit;
-use super::outbox::Out;
-use super::parking::LineRequest;
-use crate::lines::MAX_TOTAL;
-use crate::state::Standing;
-use crate::state::runs::Run;
-use crate::steps::{LineKey, Step};
-use crate::warming::WARMED_TOGETHER;
+use crate::advances::Advances;
+use crate::grants::Allocation;
+use crate::outbox::Out;
+use crate::parking::LineRequest;
+use crate::policy::Visit;
+use crate::state::Allocator;
 
 /// Most open or parked lines of one run on one leaf. A working peer has one, briefly two.
 const LINES_PER_RUN: usize = 8;
@@ -50,24 +44,24 @@ impl Allocator {
             out.push((by, Notice { run: id, epoch, ..Notice::default() }));
             return false;
         }
-        let was_blank = self.outbox.is_blank();
-        let has_stopped = match self.ledger.run_of(by, id) {
+        let was_blank = self.draft.outbox.is_blank();
+        let has_stopped = match self.draft.ledger.run_of(by, id) {
             Some(run) => {
-                let Run { superseded, sequence: logged, .. } = self.ledger.runs[run];
-                if !self.outbox.meet(id, by, logged, batch.sequence) {
+                let Run { superseded, sequence: logged, .. } = self.draft.ledger.runs()[run];
+                if !self.draft.outbox.meet(id, by, logged, batch.sequence) {
                     return false;
                 }
                 self.answer(run, batch, out);
                 superseded
             }
             None => {
-                self.outbox.tell_ended(by, id);
-                self.ledger.standing(by) == Standing::Removed
+                self.draft.outbox.tell_ended(by, id);
+                self.draft.ledger.standing(by) == Standing::Removed
             }
         };
         // No later leader can give such a run units, so only what it settles is worth a commit.
         if has_stopped && was_blank {
-            self.outbox.skip_if_stepless(out);
+            self.draft.outbox.skip_if_stepless(out);
         }
         true
     }
@@ -84,17 +78,17 @@ impl Allocator {
     fn warm<'a>(&self, reports: impl Iterator<Item = &'a Report>) {
         let (mut slots, mut count) = ([0; WARMED_TOGETHER], 0);
         for (slot, report) in slots.iter_mut().zip(reports) {
-            (*slot, count) = (self.ledger.caps.likely_slot(report.cap), count + 1);
+            (*slot, count) = (self.draft.ledger.caps().likely_slot(report.cap), count + 1);
         }
-        self.ledger.warm(slots[..count].iter().copied());
-        self.dispenser.warm(&slots[..count]);
+        self.draft.ledger.warm(slots[..count].iter().copied());
+        self.advancer.warm(&slots[..count]);
     }
 
     fn answer(&mut self, run: Slot, batch: &Batch, out: &mut Out) {
-        let (id, record) = (batch.run, &self.ledger.runs[run]);
+        let (id, record) = (batch.run, &self.draft.ledger.runs()[run]);
         let (superseded, leaves) = (record.superseded, batch.closed || batch.renounces);
-        let runs = self.ledger.devices[record.device].runs.iter();
-        let open: usize = runs.map(|run| self.ledger.runs[*run].open_lines()).sum();
+        let runs = self.draft.ledger.devices()[record.device].runs.iter();
+        let open: usize = runs.map(|run| self.draft.ledger.runs()[*run].open_lines()).sum();
         let mut reporter = Reporter {
             run,
             id,
@@ -106,9 +100,9 @@ impl Allocator {
             deferred: BTreeMap::new(),
             follows: batch.confirm || superseded,
         };
-        let mut advances = self.begin_batch(run, batch);
+        let mut advances = self.advancer.begin_batch(&mut self.draft, run, batch);
         if leaves {
-            self.unenrol(id);
+            self.advancer.unenrol(&mut self.draft, id);
         }
         self.wake_freed();
         for reports in batch.reports.chunks(WARMED_TOGETHER) {
@@ -117,7 +111,7 @@ impl Allocator {
         }
 
         let mut answer = Notice { run: id, answers: Some(batch.sequence), ..Notice::default() };
-        match self.seal(advances) {
+        match self.advancer.seal(&self.draft, advances) {
             Ok(sealed) => {
                 for advance in sealed {
                     let (part, advance) = (advance.part, Some(advance));
@@ -126,7 +120,7 @@ impl Allocator {
                     } else {
                         let updates = reporter.deferred.remove(&part).unwrap_or_default();
                         let notice = Notice { run: id, advance, updates, ..Notice::default() };
-                        self.outbox.advance_after(part, notice);
+                        self.draft.outbox.advance_after(part, notice);
                     }
                 }
             }
@@ -139,61 +133,61 @@ impl Allocator {
             }
         }
         let Reporter { at_once: updates, follows, .. } = reporter;
-        let confirmation = self.outbox.after_commit(id);
+        let confirmation = self.draft.outbox.after_commit(id);
         confirmation.logged = batch.sequence;
         confirmation.confirm |= follows;
         if superseded {
             confirmation.status = RunStatus::Superseded;
         }
-        self.outbox.send(Notice { updates, follows, ..answer }, 0, out);
+        self.draft.outbox.send(Notice { updates, follows, ..answer }, 0, out);
         self.follow_up(out);
     }
 
     fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
         let Report { cap, totals: reported, need, want, .. } = *report;
         let bare = |verdict| Update { cap, line: report.line, granted: 0, verdict, terms: None };
-        let leaf = match self.ledger.caps.find(cap) {
+        let leaf = match self.draft.ledger.caps().find(cap) {
             Found::At(leaf) => leaf,
             Found::Removed => return self.hold(reporter, bare(Verdict::Revoked)),
             Found::NeverIssued => return self.hold(reporter, bare(Verdict::Unknown)),
         };
         let line = LineKey { leaf, run: reporter.run, id: report.line };
-        let appointed = self.is_appointed(reporter, self.ledger.caps[leaf].share);
-        let (record, mut terms) = (&self.ledger.caps[leaf], None);
-        let revoked = self.ledger.caps.is_revoked(leaf);
+        let appointed = self.is_appointed(reporter, self.draft.ledger.caps()[leaf].share);
+        let (record, mut terms) = (&self.draft.ledger.caps()[leaf], None);
+        let revoked = self.draft.ledger.caps().is_revoked(leaf);
         if appointed && let Some(reader) = &report.reader {
-            if **reader != self.ledger.devices[record.holder].key {
+            if **reader != self.draft.ledger.devices()[record.holder].key {
                 return self.hold(reporter, bare(Verdict::NotYours));
             }
-            terms = (!revoked).then(|| Arc::new(self.ledger.terms(leaf)));
+            terms = (!revoked).then(|| Arc::new(self.draft.ledger.terms(leaf)));
         }
         let mut demand =
             LineRequest { line, run: reporter.id, reported, need, want, leftover: false };
         let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
         };
-        let mut before = self.ledger.line_totals(line, reported);
+        let mut before = self.draft.ledger.line_totals(line, reported);
         if revoked || !appointed {
             let verdict = if revoked { Verdict::Revoked } else { Verdict::NotAppointed };
             if before.held() > 0 || want > before.granted {
-                self.hold(reporter, self.update(line, verdict));
+                self.hold(reporter, self.draft.update(line, verdict));
             }
-            return self.effects.freed.push(leaf);
+            return self.draft.effects.freed.push(leaf);
         }
         if self.parking.count() > 0 {
             demand.leftover = self.wake(leaf);
-            before = self.ledger.line_totals(line, reported);
+            before = self.draft.ledger.line_totals(line, reported);
         }
 
         let asks = want > before.granted;
-        let visit = self.habits.on_report(&self.ledger.caps[leaf], &demand, served, asks);
+        let visit = self.habits.on_report(&self.draft.ledger.caps()[leaf], &demand, served, asks);
         if visit == Visit::Home {
-            self.return_credit(leaf);
+            self.draft.return_credit(leaf);
         }
         let (busy, permit) = if visit == Visit::Hop && reporter.near && asks {
-            self.on_ask(advances, cap, line)
+            self.advancer.on_ask(&mut self.draft, advances, cap, line)
         } else {
-            (self.ledger.own_credit(leaf).is_some(), None)
+            (self.draft.ledger.own_credit(leaf).is_some(), None)
         };
         let Allocation { units, advanced, verdict } = self.allocate(demand, visit, busy, permit);
         // An advance shows that the capability and the appointment are committed.
@@ -205,7 +199,7 @@ impl Allocator {
         let unheard = !reporter.heard_all && before.granted > reported.granted;
         let needs_commit = units > advanced.at_once || verdict == Verdict::Exhausted;
         if needs_commit || unheard || terms.is_some() {
-            self.hold(reporter, Update { terms, ..self.update(line, verdict) });
+            self.hold(reporter, Update { terms, ..self.draft.update(line, verdict) });
         }
         let verdict = if verdict == Verdict::Exhausted { Verdict::Open } else { verdict };
         if verdict != Verdict::Open || early_terms.is_some() {
@@ -220,50 +214,39 @@ impl Allocator {
         if reported.settled() > MAX_TOTAL {
             return None;
         }
-        self.close_if_renounced(line, reported);
-        let Some(at) = self.ledger.find_line(line) else {
-            let open = self.ledger.caps[line.leaf].lines().iter().map(|open| open.run);
+        self.draft.close_if_renounced(line, reported);
+        let Some(at) = self.draft.ledger.find_line(line) else {
+            let open = self.draft.ledger.caps()[line.leaf].lines().iter().map(|open| open.run);
             let parked = self.parking.lines_of(line.leaf).filter(|parked| parked.run == line.run);
             let lines = open.filter(|run| *run == line.run).count()
-                + parked.filter(|parked| self.ledger.find_line(*parked).is_none()).count();
+                + parked.filter(|parked| self.draft.ledger.find_line(*parked).is_none()).count();
             let has_room = reporter.may_open && lines < LINES_PER_RUN;
             return (self.parking.renew(demand) || has_room).then_some(0);
         };
-        let known = self.ledger.line(at).totals;
+        let known = self.draft.ledger.line(at).totals;
         let (served, returned) = (reported.served, reported.returned);
         if served < known.served || returned < known.returned || reported.settled() > known.granted
         {
             return None;
         }
         if reported.settled() > known.settled() {
-            self.log(&Step::Settle { line, served, returned });
+            self.draft.log(&Step::Settle { line, served, returned });
         }
         self.parking.renew(demand);
         Some(served - known.served)
     }
 
-    /// Closes a line whose peer has returned more than it was granted, and so can use none of that.
-    pub(super) fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
-        if let Some(known) = self.ledger.find_line(line).map(|at| self.ledger.line(at).totals)
-            && reported.settled() > known.granted
-            && (known.served..=known.granted - known.returned).contains(&reported.served)
-        {
-            let (served, returned) = (reported.served, known.granted - reported.served);
-            self.log(&Step::Settle { line, served, returned });
-        }
-    }
-
     fn hold(&mut self, reporter: &mut Reporter, update: Update) {
         reporter.follows = true;
-        self.outbox.after_commit(reporter.id).updates.push(update);
+        self.draft.outbox.after_commit(reporter.id).updates.push(update);
     }
 
     /// A superseded run is forgotten as soon as it has settled, which may be in mid-batch.
     fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {
         if reporter.appointed.is_none_or(|(asked, _)| asked != share) {
-            let exists = self.ledger.runs.get(reporter.run).is_some();
+            let exists = self.draft.ledger.runs().get(reporter.run).is_some();
             reporter.appointed =
-                Some((share, exists && self.ledger.may_serve(reporter.run, share)));
+                Some((share, exists && self.draft.ledger.may_serve(reporter.run, share)));
         }
         reporter.appointed == Some((share, true))
     }

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use countdown_model::limits::{RESTING, WINDOW};
 
-use super::habits::Visit;
-
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const RESERVE: u64 = WINDOW - RESTING;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
@@ -23,6 +21,18 @@ const BEYOND_CREDIT: u64 = 8;
 const LOGGED_UNITS_A_SECOND: f64 = 2_400.0;
 /// A count with less to spare gets no credit, so that its last units are never stuck with a leader.
 const MIN_SURPLUS_FOR_CREDIT: u64 = 4 * WINDOW;
+
+/// What a line is to its leaf.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Visit {
+    /// The leaf's spare units rest there.
+    Home,
+    /// The leaf reads there beside its home, so the line gets only what reads wait for.
+    Side,
+    /// The leaf has no home, and may have credit.
+    #[default]
+    Hop,
+}
 
 /// One line's request, and all that the rule may know. The leader's own credit counts as free.
 #[derive(Clone, Copy, Debug, Default)]

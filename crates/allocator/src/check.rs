@@ -3,9 +3,9 @@
 use countdown_model::limits::WINDOW;
 use countdown_tables::{Found, ensure};
 
-use super::Allocator;
-use super::parking::{Awaited, Parked};
-use super::policy::MIN_LEFTOVER;
+use crate::parking::{Awaited, Parked};
+use crate::policy::MIN_LEFTOVER;
+use crate::state::Allocator;
 
 impl Allocator {
     /// Checks that no line is parked beside units that it could have, that none waits in vain, and
@@ -16,18 +16,18 @@ impl Allocator {
             self.check_parked(parked)
                 .map_err(|fault| format!("{:?}: {fault}", parked.demand.line))?;
         }
-        for &(_, epoch, leaf) in &self.ledger.credits.leaves {
-            ensure!(epoch < self.epoch() || self.dispenser.watches(leaf), "credit is forgotten");
+        for leaf in self.draft.ledger.credited_leaves() {
+            ensure!(self.advancer.watches(leaf), "credit is forgotten");
         }
         Ok(())
     }
 
     fn check_parked(&self, Parked { demand, awaited, .. }: &Parked) -> Result<(), &'static str> {
-        let (ledger, line) = (&self.ledger, demand.line);
-        let cap = ledger.caps.get(line.leaf).ok_or("it outlived its leaf")?;
-        ensure!(ledger.runs.find(demand.run) == Found::At(line.run), "it outlived its run");
+        let (ledger, line) = (&self.draft.ledger, demand.line);
+        let cap = ledger.caps().get(line.leaf).ok_or("it outlived its leaf")?;
+        ensure!(ledger.runs().find(demand.run) == Found::At(line.run), "it outlived its run");
         ensure!(
-            ledger.may_serve(line.run, cap.share) && !ledger.caps.is_revoked(line.leaf),
+            ledger.may_serve(line.run, cap.share) && !ledger.caps().is_revoked(line.leaf),
             "it waits in vain"
         );
         ensure!(
@@ -36,7 +36,7 @@ impl Allocator {
         );
         let credit = |leaf| ledger.own_credit(leaf).unwrap_or(0);
         if let Awaited::Count(count) = *awaited {
-            let units = ledger.caps[count].units();
+            let units = ledger.caps()[count].units();
             ensure!(units.free == 0, "it waits beside free units");
             ensure!(units.outstanding > 0, "it waits although its count is exhausted");
             let mut pool = ledger.pool(count).into_iter();

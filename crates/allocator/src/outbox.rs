@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
+use countdown_ledger::{Step, Steps};
 use countdown_model::limits::BATCH_LINES;
 use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
 use countdown_model::{DeviceId, RunId, encode_into};
 use foldhash::fast::FixedState;
-
-use crate::steps::{Step, Steps};
 
 /// An entry is closed at this size, and a larger step travels alone.
 const ENTRY_BYTES: usize = 256 << 10;

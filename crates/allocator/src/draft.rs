@@ -1,0 +1,83 @@
+//! The leader's copy of the ledger, which runs ahead of the log.
+
+use std::ops::Deref;
+
+use countdown_ledger::{Effects, Ledger, LineKey, Step, Steps};
+use countdown_model::RunId;
+use countdown_model::refill::{LineTotals, Update, Verdict};
+use countdown_tables::Slot;
+
+use crate::outbox::Pending;
+
+/// The copy, and the entries that will bring every replica to it.
+#[derive(Clone)]
+pub struct Draft {
+    pub ledger: ReadOnly,
+    pub outbox: Pending,
+    /// What has yet to be followed up.
+    pub effects: Effects,
+}
+
+/// A ledger that no other file can change.
+#[derive(Clone)]
+pub struct ReadOnly(Ledger);
+
+impl Draft {
+    pub fn new(ledger: Ledger) -> Self {
+        let outbox = Pending::new(ledger.epoch(), ledger.devices().removed.len() as u64);
+        Self { ledger: ReadOnly(ledger), outbox, effects: Effects::default() }
+    }
+
+    /// The next entry for the log.
+    pub fn take_entry(&mut self) -> Option<Steps> {
+        self.outbox.take_entry().inspect(|steps| self.ledger.0.close_entry(steps))
+    }
+
+    /// The only way in which the allocator changes its ledger.
+    pub fn log(&mut self, step: &Step) {
+        self.outbox.push(step);
+        self.ledger.0.apply(step, &mut self.effects);
+    }
+
+    /// An update that names the line's total, and so must wait for a commit.
+    pub fn update(&self, line: LineKey, verdict: Verdict) -> Update {
+        let granted = self.ledger.line_totals(line, Default::default()).granted;
+        Update {
+            cap: self.ledger.caps().id(line.leaf),
+            line: line.id,
+            granted,
+            verdict,
+            terms: None,
+        }
+    }
+
+    pub fn run_id(&self, line: LineKey) -> RunId {
+        self.ledger.runs().serial(line.run)
+    }
+
+    pub fn return_credit(&mut self, leaf: Slot) {
+        if self.ledger.own_credit(leaf).is_some() {
+            self.log(&Step::ReturnCredit { leaf });
+        }
+    }
+
+    /// Closes a line whose peer has returned more than it was granted, and so can use none of that.
+    pub fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
+        if let Some(known) = self.ledger.find_line(line).map(|at| self.ledger.line(at).totals)
+            && reported.settled() > known.granted
+            && (known.served..=known.granted - known.returned).contains(&reported.served)
+        {
+            let (served, returned) = (reported.served, known.granted - reported.served);
+            self.log(&Step::Settle { line, served, returned });
+        }
+    }
+}
+
+impl Deref for ReadOnly {
+    type Target = Ledger;
+
+    #[inline(always)]
+    fn deref(&self) -> &Ledger {
+        &self.0
+    }
+}

@@ -1,0 +1,69 @@
+//! Tells lines and runs what the latest steps have done to them.
+
+use std::collections::BTreeSet;
+
+use countdown_ledger::LineKey;
+use countdown_model::refill::{RunStatus, Verdict};
+use countdown_tables::Found;
+
+use crate::outbox::Out;
+use crate::state::Allocator;
+
+impl Allocator {
+    /// Tells lines and runs what has happened to them, and lets parked lines have what was freed.
+    pub(crate) fn follow_up(&mut self, out: &mut Out) {
+        if std::mem::take(&mut self.draft.effects.fenced) {
+            let parked = self.parking.all().map(|parked| parked.demand.line.leaf);
+            self.draft
+                .effects
+                .revoked
+                .extend(parked.filter(|leaf| self.draft.ledger.caps().is_revoked(*leaf)));
+            self.draft.effects.revoked.sort_unstable();
+            self.draft.effects.revoked.dedup();
+        }
+        for leaf in std::mem::take(&mut self.draft.effects.revoked) {
+            // A renewal may have collected the record already.
+            let lines = self.draft.ledger.caps().get(leaf).into_iter().flat_map(|cap| cap.lines());
+            let open = lines.map(|line| LineKey { leaf, run: line.run, id: line.id });
+            let lines = open.chain(self.parking.lines_of(leaf)).collect();
+            self.turn_away(lines, Verdict::Revoked);
+        }
+        for (run, share) in std::mem::take(&mut self.draft.effects.reappointed) {
+            let Found::At(slot) = self.draft.ledger.runs().find(run) else { continue };
+            if self.advancer.is_enrolled(run, share) {
+                self.advancer.unenrol(&mut self.draft, run);
+            }
+            if self.draft.ledger.may_serve(slot, share) {
+                continue;
+            }
+            let mut lines = BTreeSet::from_iter(self.draft.ledger.lines_of(slot));
+            lines.extend(self.parking.lines_of_run(run));
+            let cap = |line: &LineKey| &self.draft.ledger.caps()[line.leaf];
+            lines.retain(|line| {
+                cap(line).share == share && !self.draft.ledger.caps().is_revoked(line.leaf)
+            });
+            self.turn_away(lines, Verdict::NotAppointed);
+        }
+        for run in std::mem::take(&mut self.draft.effects.superseded) {
+            self.draft.outbox.after_commit(run).status = RunStatus::Superseded;
+            for line in self.parking.lines_of_run(run) {
+                self.parking.remove(line);
+            }
+        }
+        self.wake_freed();
+        self.draft.outbox.flush(out);
+    }
+
+    /// Tells lines that they get no more units, and why.
+    fn turn_away(&mut self, lines: BTreeSet<LineKey>, verdict: Verdict) {
+        for line in lines {
+            let parked = self.parking.remove(line).map(|parked| parked.demand.run);
+            let update = self.draft.update(line, verdict);
+            self.draft
+                .outbox
+                .after_commit(parked.unwrap_or(self.draft.run_id(line)))
+                .updates
+                .push(update);
+        }
+    }
+}

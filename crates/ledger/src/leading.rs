@@ -1,0 +1,83 @@
+//! What the leader's allocator reads of its copy of the ledger. It changes that only by steps.
+
+use countdown_catalogue::audit::Trail;
+use countdown_catalogue::devices::Devices;
+use countdown_counts::Caps;
+use countdown_model::command::{Command, Issue};
+use countdown_model::limits::WINDOW;
+use countdown_model::{Position, Refusal};
+use countdown_tables::{DeviceRef, Slot, Table};
+
+use crate::state::Ledger;
+use crate::state::runs::Run;
+use crate::steps::Request;
+
+impl Ledger {
+    #[inline]
+    pub fn caps(&self) -> &Caps {
+        &self.caps
+    }
+
+    #[inline]
+    pub fn runs(&self) -> &Table<Run> {
+        &self.runs
+    }
+
+    #[inline]
+    pub fn devices(&self) -> &Devices {
+        &self.devices
+    }
+
+    pub fn trail(&self) -> &Trail {
+        &self.audit
+    }
+
+    /// The serial of the epoch's last entry.
+    pub fn last_entry(&self) -> u64 {
+        self.last_entry
+    }
+
+    /// The leaves that have credit of the present leader.
+    pub fn credited_leaves(&self) -> impl Iterator<Item = Slot> {
+        let own = self.credits.leaves.iter().filter(|(_, epoch, _)| *epoch >= self.epoch());
+        own.map(|(.., leaf)| *leaf)
+    }
+
+    /// Whether a sweep that began by the position `arrived` may yet lift this refusal.
+    pub fn may_be_lifted(&self, request: &Request, refusal: &Refusal, arrived: Position) -> bool {
+        // A repeat of a command that has had its result gets that again.
+        let by = self.first_sent_by(request.by, request.id);
+        self.sweeps_up_to(arrived)
+            && by.is_some_and(|by| self.may_lack(by, &request.command, refusal))
+    }
+
+    /// Whether the command may have been refused for want of units, or of room under a limit. No sweep
+    /// lifts any other refusal, so those are given at once.
+    fn may_lack(&self, by: DeviceRef, command: &Command, refusal: &Refusal) -> bool {
+        use Command::{Delegate, DelegatePinned, Grant, GrantVersion, Renew, RenewAlone};
+        let has_room = |share, issue: &Issue| {
+            self.require_room_for_capabilities(share, issue.to.len()).is_ok()
+                && issue.scope.iter().all(|scope| self.scopes.require_room(by, scope).is_ok())
+        };
+        let live = |id| self.live(id, |slot| self.may_revoke(by, slot));
+        match command {
+            _ if matches!(refusal, Refusal::TooFewLeft { .. }) => true,
+            Grant { share, issue, .. } | GrantVersion { share, issue, .. } => {
+                self.shares.named(share).is_ok_and(|share| {
+                    !has_room(share, issue) || self.require_room_for_repair(share, by).is_err()
+                })
+            }
+            Delegate { parent, issue, .. } | DelegatePinned { parent, issue, .. } => live(*parent)
+                .is_ok_and(|slot| {
+                    !has_room(self.caps[slot].share, issue)
+                        || self.require_leaves(slot, WINDOW * issue.to.len() as u64, 0).is_err()
+                }),
+            Renew { cap } | RenewAlone { cap } => live(*cap).is_ok_and(|slot| {
+                self.require_room_for_capabilities(self.caps[slot].share, 1).is_err()
+                    || self.require_room_to_renew(slot).is_err()
+                    || (matches!(command, RenewAlone { .. }) && self.caps[slot].subtree().live > 1)
+            }),
+            _ => false,
+        }
+    }
+}
