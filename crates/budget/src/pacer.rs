@@ -262,6 +262,25 @@ mod tests {
     }
 
     #[test]
+    fn a_near_runs_routine_report_waits_for_the_next_request_and_a_read_does_not() {
+        let mut pacer = Pacer::new(MS);
+        pacer.on_new_connection(Some(MS));
+        assert_eq!(pacer.ready_at(Urgency::Routine), Some(4 * MS));
+        assert_eq!(pacer.ready_at(Urgency::Now), Some(Time::ZERO));
+    }
+
+    #[test]
+    fn only_through_a_merger_does_a_read_add_a_third_batch_in_flight() {
+        for (pace, ready_at) in [(Pace::Merged, Some(2 * MS)), (Pace::Direct { gap_us: 0 }, None)] {
+            let mut pacer = Pacer::new(8 * MS);
+            pacer.on_new_connection(Some(MS));
+            pacer.replace_pace(pace);
+            (1..=2).for_each(|sequence| pacer.on_send(Time::ZERO, sequence));
+            assert_eq!(pacer.ready_at(Urgency::Now), ready_at);
+        }
+    }
+
+    #[test]
     fn a_run_that_moves_away_and_back_on_one_connection_judges_its_distance_again() {
         let calm = Pace::Direct { gap_us: 0 };
         assert_eq!(judged(calm, [30; 32]), (false, false));

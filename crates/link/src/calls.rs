@@ -11,7 +11,7 @@ use crate::Rank;
 
 /// Leaves a caller time to say "try later" within 10 s.
 const CALL_LIMIT: Duration = Duration::from_secs(6);
-/// A new grantor has to copy the ledger first.
+/// A new grantor has to copy the ledger first, and a new device may have a crowd ahead of it.
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
 
 /// The open calls, by id. Each has a caller of type `C`.
@@ -46,8 +46,15 @@ impl<C> Calls<C> {
         self.open.is_empty()
     }
 
-    pub fn has_command(&self) -> bool {
-        self.open.values().any(Open::is_command)
+    pub fn is_joining(&self) -> bool {
+        self.open.values().any(Open::is_join)
+    }
+
+    /// A grantor had no room for this device. Nothing else can be done before a join, and a repeat
+    /// would go to the end of the queue, so a join sits the crowd out.
+    pub fn on_crowd(&mut self) {
+        let joins = self.open.values_mut().filter(|open| open.is_join());
+        joins.for_each(|open| open.deadline = open.asked + MEMBERSHIP_LIMIT);
     }
 
     /// How many there have been.
@@ -59,8 +66,7 @@ impl<C> Calls<C> {
     /// grow with each further socket.
     pub fn rank(&self) -> Rank {
         let rank = |open: &Open<C>| match open.call {
-            Call::Command(_, Command::Join { .. }) => Rank::Device,
-            Call::Command(..) => Rank::Command,
+            Call::Command(..) if !open.is_join() => Rank::Command,
             _ => Rank::Device,
         };
         self.open.values().map(rank).min().unwrap_or(Rank::Spare)
@@ -115,22 +121,24 @@ impl<C> Calls<C> {
         (open.at, open.is_out) = (now + pause + waited, false);
     }
 
-    /// Gives the caller, unless the call goes on. `round_trip` is the quickest on the reply's path.
+    /// Gives the caller and how long the reply took, unless the call goes on. `round_trip` is the
+    /// quickest on the reply's path.
     pub fn on_reply(
         &mut self,
         id: u64,
         result: &Result<Reply, Refusal>,
         now: Instant,
         round_trip: Duration,
-    ) -> Option<C> {
+    ) -> Option<(C, Duration)> {
         let open = self.open.get_mut(&id)?;
         // Its only copy was refused, so it can safely start over with a newer floor.
         if *result == Err(Refusal::StaleRequest) && open.sends == 1 {
             (open.at, open.is_out, open.sends) = (now, false, 0);
             return None;
         }
-        (self.answered, self.delay) = (Some(now), (now - open.at).saturating_sub(round_trip));
-        self.open.remove(&id).map(|open| open.caller)
+        let took = now - open.at;
+        (self.answered, self.delay) = (Some(now), took.saturating_sub(round_trip));
+        self.open.remove(&id).map(|open| (open.caller, took))
     }
 
     /// Makes every call due again, for another connection.
@@ -150,6 +158,10 @@ impl<C> Calls<C> {
 }
 
 impl<C> Open<C> {
+    fn is_join(&self) -> bool {
+        matches!(self.call, Call::Command(_, Command::Join { .. }))
+    }
+
     fn is_command(&self) -> bool {
         !matches!(self.call, Call::Query(_) | Call::Status)
     }

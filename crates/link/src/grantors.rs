@@ -22,6 +22,10 @@ pub struct Grantors {
     pub leader: Option<Leader>,
     /// The link has had no work lately, so it dials seldom, and goes last in a crowd.
     pub is_idle: bool,
+    /// The device is joining. No read waits for that, so it gives each try all its time.
+    pub is_joining: bool,
+    /// Some grantor has had no room for it since its last welcome.
+    had_no_room: bool,
     /// When a device may next dial. It waits in few queues at a time, so as not to add to a crowd.
     next_dial: Option<Instant>,
     /// When the present search may turn to the leader. A majority always has a follower in it, so
@@ -111,11 +115,12 @@ impl Grantors {
     }
 
     /// Takes the path that a dial made.
-    pub fn on_welcome(&mut self, path: Path) {
+    pub fn on_welcome(&mut self, now: Instant, path: Path) {
         let Some(grantor) = self.get(path.device) else { return };
         (grantor.path, grantor.dial, grantor.rests_until) = (Some(path), None, None);
         self.all.iter_mut().for_each(|grantor| grantor.is_crowded = false);
-        self.next_dial = None;
+        (self.had_no_room, self.last_resort) = (false, None);
+        self.next_dial = self.is_joining.then_some(now + GIVE_UP);
     }
 
     /// A dial or a connection has failed. If that grantor had no room, the crowd is at the others
@@ -129,6 +134,7 @@ impl Grantors {
         let most = grantor.redial.current();
         let urgent = rest.mul_f64(URGENT_REST.min(most).div_duration_f64(most));
         grantor.rests_until = Some([now + urgent, now + rest]);
+        self.had_no_room |= no_room;
         self.last_resort.take_if(|_| no_room);
         self.next_dial = no_room.then_some(now + rest / 8);
     }
@@ -148,7 +154,7 @@ impl Grantors {
             }
         }
         if matches!(want, Want::Only(_) | Want::NoMore) {
-            (self.next_dial, self.last_resort) = (None, None);
+            (self.next_dial, self.last_resort) = (self.next_dial.filter(|_| self.is_joining), None);
             return None;
         }
         self.last_resort
@@ -172,7 +178,8 @@ impl Grantors {
             // The first pause is as long as a stall of 250 ms allows, and each later one is longer.
             let patience = self.paths().map(Path::patience).max().unwrap_or(MIN_SILENCE);
             let is_first = self.all.iter().all(|it| it.dial.is_none());
-            self.next_dial = Some(now + patience * if is_first { 3 } else { 8 });
+            let pause = patience * if is_first { 3 } else { 8 };
+            self.next_dial = Some(now + if self.is_joining { GIVE_UP } else { pause });
             self.all[at].dial = Some(rank);
             dial(self.all[at].endpoint.clone(), rank);
         }
@@ -195,7 +202,8 @@ impl Grantors {
             !self.is_idle && (!any_works || is_peer && leads && current != Some(device));
         let is_stuck = |path: &Path| path.liveness.is_silent() && is_needed;
         // A device that has met a crowd waits in one queue at a time.
-        let queues = !is_peer && grantor.is_crowded && self.all.iter().any(|it| it.dial.is_some());
+        let has_met_crowd = grantor.is_crowded || self.had_no_room;
+        let queues = !is_peer && has_met_crowd && self.all.iter().any(|it| it.dial.is_some());
         if grantor.dial.is_some() || queues || !grantor.path.as_ref().is_none_or(is_stuck) {
             return None;
         }
@@ -203,21 +211,14 @@ impl Grantors {
         let rest =
             grantor.rests_until.map(|[urgent, other]| if is_urgent { urgent } else { other });
         let turn = self.next_dial.filter(|_| !is_peer);
-        let is_spared = !is_peer && leads && self.has_other_hope(device, want);
+        let has_hope = |other: &Grantor| other.endpoint.device != device && !other.is_out();
+        let is_spared = !is_peer && leads && self.all.iter().any(has_hope);
         let last_resort = self.last_resort.filter(|_| is_spared);
         // A peer must hear of revocations, so it keeps some connection.
         let evicted = grantor.evicted.filter(|_| !is_peer || any_works);
         [Some(now), rest, turn, last_resort, evicted.map(|at| at + AFTER_EVICTION)]
             .into_iter()
             .max()?
-    }
-
-    /// Whether some grantor other than `leader` may yet take the work. A command whose follower has
-    /// fallen silent may be cut off from both followers, and does not wait to find out.
-    fn has_other_hope(&self, leader: DeviceId, want: Want) -> bool {
-        let is_cut = self.paths().any(|path| path.liveness.is_silent());
-        self.all.iter().any(|other| other.endpoint.device != leader && !other.is_out())
-            && !(is_cut && want == Want::Search(Rank::Command))
     }
 }
 

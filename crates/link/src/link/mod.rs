@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::merge::Seat;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{CapId, DeviceId, MIN_SILENCE, Outcome, Refusal, RoundTrip, RunId};
+use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
 
 use crate::Rank;
 use crate::calls::Calls;
@@ -40,14 +40,12 @@ pub struct Link<C> {
     followed: BTreeSet<CapId>,
     /// The run has sent a batch, so it must hear of every move.
     refilling: bool,
-    /// The latest batch, until it is answered.
-    unanswered: Option<u64>,
+    /// The latest batch and when it left, until it is answered.
+    unanswered: Option<(u64, Instant)>,
     /// When the last notice came, or the lack of one was last acted on.
     noticed: Instant,
     /// Batches go through a merger.
     is_seated: bool,
-    /// How long batches wait for their answers. A merger answers no pings, so it is judged by this.
-    batch_time: RoundTrip,
     /// When to give the merger up, if the leader has answered a ping first.
     merger_silent_at: Option<Instant>,
 }
@@ -106,7 +104,6 @@ impl<C> Link<C> {
             unanswered: None,
             noticed: now,
             is_seated: false,
-            batch_time: RoundTrip::new(Duration::ZERO, MIN_SILENCE / 4),
             merger_silent_at: None,
         }
     }
@@ -155,7 +152,7 @@ impl<C> Link<C> {
         }
         self.refilling = true;
         let Some(current) = self.current else { return };
-        self.unanswered = Some(batch.sequence);
+        self.unanswered = Some((batch.sequence, now));
         self.owed_since.get_or_insert(now);
         self.outputs.push_back(Output::Batch(current, batch));
     }
@@ -177,7 +174,7 @@ impl<C> Link<C> {
         leader: Option<Leader>,
     ) {
         self.current.take_if(|current| *current == device);
-        self.grantors.on_welcome(Path::new(device, now, round_trip));
+        self.grantors.on_welcome(now, Path::new(device, now, round_trip));
         self.grantors.on_leader(device, leader);
         self.turned_away = None;
     }
@@ -256,11 +253,11 @@ impl<C> Link<C> {
                 }
                 // A grantor that was left may still be the first to answer.
                 _ => {
-                    let caller =
-                        self.calls.on_reply(id, &result, now, path.liveness.round_trip.min());
+                    let least = path.liveness.round_trip.min();
+                    let (caller, took) = self.calls.on_reply(id, &result, now, least).unzip();
                     self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
                     if is_current {
-                        self.on_answer(now);
+                        self.on_answer(now, took);
                     }
                 }
             },
@@ -285,6 +282,9 @@ impl<C> Link<C> {
 
     fn on_failure(&mut self, now: Instant, device: DeviceId, failure: Failure) {
         self.grantors.on_failure(device, now, &failure, (self.random)());
+        if matches!(failure, Failure::NoRoom(_)) {
+            self.calls.on_crowd();
+        }
         if self.path().is_some() {
             return;
         }
@@ -303,33 +303,27 @@ impl<C> Link<C> {
 
     fn on_notice(&mut self, now: Instant, notice: Notice) {
         if notice.answers.is_some() {
-            self.unanswered.take_if(|latest| Some(*latest) == notice.answers);
-            self.owed_since.inspect(|since| self.batch_time.sample(now - *since));
-            self.on_answer(now);
+            let latest = self.unanswered.take_if(|(latest, _)| Some(*latest) == notice.answers);
+            self.on_answer(now, latest.map(|(_, sent)| now - sent));
         }
         self.noticed = now;
         self.outputs.push_back(Output::Notice(notice));
     }
 
-    /// The current grantor has answered some work.
-    fn on_answer(&mut self, now: Instant) {
-        let current = self.current;
-        let Some(path) = self.grantors.paths_mut().find(|it| Some(it.device) == current) else {
-            return;
-        };
-        path.on_answer(now);
-        // A busy grantor is seldom pinged, so its answers have to undo one slow pong.
-        if let Some(since) = self.owed_since.replace(now) {
-            let round_trip = &mut path.liveness.round_trip;
-            round_trip.sample_at_most((now - since).max(round_trip.min()));
+    /// The current grantor has answered some work, which `took` so long if that is known.
+    fn on_answer(&mut self, now: Instant, took: Option<Duration>) {
+        self.owed_since = Some(now);
+        for path in self.grantors.paths_mut().filter(|it| Some(it.device) == self.current) {
+            path.on_answer(now);
+            // A busy grantor is seldom pinged, so its answers have to undo one slow pong.
+            took.inspect(|took| path.liveness.round_trip.sample_at_most(*took));
         }
     }
 
     /// The grantor is well, so whatever stands between it and the run's notices may not be.
     fn on_pong_while_refilling(&mut self, now: Instant) {
-        if self.unanswered.is_some() {
-            let silent_at = self.is_seated.then_some(now + self.batch_time.silent_after());
-            self.merger_silent_at = self.merger_silent_at.or(silent_at);
+        if self.is_seated && self.unanswered.is_some() && self.merger_silent_at.is_none() {
+            self.merger_silent_at = self.path().map(|path| now + path.patience() / 4);
         }
         if now >= self.noticed + WATCHERS_HEARTBEAT
             && self.path().is_some_and(|path| path.leader.is_some() && !path.leads())

@@ -22,6 +22,7 @@ impl<C> Link<C> {
     pub fn tend(&mut self, now: Instant, seen: Position) -> Option<Instant> {
         self.expire(now);
         self.grantors.is_idle = self.calls.is_empty() && now >= self.last_work + IDLE;
+        self.grantors.is_joining = self.calls.is_joining();
         self.owed_since.take_if(|_| self.calls.is_empty() && self.unanswered.is_none());
         self.ping(now);
         self.choose(now);
@@ -126,12 +127,9 @@ impl<C> Link<C> {
 
     /// Moves to the best path. All work starts over there, so nothing in flight is lost.
     fn choose(&mut self, now: Instant) {
-        // A command is the leader's work anyway, and a move would repeat it.
-        let wants_leader =
-            self.is_peer || self.path().is_some_and(Path::leads) && self.calls.has_command();
         let must_prove = self.path().is_some_and(|path| !path.is_sound());
         let merit =
-            |it: &&Path| (it.merit(wants_leader, must_prove), Some(it.device) == self.current);
+            |it: &&Path| (it.merit(self.is_peer, must_prove), Some(it.device) == self.current);
         let best = self.grantors.paths().max_by_key(merit).map(|path| path.device);
         if best == self.current && best.is_some() {
             return;

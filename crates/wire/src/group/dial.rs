@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_link::{Failure, GIVE_UP};
@@ -51,13 +51,15 @@ async fn greet(
     group: GroupId,
     seen: Position,
 ) -> io::Result<Result<Welcomed, Refusal>> {
-    // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
     let has_socket = AtomicBool::default();
-    let mut connection =
-        match timeout(GIVE_UP, network.dial_watched(member, rank, &has_socket)).await {
-            Err(_) if !has_socket.into_inner() => return Err(io::ErrorKind::HostUnreachable.into()),
-            dialed => dialed??,
-        };
+    let mut dialing = network.dial_watched(member, rank, &has_socket);
+    let mut connection = match timeout(GIVE_UP, &mut dialing).await {
+        Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::HostUnreachable.into()),
+        // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
+        Err(_) if rank == Rank::Device => dialing.await?,
+        dialed => dialed??,
+    };
+    // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
     let attempt = async {
         let asked = Instant::now();
         connection.writer.send(&Hello::Device { group, seen }).await?;
