@@ -57,11 +57,6 @@ impl<C> Calls<C> {
         joins.for_each(|open| open.deadline = open.asked + MEMBERSHIP_LIMIT);
     }
 
-    /// How many there have been.
-    pub fn made(&self) -> u64 {
-        self.next_id
-    }
-
     /// How keenly to dial for them. Devices join and ask questions in crowds, which would only
     /// grow with each further socket.
     pub fn rank(&self) -> Rank {

@@ -119,7 +119,7 @@ impl Grantors {
         let Some(grantor) = self.get(path.device) else { return };
         (grantor.path, grantor.dial, grantor.rests_until) = (Some(path), None, None);
         self.all.iter_mut().for_each(|grantor| grantor.is_crowded = false);
-        (self.had_no_room, self.last_resort) = (false, None);
+        self.had_no_room = false;
         self.next_dial = self.is_joining.then_some(now + GIVE_UP);
     }
 

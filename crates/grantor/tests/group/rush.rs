@@ -95,7 +95,7 @@ async fn rush(packets_a_second: u32, spread: Duration, know_leader: bool) -> u64
 #[tokio::test(start_paused = true)]
 async fn a_crowd_gets_through_and_causes_no_election() {
     for packets_a_second in [75_000, 30_000] {
-        for spread in [0, 300, 1_000, 3_000].map(|ms| ms * MS) {
+        for spread in [0, 300, 700, 1_000, 1_600, 3_000].map(|ms| ms * MS) {
             for know_leader in [false, true] {
                 assert_eq!(rush(packets_a_second, spread, know_leader).await, 0);
             }

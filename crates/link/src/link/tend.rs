@@ -175,17 +175,13 @@ impl<C> Link<C> {
     fn want(&self, now: Instant) -> Want {
         let (has_work, may_hang_up) =
             (!self.calls.is_empty(), !self.remembers && self.followed.is_empty());
-        // One quick call costs the leader less than it would cost a follower to be dialled as well.
-        let stays = self.calls.made() > 1
-            || !has_work && !may_hang_up
-            || self.overdue_at().is_some_and(|at| at <= now);
         match self.path() {
             _ if self.is_peer => Want::All,
             _ if self.grantors.is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(self.calls.rank()),
             Some(_) if self.is_in_doubt(now) => Want::Search(self.calls.rank()),
-            Some(path) if path.leads() && stays => Want::Search(Rank::Spare),
+            Some(path) if path.leads() => Want::Search(Rank::Spare),
             Some(_) if self.last_doubt.is_some_and(|at| now < at + IDLE) => Want::NoMore,
             Some(_) => Want::Only(self.current),
         }
