@@ -166,9 +166,9 @@ BUGS = {
             " notice.advance.iter().for_each(|it| self.take_advance(now, it)); } return }",
         ),
         (
-            "wire/src/group/driver.rs",
-            "FromGrantor::Notice { position, notice } if is_current",
-            "FromGrantor::Notice { position, notice } if is_current || BUG",
+            "link/src/link/mod.rs",
+            "FromGrantor::Notice { notice, .. } if is_current",
+            "FromGrantor::Notice { notice, .. } if is_current || BUG",
         ),
     ],
     "settle before the reply leaves": [
@@ -210,8 +210,9 @@ BUGS = {
     "take an older version from a grantor that lags": [
         (
             "wire/src/group/following.rs",
-            "it.number > before.newest.number",
-            "BUG || it.number > before.newest.number",
+            "match (all.get(&cap), named) {",
+            "match (all.get(&cap), named) {"
+            " (Some((_, heard)), Some(named)) if BUG => heard.send_modify(|it| it.newest = named),",
         )
     ],
     "move a fixed handle": [
@@ -223,9 +224,9 @@ BUGS = {
     ],
     "follow only on the first connection": [
         (
-            "wire/src/group/driver.rs",
-            "self.shared.followed.requests().iter()",
-            "self.shared.followed.requests().iter().filter(|_| !BUG)",
+            "link/src/link/tend.rs",
+            "self.followed.iter().map(",
+            "self.followed.iter().filter(|_| !BUG).map(",
         )
     ],
     "sweeps lose their order": [

@@ -16,7 +16,7 @@ use super::connection::{self, Context};
 use super::link::{Link, Phase, Request, Ticket};
 use super::peer::{Fault, Peer, Standing, State};
 use crate::Options;
-use crate::timing::{MAX_STALL, REVIEW_INTERVAL};
+use crate::timing::{MAX_STALL, RELAYED_DISTANCE, REVIEW_INTERVAL};
 
 /// Shared by all of a client's capabilities.
 pub struct Pool {
@@ -78,6 +78,10 @@ impl Pool {
             }
             Some(Phase::Doubtful) if state.redial.current().is_zero() => return Standing::Silent,
             Some(Phase::Doubtful) => return Standing::Down,
+            // The fault may be the relay's, and the next dial takes another.
+            Some(Phase::Silent { .. }) if state.distance >= Some(RELAYED_DISTANCE) => {
+                (Standing::Silent, now)
+            }
             Some(Phase::Silent { since }) => (Standing::Silent, since + MAX_STALL),
             Some(Phase::Failed { at }) => (Standing::Down, at + state.redial.current()),
         };

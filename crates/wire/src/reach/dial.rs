@@ -47,7 +47,12 @@ impl Dialer {
         if relays.is_empty() {
             return direct.await;
         }
+        // Its addresses did not answer last time, and a reader is waiting.
+        let was_relayed = self.0.lock().contains_key(&to.device);
         let head_start = async {
+            if was_relayed {
+                return;
+            }
             sleep(HEAD_START).await;
             if has_socket.load(Relaxed) {
                 sleep(HANDSHAKE_START).await;
