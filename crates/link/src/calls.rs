@@ -46,6 +46,10 @@ impl<C> Calls<C> {
         self.open.is_empty()
     }
 
+    pub fn is_any_out(&self) -> bool {
+        self.open.values().any(|open| open.is_out)
+    }
+
     pub fn is_joining(&self) -> bool {
         self.open.values().any(Open::is_join)
     }
@@ -81,7 +85,7 @@ impl<C> Calls<C> {
     /// When calls may next leave. While one is out, questions gather for half as long as answers are
     /// late, so a slow grantor gets fewer packets. A command leaves at once, and takes them along.
     pub fn send_at(&self, owed_since: Option<Instant>) -> Option<Instant> {
-        let last = self.last_sent.filter(|_| self.open.values().any(|open| open.is_out));
+        let last = self.last_sent.filter(|_| self.is_any_out());
         let gathered =
             last.map(|last| last + (self.delay / 2).max(last - owed_since.unwrap_or(last)));
         let due = |open: &Open<C>| {

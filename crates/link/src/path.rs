@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use countdown_model::group::Leader;
 use countdown_model::{DeviceId, MIN_SILENCE, RoundTrip};
 
-use crate::liveness::Liveness;
+use crate::liveness::{GIVE_UP, Liveness};
 
 /// Finds a grantor that has vanished while the link had no work for it.
 /// It is less than TCP's keepalive and half of what a grantor waits for an idle device.
@@ -55,10 +55,12 @@ impl Path {
         self.liveness.round_trip.silent_after()
     }
 
-    /// Pings thin out as a wait goes on, so that a slow grantor gets few of them.
-    pub fn on_pong(&mut self, now: Instant, owed_since: Option<Instant>) {
+    /// Work has `waited` here so long. Pings thin out as that grows, so that a slow grantor gets few.
+    /// A follower that says it is `in_step` is not believed for ever, as it may be stuck unawares.
+    pub fn on_pong(&mut self, now: Instant, waited: Duration, in_majority: bool, in_step: bool) {
         self.liveness.end_ping(now);
-        self.excused_until = now + owed_since.map_or(Duration::ZERO, |since| (now - since) / 2);
+        self.excused_until = now + waited / 2;
+        (self.in_majority, self.in_step) = (in_majority, in_step && waited < GIVE_UP);
     }
 
     /// The grantor has answered something that needs a majority.
@@ -93,7 +95,7 @@ impl Path {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{GIVE_UP, Step};
+    use crate::Step;
 
     const MS: Duration = Duration::from_millis(1);
 

@@ -146,7 +146,6 @@ fn a_call_that_is_refused_as_overloaded_comes_back_ever_more_seldom() {
     for _ in 0..6_000 {
         for (_, step) in device.wait(1) {
             match step {
-                Step::Ping(1) => device.pong(1),
                 Step::Call(1) => {
                     device.reply(1, Some(Refusal::Overloaded));
                     repeats += 1;
@@ -157,6 +156,23 @@ fn a_call_that_is_refused_as_overloaded_comes_back_ever_more_seldom() {
         }
     }
     panic!("the call never ends");
+}
+
+#[test]
+fn a_follower_that_says_it_is_in_step_is_believed_for_three_seconds() {
+    let (mut device, mut pings) = (Device::asking(), 0);
+    for millis in 0..4_000 {
+        for (_, step) in device.wait(1) {
+            if step != Step::Ping(1) {
+                return assert!(
+                    step == Step::Dial(2, Rank::Device) && millis > 3_000 && pings < 10
+                );
+            }
+            device.pong(1);
+            pings += 1;
+        }
+    }
+    panic!("no other follower is tried");
 }
 
 #[test]

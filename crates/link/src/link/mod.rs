@@ -225,8 +225,8 @@ impl<C> Link<C> {
         let Some(path) = &mut grantor.path else { return };
         match message {
             FromGrantor::Pong { in_majority, in_step, leader } => {
-                path.on_pong(now, self.owed_since.filter(|_| is_current));
-                (path.in_majority, path.in_step) = (in_majority, in_step);
+                let waited = self.owed_since.filter(|_| is_current).map(|since| now - since);
+                path.on_pong(now, waited.unwrap_or_default(), in_majority, in_step);
                 self.grantors.on_leader(device, leader);
                 if is_current && self.refilling {
                     self.on_pong_while_refilling(now);
@@ -239,28 +239,30 @@ impl<C> Link<C> {
                 self.grantors.on_leader(device, leader);
             }
             FromGrantor::Named { leader, .. } => self.grantors.on_leader(device, leader),
-            FromGrantor::Reply { id, result, .. } => match &result {
-                Err(refusal) if refusal.is_undecided() && id == PROBE => {
-                    path.probe = Probe::Due(now + path.patience());
+            FromGrantor::Reply { id: PROBE, result, .. } if is_undecided(&result) => {
+                path.probe = Probe::Due(now + path.patience());
+            }
+            FromGrantor::Reply { id: PROBE, .. } => {
+                path.on_answer(now);
+                path.probe = Probe::Answered;
+            }
+            // A grantor that was left may still be the first to answer.
+            FromGrantor::Reply { id, result, .. } if !is_undecided(&result) => {
+                let least = path.liveness.round_trip.min();
+                let (caller, took) = self.calls.on_reply(id, &result, now, least).unzip();
+                self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
+                if is_current {
+                    self.on_answer(now, took);
                 }
-                Err(refusal) if refusal.is_undecided() && is_current => {
-                    self.calls.retry(id, now, path.patience(), *refusal == Refusal::Overloaded);
+            }
+            FromGrantor::Reply { id, result, .. } if is_current => {
+                let is_overloaded = result == Err(Refusal::Overloaded);
+                self.calls.retry(id, now, path.patience(), is_overloaded);
+                // It has only asked for time, which is no reason to ping it or try another.
+                if is_overloaded && self.unanswered.is_none() {
+                    self.owed_since = self.calls.is_any_out().then_some(now);
                 }
-                Err(refusal) if refusal.is_undecided() => {}
-                _ if id == PROBE => {
-                    path.on_answer(now);
-                    path.probe = Probe::Answered;
-                }
-                // A grantor that was left may still be the first to answer.
-                _ => {
-                    let least = path.liveness.round_trip.min();
-                    let (caller, took) = self.calls.on_reply(id, &result, now, least).unzip();
-                    self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
-                    if is_current {
-                        self.on_answer(now, took);
-                    }
-                }
-            },
+            }
             FromGrantor::Notice { notice, .. } if is_current => self.on_notice(now, notice),
             FromGrantor::Merge { run } if is_current => {
                 self.outputs.push_back(Output::Merge(Some((grantor.endpoint.clone(), run))));
@@ -346,4 +348,8 @@ impl<C> Link<C> {
         self.unanswered = None;
         self.outputs.extend(self.refilling.then_some(Output::Moved));
     }
+}
+
+fn is_undecided(result: &Result<Reply, Refusal>) -> bool {
+    result.as_ref().is_err_and(Refusal::is_undecided)
 }
