@@ -72,8 +72,9 @@ busy machine makes worse. A peer is woken for the request, the grant, the report
 
 | Not built | Why not |
 |---|---|
-| Hashing a range's ragged edges in one pass | 16 KiB cost little more than 4, so by estimate it saves 3% of a typical read. It needs [an unstable interface](block-size.md#not-built) |
 | A record layer of our own, which decrypts in place | Up to a tenth by the profile, but it replaces the part of TLS that a library should keep |
+
+Ragged edges were later [hashed in one pass](block-size.md), and [rustls's unbuffered interface was tried](toward-the-roofline.md).
 
 ## Wrong guesses
 

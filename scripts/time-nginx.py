@@ -114,7 +114,9 @@ def usage(master: int) -> tuple[float, int]:
     """The processor seconds of nginx's processes so far, and the bytes they read from the disk."""
     ticks = disk = 0
     for child in Path(f"/proc/{master}/task/{master}/children").read_text().split():
-        ticks += sum(map(int, Path(f"/proc/{child}/stat").read_text().split(")")[-1].split()[11:13]))
+        ticks += sum(
+            map(int, Path(f"/proc/{child}/stat").read_text().split(")")[-1].split()[11:13])
+        )
         disk += int(re.search(r"\nread_bytes: (\d+)", Path(f"/proc/{child}/io").read_text())[1])
     return ticks / os.sysconf("SC_CLK_TCK"), disk
 
@@ -179,7 +181,9 @@ def main() -> None:
     sizes.add_argument("--typical", action="store_true", help="unaligned reads of typical sizes")
     parser.add_argument("--server-core", required=True)
     parser.add_argument("--cores", required=True, help="for the load, such as 1-7")
-    parser.add_argument("--threads", type=int, default=0, help="read cold files in a pool of this many")
+    parser.add_argument(
+        "--threads", type=int, default=0, help="read cold files in a pool of this many"
+    )
     parser.add_argument("--buffer", default="64k", help="nginx's output buffer")
     parser.add_argument("--cache-mib", type=int, help="time a mirror with a cache of this size")
     parser.add_argument("--slice", default="64k", help="what the mirror fetches at a time")
