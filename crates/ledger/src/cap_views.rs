@@ -1,0 +1,114 @@
+//! Answers questions about capabilities.
+
+use std::iter::successors;
+
+use countdown_catalogue::pages::page;
+use countdown_model::query::{CapView, Page, Reach};
+use countdown_model::refill::Terms;
+use countdown_model::{CapId, Refusal, escape};
+use countdown_tables::{DeviceRef, Found, Slot};
+
+use crate::state::Ledger;
+
+/// Most capabilities that one question looks at.
+const IDS_SEARCHED: usize = 20_000;
+
+impl Ledger {
+    pub(crate) fn full_view(&self, by: DeviceRef, id: CapId) -> Result<CapView, Refusal> {
+        let slot = self.visible(by, id)?;
+        let held_by = self.receipt(&self.busy_leaves_under(slot)).held_by;
+        Ok(CapView { held_by, ..self.cap_view(slot) })
+    }
+
+    pub(crate) fn holdings(&self, by: DeviceRef, first: Slot) -> Page<CapView> {
+        let mut held = self.caps.held_by(by, first);
+        let live = held.by_ref().take(IDS_SEARCHED).filter(|slot| !self.caps.is_revoked(*slot));
+        let mut page = page(live.map(|slot| (slot.into(), self.cap_view(slot))));
+        page.next = page.next.or_else(|| held.next().map(u64::from));
+        page
+    }
+
+    pub(crate) fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+        let slot = self.caps.slot(id)?;
+        if self.may_revoke(by, slot) { Ok(slot) } else { Err(Refusal::NotYours) }
+    }
+
+    pub(crate) fn reach(&self, by: DeviceRef, holder: DeviceRef, first: Slot) -> Page<Reach> {
+        let (mut reach, mut held) = (Reach::default(), self.caps.held_by(holder, first));
+        for slot in held.by_ref().take(IDS_SEARCHED) {
+            if self.may_revoke(by, slot) {
+                reach.within += 1;
+            } else {
+                reach.beyond += u64::from(self.caps[slot].in_force());
+            }
+        }
+        Page { rows: vec![reach], next: held.next().map(u64::from) }
+    }
+
+    pub(crate) fn resolve(&self, by: DeviceRef, prefix: &str) -> Result<CapId, Refusal> {
+        let padded = |digit: &str| {
+            let text = format!("{prefix}{}", digit.repeat(16usize.saturating_sub(prefix.len())));
+            text.parse::<CapId>().ok().filter(|_| !prefix.is_empty())
+        };
+        let (Some(first), Some(last)) = (padded("0"), padded("f")) else {
+            let shown: String = prefix.chars().take(32).collect();
+            return Err(Refusal::BadInput(format!(
+                "`{}` is not a capability id (up to 16 hex digits); `countdown caps` lists yours",
+                escape(&shown)
+            )));
+        };
+        if first == last {
+            return self.visible(by, first).map(|_| first);
+        }
+        let mut ids =
+            self.caps.ids_between(u64::from_be_bytes(first.0), u64::from_be_bytes(last.0));
+        let searched = ids.by_ref().take(IDS_SEARCHED);
+        let found: Vec<_> = searched.filter(|id| self.visible(by, *id).is_ok()).take(2).collect();
+        match (&found[..], ids.next()) {
+            ([id], None) => Ok(*id),
+            ([], None) => Err(Refusal::UnknownCapability),
+            _ => Err(Refusal::BadInput(format!(
+                "several capabilities start with `{prefix}`; type more of the id"
+            ))),
+        }
+    }
+
+    /// Depth first. A cursor is the id of the next capability.
+    pub(crate) fn tree(&self, top: Slot, cursor: u64) -> Result<Page<CapView>, Refusal> {
+        let start = match self.caps.find(CapId(cursor.to_be_bytes())) {
+            _ if cursor == 0 => top,
+            Found::At(slot) if self.caps.lineage(slot).any(|above| above == top) => slot,
+            _ => return Err(Refusal::Unavailable("the tree has changed; list it again".into())),
+        };
+        let after = |slot: &Slot| {
+            let mut below_top = self.caps.lineage(*slot).take_while(|above| *above != top);
+            let sibling = |of: Slot| self.caps.children(self.caps[of].parent?, of + 1).next();
+            self.caps.children(*slot, 0).next().or_else(|| below_top.find_map(sibling))
+        };
+        let views = successors(Some(start), after).map(|slot| self.cap_view(slot));
+        Ok(page(views.map(|view| (u64::from_be_bytes(view.id.0), view))))
+    }
+
+    fn cap_view(&self, slot: Slot) -> CapView {
+        let cap = &self.caps[slot];
+        CapView {
+            id: self.caps.id(slot),
+            parent: cap.parent.map(|parent| self.caps.id(parent)),
+            state: self.cap_state(slot),
+            holder: self.devices[cap.holder].name.clone(),
+            share: self.shares[cap.share].name.clone(),
+            terms: Terms {
+                root: self.named(slot).map_or(cap.root, |it| it.root),
+                ..self.terms(slot)
+            },
+            follows: cap.follows(),
+            pooled: cap.pooled,
+            leaves: cap.leaves,
+            units: cap.units(),
+            subtree_served: cap.subtree().served,
+            subtree_outstanding: cap.subtree().outstanding,
+            worst_leak: cap.subtree().worst_leak(),
+            held_by: Vec::new(),
+        }
+    }
+}

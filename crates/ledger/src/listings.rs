@@ -1,0 +1,90 @@
+//! Answers questions about shares and devices.
+
+use std::collections::BTreeSet;
+
+use countdown_catalogue::pages::page;
+use countdown_model::group::Endpoint;
+use countdown_model::limits::PAGE_ROWS;
+use countdown_model::query::{DeviceView, Page, ShareView};
+use countdown_model::{DeviceId, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::state::Ledger;
+
+impl Ledger {
+    /// An administrator sees every share.
+    pub(crate) fn visible_shares(&self, by: DeviceRef, first: ShareId) -> Page<ShareView> {
+        if !self.devices[by].admin {
+            return self.own_shares(by, first);
+        }
+        page((first..self.shares.count()).map(|share| (share.into(), self.share_view(by, share))))
+    }
+
+    /// The shares that `by` owns or serves.
+    pub(crate) fn own_shares(&self, by: DeviceRef, first: ShareId) -> Page<ShareView> {
+        // One more than a page of each, so that the page knows where the next starts.
+        let served = self.shares.served_by(by, first).take(PAGE_ROWS + 1);
+        let owned = self.shares.owned_by(by, first).take(PAGE_ROWS + 1);
+        let cached = self.format5.on_demand.served_by(by, first).take(PAGE_ROWS + 1);
+        let shares = served.chain(owned).chain(cached).collect::<BTreeSet<_>>().into_iter();
+        page(shares.map(|share| (share.into(), self.share_view(by, share))))
+    }
+
+    pub(crate) fn share_view(&self, by: DeviceRef, id: ShareId) -> ShareView {
+        let share = &self.shares[id];
+        let sees_all = share.is_owner(by) || self.devices[by].admin;
+        let shown = share.appointments.range(if sees_all { 0..=DeviceRef::MAX } else { by..=by });
+        let shown =
+            shown.filter(|(peer, _)| **peer != share.publisher && !self.devices[**peer].removed);
+        let rows =
+            shown.map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
+        ShareView {
+            id,
+            name: share.name.clone(),
+            unconfirmed: self.added.unconfirmed.0.get(&id).copied(),
+            creator: share.creator.clone(),
+            publisher: self.devices[share.publisher].name.clone(),
+            owners: share.owners.iter().map(|owner| self.devices[*owner].name.clone()).collect(),
+            newest: share.newest,
+            number: self.newest_edition(id).number,
+            ended: self.is_ended(id),
+            watch_troubles: if sees_all { self.watch_troubles(id) } else { Vec::new() },
+            appointments: page(rows).rows,
+            on_demand: self.format5.on_demand.of(id).appointments.len() as u64,
+        }
+    }
+
+    pub(crate) fn members_among(&self, keys: &[DeviceId]) -> Page<DeviceId> {
+        let members = keys.iter().take(PAGE_ROWS).filter(|key| self.member(**key).is_ok());
+        page(members.map(|key| (0, *key)))
+    }
+
+    pub(crate) fn devices_page(&self, only_peers: bool, first: DeviceRef) -> Page<DeviceView> {
+        let relays = self.relays();
+        let devices = (first..self.devices.count())
+            .filter(|device| !only_peers || self.devices[*device].latest_run.is_some());
+        page(devices.map(|device| (device.into(), self.device_view(device, &relays))))
+    }
+
+    pub(crate) fn removed_keys(&self, first: u32) -> Page<DeviceId> {
+        let removed = &self.devices.removed;
+        let key = |at| (at as u64, self.devices[removed[at]].key);
+        page((first as usize..removed.len()).map(key))
+    }
+
+    pub(crate) fn device_view(&self, index: DeviceRef, relays: &[Endpoint]) -> DeviceView {
+        let device = &self.devices[index];
+        DeviceView {
+            name: device.name.clone(),
+            id: device.key,
+            admin: device.admin,
+            removed: device.removed,
+            run: device.latest_run,
+            address: device.address.as_ref().and_then(|all| all.split(' ').next()).map(Into::into),
+            ways: device.endpoint(relays).map(|endpoint| endpoint.address),
+            holding: device.runs.iter().map(|run| self.runs[*run].holding).sum::<u64>()
+                + self.stand_ins.reported_by(index),
+            reads: self.devices.reads[index],
+        }
+    }
+}
