@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countdown_ledger::{LineKey, MAX_TOTAL, Run, Standing, Step, WARMED_TOGETHER};
+use countdown_ledger::{Admission, LineKey, MAX_TOTAL, Run, Step, WARMED_TOGETHER};
 use countdown_model::limits::LINES_HELD;
 use countdown_model::refill::{Batch, LineAdvance, Notice, Report, RunStatus, Update, Verdict};
 use countdown_model::{DeviceId, RunId, ShareId};
@@ -56,7 +56,7 @@ impl Allocator {
             }
             None => {
                 self.draft.outbox.tell_ended(by, id);
-                self.draft.ledger.standing(by) == Standing::Removed
+                self.draft.ledger.admission(by) == Admission::Removed
             }
         };
         // No later leader can give such a run units, so only what it settles is worth a commit.

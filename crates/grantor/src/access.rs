@@ -1,9 +1,9 @@
 //! Which devices may make which requests. No I/O.
 
-use countdown_ledger::{Ledger, Standing};
+use countdown_ledger::{Admission, Ledger};
 use countdown_model::{DeviceId, Refusal};
 
-/// The least standing that a request needs.
+/// The least admission that a request needs.
 #[derive(Clone, Copy)]
 pub enum Required {
     /// A stranger must have this invitation.
@@ -14,15 +14,15 @@ pub enum Required {
     Admin,
 }
 
-/// Whether `ledger` gives a device the standing that it needs.
+/// Whether `ledger` gives a device the admission that it needs.
 pub fn judge(ledger: &Ledger, by: DeviceId, need: Required) -> Result<(), Refusal> {
-    let why = match (ledger.standing(by), need) {
+    let why = match (ledger.admission(by), need) {
         (_, Required::Invited(secret)) => return ledger.may_join(by, &secret),
-        (Standing::Stranger, _) => {
+        (Admission::Stranger, _) => {
             "the group does not know this device; ask for an invitation and run `countdown join`"
         }
-        (Standing::Removed, Required::Member | Required::Admin) => return Err(Refusal::Removed),
-        (Standing::Member, Required::Admin) => {
+        (Admission::Removed, Required::Member | Required::Admin) => return Err(Refusal::Removed),
+        (Admission::Member, Required::Admin) => {
             "only an administrator may change or back up the grantors"
         }
         _ => return Ok(()),

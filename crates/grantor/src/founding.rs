@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_ledger::{Ledger, Standing};
+use countdown_ledger::{Admission, Ledger};
 use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
@@ -214,8 +214,8 @@ pub(crate) async fn accept_enlistment(node: &Node, roster: &Roster) -> Result<()
         Some(replica) => Some(replica.core.state.read().clone()),
         None => log.replay().await.map_err(refused)?,
     };
-    let founder = state.zip(node.config.founder).map(|(state, key)| state.ledger.standing(key));
-    if founder == Some(Standing::Removed) {
+    let founder = state.zip(node.config.founder).map(|(state, key)| state.ledger.admission(key));
+    if founder == Some(Admission::Removed) {
         return Err(Refusal::Removed);
     }
     let _joining = node.joining.lock().await;

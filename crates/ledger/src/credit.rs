@@ -12,7 +12,7 @@ use countdown_tables::Slot;
 
 use crate::call::Effects;
 use crate::state::Ledger;
-use crate::state::credit::{Claims, Enrolment, Index, SealKey};
+use crate::state::credit::{AwaitedClaims, Enrolment, Index, SealKey};
 
 /// The runs or leaves of one share and epoch.
 pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
@@ -108,7 +108,7 @@ impl Ledger {
         let Enrolment { epoch, shares } = std::mem::take(&mut self.runs[run].enrolment);
         for share in shares {
             self.credits.enrolled.remove(&(share, epoch, run));
-            let Claims { paths, awaited, .. } = &mut self.added.claims;
+            let AwaitedClaims { paths, awaited, .. } = &mut self.added.claims;
             paths.remove(&(share, epoch, run));
             let leaves = awaited.range((run, share, 0)..=(run, share, Slot::MAX));
             let leaves: Vec<_> = leaves.map(|(.., leaf)| *leaf).collect();
@@ -120,7 +120,7 @@ impl Ledger {
 
     /// Whether the indexes name only what exists, and each leaf waits for a run that can free it.
     pub(crate) fn claims_add_up(&self) -> bool {
-        let Claims { paths, awaited, lost, .. } = &self.added.claims;
+        let AwaitedClaims { paths, awaited, lost, .. } = &self.added.claims;
         let old_credit = |leaf| {
             let cap = self.caps.get(leaf)?;
             Some((cap.share, cap.credit().filter(|it| it.epoch < self.epoch())?.epoch))

@@ -69,6 +69,6 @@ pub use restoring::MemberRights;
 pub use routes::RouteTable;
 pub use state::credit::SealKey;
 pub use state::runs::Run;
-pub use state::{Ledger, Standing, Totals};
+pub use state::{Admission, Ledger, Totals};
 pub use steps::{LineKey, Refused, Request, Step, Steps};
 pub use warming::WARMED_TOGETHER;

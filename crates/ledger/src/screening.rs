@@ -11,7 +11,7 @@ use countdown_model::limits::COMMAND_BYTES;
 use countdown_tables::DeviceRef;
 
 use crate::call::unfinished;
-use crate::state::{Ledger, Standing};
+use crate::state::{Admission, Ledger};
 use crate::steps::Request;
 
 /// Every refill is checked against every fence, so one device may not have more under way.
@@ -32,10 +32,11 @@ impl Ledger {
         if self.has_too_much_under_way(by, &request.command) {
             return Err(unfinished());
         }
-        match (&request.command, self.standing(request.by)) {
-            (Command::Invite { name, .. } | Command::InviteRelay { name, .. }, Standing::Admin) => {
-                self.devices.lookalikes.require_distinct(name, "device", &ORDERS)
-            }
+        match (&request.command, self.admission(request.by)) {
+            (
+                Command::Invite { name, .. } | Command::InviteRelay { name, .. },
+                Admission::Admin,
+            ) => self.devices.lookalikes.require_distinct(name, "device", &ORDERS),
             (Command::Publish { version, .. } | Command::PublishOn { version, .. }, _)
                 if [NEWEST, ANY_LIVE].contains(&version.root) =>
             {

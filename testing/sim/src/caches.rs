@@ -12,7 +12,7 @@ use crate::checker::Checker;
 use crate::holders::{Holders, name, share};
 use crate::net::HostId;
 use crate::reckoning::eventually;
-use crate::{Verdict, ensure};
+use crate::{Checked, ensure};
 
 /// Room for two files, so that most reads miss, and some lose their pieces before they have a unit.
 pub const TINY_CACHE: u64 = 16 << 10;
@@ -43,7 +43,7 @@ impl Checker {
         self.record(verdict);
     }
 
-    fn check_fetch(&self, leaf: CapId, version: Option<u64>) -> Verdict {
+    fn check_fetch(&self, leaf: CapId, version: Option<u64>) -> Checked {
         ensure!(!self.caps.contains_key(&leaf), "{leaf} was served to another than its holder");
         let at = self.published.roots.iter().position(|root| Some(number(*root)) == version);
         let is_named = |at| self.caps.keys().any(|id| self.named(*id).contains(&(at as u64 + 1)));
@@ -91,7 +91,7 @@ pub async fn run(holders: Arc<Holders>) {
 }
 
 /// After the storm, whatever became of its commands.
-pub async fn appoint_all(holders: Arc<Holders>) -> Verdict {
+pub async fn appoint_all(holders: Arc<Holders>) -> Checked {
     for &peer in &holders.cast.caches {
         eventually(|| appoint(&holders.admin, peer, true)).await?;
         // As `mirror add` does.

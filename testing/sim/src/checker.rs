@@ -14,7 +14,7 @@ use countdown_model::{CapId, Outcome, Position, Refusal};
 use crate::advances::Advances;
 use crate::net::PeerRun;
 use crate::versions::{Names, Published};
-use crate::{Tally, Verdict, ensure};
+use crate::{Checked, Tally, ensure};
 
 /// The most of a leaf that the manual lets a fallen leader cost.
 const MAX_CREDIT: u64 = 48;
@@ -87,11 +87,11 @@ struct Outage {
 
 impl Checker {
     /// The first failure so far.
-    pub fn verdict(&self) -> Verdict {
+    pub fn verdict(&self) -> Checked {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    pub fn record(&mut self, verdict: Verdict) {
+    pub fn record(&mut self, verdict: Checked) {
         self.failure = self.failure.take().or(verdict.err());
     }
 
@@ -205,7 +205,7 @@ impl Checker {
 
     /// Checks the group's view of the tree under `root`, which was asked for when things stood as
     /// in `before`.
-    pub fn audit(&self, before: &Caps, root: CapId, rows: &[CapView]) -> Verdict {
+    pub fn audit(&self, before: &Caps, root: CapId, rows: &[CapView]) -> Checked {
         for row in rows {
             check_sums(row, rows)?;
             let Some(cap) = self.caps.get(&row.id) else { continue };
@@ -249,7 +249,7 @@ impl Checker {
         Ok(())
     }
 
-    fn charge(&mut self, leaf: CapId) -> Verdict {
+    fn charge(&mut self, leaf: CapId) -> Checked {
         for id in sources(&self.caps, leaf).collect::<Vec<_>>() {
             self.cap(id).drawn += 1;
         }
@@ -265,7 +265,7 @@ impl Checker {
         Ok(())
     }
 
-    fn count_leak(&mut self, leaf: CapId) -> Verdict {
+    fn count_leak(&mut self, leaf: CapId) -> Checked {
         if !self.is_revoked(leaf) {
             return Ok(());
         }
@@ -282,7 +282,7 @@ impl Checker {
         Ok(())
     }
 
-    pub fn count_in_outage(&mut self, leaf: CapId) -> Verdict {
+    pub fn count_in_outage(&mut self, leaf: CapId) -> Checked {
         let Some(outage) = &mut self.outage else { return Ok(()) };
         self.tally.count("served with no majority", 1);
         let served = outage.served.entry(leaf).or_default();
@@ -309,7 +309,7 @@ impl Checker {
     }
 }
 
-fn check_sums(row: &CapView, rows: &[CapView]) -> Verdict {
+fn check_sums(row: &CapView, rows: &[CapView]) -> Checked {
     let Units { granted, free, delegated, outstanding, served, forfeited, returned } = row.units;
     let sum = free + delegated + outstanding + served + forfeited + returned;
     ensure!(granted == sum, "the units of {row:?} do not add up");

@@ -13,7 +13,7 @@ use countdown_model::{CapId, DeviceId, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::net::HostId;
-use crate::{Verdict, ensure};
+use crate::{Checked, ensure};
 
 #[derive(Default)]
 pub struct History {
@@ -40,7 +40,7 @@ impl History {
         grantor: &Grantor,
         admin: DeviceId,
         revocations: &[(Position, CapId)],
-    ) -> Verdict {
+    ) -> Checked {
         let status = grantor.status();
         ensure!(
             !status.ledger_differs,
@@ -77,7 +77,7 @@ impl History {
         Ok(())
     }
 
-    fn check_leader(&mut self, host: HostId, status: &ReplicaStatus) -> Verdict {
+    fn check_leader(&mut self, host: HostId, status: &ReplicaStatus) -> Checked {
         let (term, first) = (status.term, *self.leaders.entry(status.term).or_insert(host));
         ensure!(
             first == host,

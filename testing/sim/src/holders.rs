@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Verdict;
+use crate::Checked;
 use crate::checker::{Cap, Checker};
 use crate::dice::Dice;
 use crate::net::{HostId, Net};
@@ -71,7 +71,7 @@ impl Holders {
         net: Net,
         dice: Dice,
         checker: Arc<Mutex<Checker>>,
-    ) -> Verdict<Self> {
+    ) -> Checked<Self> {
         let file = |folder: &str, size| {
             let path = SharePath::canonical(&format!("{folder}/{size}")).expect("a plain path");
             (path, (0..size).map(|_| dice.any() as u8).collect())

@@ -88,9 +88,9 @@ impl Tally {
 }
 
 /// A broken promise or a lack of progress, in words.
-type Verdict<T = ()> = Result<T, String>;
+type Checked<T = ()> = Result<T, String>;
 
-/// Returns a failed [`Verdict`] unless the condition holds.
+/// Returns a failed [`Checked`] unless the condition holds.
 macro_rules! ensure {
     ($condition:expr, $($failure:tt)+) => {
         let holds: bool = $condition;

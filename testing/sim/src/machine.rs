@@ -49,7 +49,7 @@ pub struct GrantorJob {
     pub founder: DeviceId,
     pub snapshot_bytes: u64,
     pub merging: Merging,
-    pub standing: Standing,
+    pub enlistment: Enlistment,
     pub backups: Vec<Backup>,
     /// Its disk has lost something acknowledged, and it has not yet recovered.
     pub forgetful: bool,
@@ -58,7 +58,7 @@ pub struct GrantorJob {
 
 /// A grantor's place in the group, as the administrator knows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum Enlistment {
     Spare,
     /// From the first attempt to add it until its removal is acknowledged.
     Member,

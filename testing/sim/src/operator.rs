@@ -8,7 +8,7 @@ use countdown_wire::Group;
 use futures::FutureExt;
 use tokio::task::JoinHandle;
 
-use crate::machine::Standing;
+use crate::machine::Enlistment;
 use crate::world::World;
 
 const RETRY_MS: u64 = 100;
@@ -45,8 +45,8 @@ impl Pending {
 impl World {
     /// A change that keeps the group within one member of its founded size, unless one is pending.
     pub fn next_change(&self) -> Option<Change> {
-        let members = self.grantors(Standing::Member).count();
-        let add = self.grantors(Standing::Spare).next().map(Change::Add);
+        let members = self.grantors(Enlistment::Member).count();
+        let add = self.grantors(Enlistment::Spare).next().map(Change::Add);
         let choices =
             [add.filter(|_| members <= self.size), self.removable_member().map(Change::Remove)];
         self.dice.pick_from(choices.into_iter().flatten()).filter(|_| self.pending.is_none())
@@ -54,7 +54,7 @@ impl World {
 
     /// One founder stays, so that a device which was away all the time can still find the group.
     pub fn removable_member(&self) -> Option<usize> {
-        let members = self.grantors(Standing::Member);
+        let members = self.grantors(Enlistment::Member);
         let founders = members.clone().filter(|&index| index < self.size).count();
         let may_go = |&index: &usize| index >= self.size || founders > 1;
         let enough = self.pending.is_none() && members.clone().count() >= self.size;
@@ -64,7 +64,7 @@ impl World {
     pub fn begin_change(&mut self, change: Change, group: &Group, interrupt_at: Option<u64>) {
         tracing::info!(?change, ?interrupt_at, "changing the members");
         if let Change::Add(index) = change {
-            self.machines[index].grantor_mut().standing = Standing::Member;
+            self.machines[index].grantor_mut().enlistment = Enlistment::Member;
             self.machines[index].start();
         }
         let group = group.clone();
@@ -102,8 +102,9 @@ impl World {
     /// advises. A member that could find them gets no help.
     pub fn add_lost_members(&self, group: &Group) {
         let changing = |index| self.pending.as_ref().is_some_and(|it| it.subject() == index);
-        let settled: Vec<_> = self.grantors(Standing::Member).filter(|it| !changing(*it)).collect();
-        for index in self.grantors(Standing::Member) {
+        let settled: Vec<_> =
+            self.grantors(Enlistment::Member).filter(|it| !changing(*it)).collect();
+        for index in self.grantors(Enlistment::Member) {
             let machine = &self.machines[index];
             let in_trouble = machine.inspect(|it| it.status().trouble.is_some()) == Some(true);
             let known = self.members_known_to(index);
@@ -127,7 +128,7 @@ impl World {
         };
         let mut known = vec![index];
         while let Some(next) = self
-            .grantors(Standing::Member)
+            .grantors(Enlistment::Member)
             .find(|to| !known.contains(to) && known.iter().any(|from| names(*from, *to)))
         {
             known.push(next);
@@ -162,7 +163,7 @@ impl World {
             return self.checker.lock().tally.count("grantors added", 1);
         };
         self.checker.lock().tally.count("grantors removed", 1);
-        self.machines[index].grantor_mut().standing = Standing::Removed;
+        self.machines[index].grantor_mut().enlistment = Enlistment::Removed;
         self.history.on_removed(self.net.endpoint(self.machines[index].host).device);
         let forgotten = self.machines[index].is_up() && self.dice.one_in(3);
         if !forgotten || self.unsound_disks() > self.size / 2 {

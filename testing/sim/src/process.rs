@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::Verdict;
+use crate::Checked;
 
 /// Dropping it ends every task where it stands, as a crash does.
 pub struct Process {
@@ -44,12 +44,12 @@ thread_local! {
 }
 
 /// Fails if anything on this thread has panicked, since tokio swallows the panics of tasks.
-pub fn no_panic() -> Verdict {
+pub fn no_panic() -> Checked {
     PANIC.take().map_or(Ok(()), Err)
 }
 
 /// Runs `play` with [`no_panic`] at work, and turns its own panic into a failure too.
-pub fn catching_panics(play: impl FnOnce() -> Verdict) -> Verdict {
+pub fn catching_panics(play: impl FnOnce() -> Checked) -> Checked {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();

@@ -12,9 +12,9 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::holders::Holders;
-use crate::machine::{Machine, Standing};
+use crate::machine::{Enlistment, Machine};
 use crate::world::World;
-use crate::{Verdict, caches, ensure, versions};
+use crate::{Checked, caches, ensure, versions};
 
 const POLL: Duration = Duration::from_millis(100);
 /// Promise 4's figure, which with no fault in play every refill must meet.
@@ -22,8 +22,8 @@ const REFILL_LIMIT: Duration = Duration::from_millis(200);
 const READS_AT_ONCE: usize = 24;
 
 impl World {
-    pub fn reckon(&mut self, holders: &Arc<Holders>) -> Verdict {
-        let members = self.grantors(Standing::Member).map(|index| self.machines[index].host);
+    pub fn reckon(&mut self, holders: &Arc<Holders>) -> Checked {
+        let members = self.grantors(Enlistment::Member).map(|index| self.machines[index].host);
         let members: Vec<_> = members.collect();
         self.perform("the roster to name the members", roster(holders.clone(), members.clone()))?;
         let admin = holders.clone();
@@ -56,7 +56,7 @@ impl World {
     }
 
     /// What a dead copy held stays in the window until a new run on its machine proves it dead.
-    fn bury_copies(&mut self) -> Verdict {
+    fn bury_copies(&mut self) -> Checked {
         for index in 0..self.machines.len() {
             let copy = &self.machines[index];
             let Some(original) = copy.copy_of().filter(|_| copy.starts > 0) else { continue };
@@ -78,7 +78,7 @@ impl World {
         Ok(())
     }
 
-    fn compare_replicas(&mut self, members: &[usize]) -> Verdict {
+    fn compare_replicas(&mut self, members: &[usize]) -> Checked {
         let applied = |world: &Self, host| world.machine_at(host).inspect(|g| g.status().applied);
         self.wait_until("the replicas to reach one position", |world| {
             members.iter().all(|&host| applied(world, host) == applied(world, members[0]))
@@ -98,7 +98,7 @@ impl World {
 }
 
 /// Waits until the group answers, and names the members that the acknowledged changes have left.
-async fn roster(holders: Arc<Holders>, members: Vec<usize>) -> Verdict {
+async fn roster(holders: Arc<Holders>, members: Vec<usize>) -> Checked {
     let expected: BTreeSet<_> = members.iter().map(|&host| holders.net.endpoint(host)).collect();
     loop {
         eventually(|| holders.admin.myself()).await?;
@@ -111,7 +111,7 @@ async fn roster(holders: Arc<Holders>, members: Vec<usize>) -> Verdict {
 
 /// Every holder reads a new capability from every peer: at first it may have to find out that a
 /// connection is dead, and then it must be quick. Last it reads wherever its client chooses.
-async fn probe(holders: Arc<Holders>) -> Verdict {
+async fn probe(holders: Arc<Holders>) -> Checked {
     let holders = &*holders;
     let peers: Vec<_> = holders.cast.peers.iter().map(|&host| holders.net.endpoint(host)).collect();
     let peers = &peers;
@@ -131,7 +131,7 @@ async fn probe(holders: Arc<Holders>) -> Verdict {
 }
 
 /// Waits until peers hold nothing, and returns every capability as it then stands.
-async fn settle(holders: Arc<Holders>) -> Verdict<Vec<CapView>> {
+async fn settle(holders: Arc<Holders>) -> Checked<Vec<CapView>> {
     let mut roots = holders.checker.lock().caps.clone();
     roots.retain(|_, cap| cap.parent.is_none());
     loop {
@@ -146,7 +146,7 @@ async fn settle(holders: Arc<Holders>) -> Verdict<Vec<CapView>> {
 }
 
 /// Reads each live capability from one peer, any one, until it is used up.
-async fn drain(holders: Arc<Holders>) -> Verdict {
+async fn drain(holders: Arc<Holders>) -> Checked {
     let known = holders.checker.lock().caps.clone();
     let is_live = |row: &&CapView| row.state != CapState::Revoked;
     // Children whose delegation was never answered have no reader. Their units go back.
@@ -178,7 +178,7 @@ async fn drain(holders: Arc<Holders>) -> Verdict {
     Ok(())
 }
 
-async fn use_up(holders: &Holders, id: CapId, peer: Endpoint) -> Verdict {
+async fn use_up(holders: &Holders, id: CapId, peer: Endpoint) -> Checked {
     loop {
         match holders.read(id, Some(&peer)).await {
             Ok(()) => {}
@@ -193,7 +193,7 @@ async fn use_up(holders: &Holders, id: CapId, peer: Endpoint) -> Verdict {
 /// Repeats a call for as long as it says "try later".
 pub async fn eventually<T, F: Future<Output = Result<T, Refusal>>>(
     call: impl Fn() -> F,
-) -> Verdict<T> {
+) -> Checked<T> {
     loop {
         match call().await {
             Err(refusal) if refusal.outcome() == Outcome::Unavailable => sleep(POLL).await,

@@ -9,7 +9,7 @@ use countdown_storage::Image;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::Verdict;
+use crate::Checked;
 use crate::holders::Holders;
 use crate::machine::{Backup, Machine};
 use crate::net::Trouble;
@@ -28,7 +28,7 @@ fn pass(world: &mut World, milliseconds: u64) {
     try_to_pass(world, milliseconds).unwrap();
 }
 
-fn try_to_pass(world: &mut World, milliseconds: u64) -> Verdict {
+fn try_to_pass(world: &mut World, milliseconds: u64) -> Checked {
     let end = world.now + milliseconds;
     world.wait_until("time to pass", |world| world.now >= end)
 }

@@ -23,7 +23,7 @@ use crate::holders::{Holders, share};
 use crate::net::HostId;
 use crate::reckoning::eventually;
 use crate::traffic::some_cap;
-use crate::{Verdict, ensure};
+use crate::{Checked, ensure};
 
 /// How soon a holder must hear of a version when nothing is wrong.
 const NEWS_LIMIT: Duration = Duration::from_secs(1);
@@ -100,12 +100,12 @@ impl Checker {
         self.record(verdict);
     }
 
-    pub fn check_root(&self, id: CapId, root: Hash) -> Verdict {
+    pub fn check_root(&self, id: CapId, root: Hash) -> Checked {
         let at = self.published.roots.iter().position(|it| *it == root);
         self.check_named(id, at.map_or(0, |at| at as u64 + 1), "is shown with")
     }
 
-    fn check_named(&self, id: CapId, number: u64, how: &str) -> Verdict {
+    fn check_named(&self, id: CapId, number: u64, how: &str) -> Checked {
         let named = self.named(id);
         ensure!(
             named.contains(&number),
@@ -121,7 +121,7 @@ impl Checker {
     }
 
     /// `earlier` is the latest version that the holder had read before it opened this file.
-    fn on_take(&mut self, id: CapId, earlier: u64, pieces: &[Bytes]) -> Verdict {
+    fn on_take(&mut self, id: CapId, earlier: u64, pieces: &[Bytes]) -> Checked {
         let bytes = pieces.concat();
         let number = bytes.first_chunk().map_or(0, |number| u64::from_le_bytes(*number));
         ensure!(take(number).1.starts_with(&bytes), "promise 5: {id} read two versions as one");
@@ -161,7 +161,7 @@ pub async fn run(holders: Arc<Holders>) {
 }
 
 /// After the storm, a follower of each holder hears of a version, and then of the next one soon.
-pub async fn probe(holders: Arc<Holders>) -> Verdict {
+pub async fn probe(holders: Arc<Holders>) -> Checked {
     let (holders, copying) = (&*holders, &mut JoinSet::new());
     let has_all_answers = |checker: &Checker| checker.published.acknowledged == checker.last_sent();
     if !has_all_answers(&holders.checker.lock()) {

@@ -17,12 +17,12 @@ use crate::dice::Dice;
 use crate::faults::Storm;
 use crate::history::History;
 use crate::holders::{Cast, Holders};
-use crate::machine::{GrantorJob, Job, Machine, PeerJob, Standing};
+use crate::machine::{Enlistment, GrantorJob, Job, Machine, PeerJob};
 use crate::net::{HostId, Kind, Net};
 use crate::operator::Pending;
 use crate::process::{self, Process};
 use crate::versions::Mirror;
-use crate::{Verdict, ensure, traffic};
+use crate::{Checked, ensure, traffic};
 
 const STORM_MS: u64 = 6_000;
 /// How long anything may take once nothing is wrong, in simulated time.
@@ -104,7 +104,7 @@ impl World {
         }
     }
 
-    pub fn play(&mut self) -> Verdict {
+    pub fn play(&mut self) -> Checked {
         let holders = self.set_up()?;
         let traffic = self.holders.runtime.spawn(traffic::run(holders.clone(), self.near));
         let mut storm = Storm::new(self, holders.clone());
@@ -126,14 +126,14 @@ impl World {
     pub fn perform<T: Send + 'static>(
         &mut self,
         what: &str,
-        task: impl Future<Output = Verdict<T>> + Send + 'static,
-    ) -> Verdict<T> {
+        task: impl Future<Output = Checked<T>> + Send + 'static,
+    ) -> Checked<T> {
         let task = self.holders.runtime.spawn(task);
         self.wait_until(what, |_| task.is_finished())?;
         task.now_or_never().expect("it has finished").map_err(|error| error.to_string())?
     }
 
-    pub fn wait_until(&mut self, what: &str, mut done: impl FnMut(&Self) -> bool) -> Verdict {
+    pub fn wait_until(&mut self, what: &str, mut done: impl FnMut(&Self) -> bool) -> Checked {
         let deadline = self.now + PATIENCE_MS;
         while !done(self) {
             ensure!(self.now < deadline, "no progress: waiting for {what}; {}", self.describe());
@@ -149,13 +149,13 @@ impl World {
             .expect("it runs a grantor or peer")
     }
 
-    /// The indices of the grantors' machines that have `standing`.
-    pub fn grantors(&self, standing: Standing) -> impl Iterator<Item = usize> + Clone {
-        let has_it = move |job: &GrantorJob| job.standing == standing;
+    /// The indices of the grantors' machines that have `enlistment`.
+    pub fn grantors(&self, enlistment: Enlistment) -> impl Iterator<Item = usize> + Clone {
+        let has_it = move |job: &GrantorJob| job.enlistment == enlistment;
         (0..self.machines.len()).filter(move |&it| self.machines[it].grantor().is_some_and(has_it))
     }
 
-    pub fn set_up(&mut self) -> Verdict<Arc<Holders>> {
+    pub fn set_up(&mut self) -> Checked<Arc<Holders>> {
         self.machines[..self.size].iter_mut().for_each(Machine::start);
         self.step()?;
         let (net, dice, checker) = (self.net.clone(), self.dice.clone(), self.checker.clone());
@@ -168,7 +168,7 @@ impl World {
         Ok(holders)
     }
 
-    fn step(&mut self) -> Verdict {
+    fn step(&mut self) -> Checked {
         self.now += self.tick;
         let _span = tracing::info_span!("at", ms = self.now).entered();
         for machine in &mut self.machines {
@@ -186,7 +186,7 @@ impl World {
             self.add_lost_members(&group);
             self.next_look = Some((at + LOOK_EVERY_MS, group));
         }
-        let awake = self.grantors(Standing::Member).filter(|&it| self.machines[it].is_awake());
+        let awake = self.grantors(Enlistment::Member).filter(|&it| self.machines[it].is_awake());
         let awake = awake.count();
         self.checker.lock().set_outage(awake <= self.size / 2);
         self.net.step(self.now);
@@ -198,12 +198,12 @@ impl World {
         self.check_grantors()
     }
 
-    fn check_grantors(&mut self) -> Verdict {
+    fn check_grantors(&mut self) -> Checked {
         let (admin, mut checker) = (self.net.endpoint(self.cast.admin).device, self.checker.lock());
         for (index, machine) in self.machines.iter().enumerate() {
             let host = machine.host;
             let leaving = self.pending.as_ref().is_some_and(|pending| pending.removes(index));
-            let stays = machine.grantor().is_some_and(|job| job.standing == Standing::Member);
+            let stays = machine.grantor().is_some_and(|job| job.enlistment == Enlistment::Member);
             let check = |grantor: &Grantor| match grantor.ended().now_or_never() {
                 Some(error) if stays && !leaving => Err(format!("host-{host} has ended: {error}")),
                 _ => self.history.observe(host, grantor, admin, &checker.revocations),
@@ -243,7 +243,7 @@ fn build_machines(
             founder: net.endpoint(cast.admin).device,
             snapshot_bytes,
             merging,
-            standing: if index < size { Standing::Member } else { Standing::Spare },
+            enlistment: if index < size { Enlistment::Member } else { Enlistment::Spare },
             backups: Vec::new(),
             forgetful: false,
             grantor: Arc::default(),

@@ -16,7 +16,7 @@ use countdown_model::ShareId;
 use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
-use crate::state::credit::Claims;
+use crate::state::credit::AwaitedClaims;
 use crate::state::slices::{BulkIssues, Sweeps};
 
 /// A snapshot of format 3 is read with the default.
@@ -30,7 +30,7 @@ pub struct Format4 {
     pub unlogged: Unlogged,
     /// The copies that must be hashed before they are next reported complete.
     pub to_verify: imbl::OrdSet<(ShareId, DeviceRef)>,
-    pub claims: Claims,
+    pub claims: AwaitedClaims,
     pub held: HeldVersions,
     pub issuers: Issuers,
     pub fates: Fates,

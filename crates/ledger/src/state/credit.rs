@@ -25,7 +25,7 @@ pub struct Credits {
 
 /// What format 4 adds to [`Credits`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Claims {
+pub struct AwaitedClaims {
     /// For the present epoch, and for earlier ones that have runs enrolled.
     pub keys: BTreeMap<Epoch, [SealKey; 2]>,
     /// The appointments that runs had when they enrolled, unless those were for the whole share.

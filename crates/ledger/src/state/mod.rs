@@ -50,7 +50,7 @@ pub struct Ledger {
 
 /// What the group makes of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Admission {
     /// May only join.
     Stranger,
     /// May only settle and end the runs that it had.
@@ -121,12 +121,12 @@ impl Ledger {
     }
 
     /// What the group makes of `key`.
-    pub fn standing(&self, key: DeviceId) -> Standing {
+    pub fn admission(&self, key: DeviceId) -> Admission {
         match self.devices.by_key(key).map(|device| &self.devices[device]) {
-            None => Standing::Stranger,
-            Some(device) if device.removed => Standing::Removed,
-            Some(device) if device.admin => Standing::Admin,
-            Some(_) => Standing::Member,
+            None => Admission::Stranger,
+            Some(device) if device.removed => Admission::Removed,
+            Some(device) if device.admin => Admission::Admin,
+            Some(_) => Admission::Member,
         }
     }
 

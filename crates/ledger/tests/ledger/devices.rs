@@ -1,4 +1,4 @@
-use countdown_ledger::Standing;
+use countdown_ledger::Admission;
 use countdown_model::command::{Command, Done, Version};
 use countdown_model::query::{Answer, AuditAction, Query};
 use countdown_model::{Hash, Outcome, Refusal, Scope};
@@ -16,8 +16,8 @@ fn an_invitation_admits_one_key_once() {
         assert_eq!(world.ask("dee", join()), Ok(Done::Joined(name("dee"))));
     }
     assert!(world.ask("thief", join()).is_err() && world.query("thief", Query::Myself).is_err());
-    assert_eq!(world.ledger.standing(key("dee")), Standing::Member);
-    assert_eq!(world.ledger.standing(key("thief")), Standing::Stranger);
+    assert_eq!(world.ledger.admission(key("dee")), Admission::Member);
+    assert_eq!(world.ledger.admission(key("thief")), Admission::Stranger);
 }
 
 #[test]
@@ -35,7 +35,7 @@ fn removal_revokes_all_that_a_device_holds_and_shuts_it_out() {
     world.delegate(cap, "bob", 1, false);
     assert!(world.ask("owner", remove("ann", false)).is_err());
     assert_eq!(world.receipt("admin", remove("ann", false)).revoked, 2);
-    assert_eq!(world.ledger.standing(key("ann")), Standing::Removed);
+    assert_eq!(world.ledger.admission(key("ann")), Admission::Removed);
     assert!(world.query("ann", Query::Myself).is_err());
     assert!(world.ask("owner", grant(issue(&["ann"], 1))).is_err());
     assert!(world.ask("admin", remove("admin", false)).is_err());

@@ -1,6 +1,6 @@
 use std::io::ErrorKind;
 
-use countdown_ledger::{Ledger, Standing};
+use countdown_ledger::{Admission, Ledger};
 use countdown_model::command::{Command, Receipt};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::Verdict::*;
@@ -74,7 +74,7 @@ fn a_restored_group_keeps_devices_and_shares_but_no_capability_or_invitation() {
     world.refill("p0", report(old, 0, 0, 3));
     world.ok("admin", invite("dee"));
     let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
-    assert_eq!(world.ledger.standing(key("admin")), Standing::Admin);
+    assert_eq!(world.ledger.admission(key("admin")), Admission::Admin);
     assert!(world.ask("dee", Command::Join { secret: key("dee").0 }).is_err());
     world.start("p0", place(0, 0, 0)).unwrap();
     let new = world.grant("ann", 50);

@@ -4,13 +4,13 @@
 use countdown_storage::Image;
 
 use super::{Fault, kill, victim};
-use crate::machine::{GrantorJob, Job, Machine, Standing};
+use crate::machine::{Enlistment, GrantorJob, Job, Machine};
 use crate::world::World;
 
 impl World {
     pub fn unsound_disks(&self) -> usize {
         let unsound = |machine: &&Machine| {
-            let stale = |job: &GrantorJob| job.forgetful || job.standing == Standing::Removed;
+            let stale = |job: &GrantorJob| job.forgetful || job.enlistment == Enlistment::Removed;
             machine.is_in_use() && machine.grantor().is_some_and(stale)
         };
         self.machines.iter().filter(unsound).count()
@@ -25,7 +25,7 @@ impl World {
 pub fn forget(world: &mut World, fault: Fault, until: u64, spared: Option<usize>) -> Option<()> {
     let room = world.may_lose_a_disk();
     let fits = |job: &GrantorJob| {
-        job.standing == Standing::Member && (room || job.forgetful) && !job.backups.is_empty()
+        job.enlistment == Enlistment::Member && (room || job.forgetful) && !job.backups.is_empty()
     };
     let spared = spared.map(|index| world.machines[index].host);
     let index = victim(world, |machine| {

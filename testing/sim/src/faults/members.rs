@@ -6,7 +6,7 @@
 use countdown_model::group::Role;
 
 use super::{Fault, Storm, disks, kill};
-use crate::machine::Standing;
+use crate::machine::Enlistment;
 use crate::net::Trouble;
 use crate::operator::Change;
 use crate::world::World;
@@ -54,7 +54,7 @@ impl Storm {
 
     /// Starts a removed member again, with the disk that it had last or an older one.
     pub(super) fn bring_back_removed(&mut self, world: &mut World, until: u64) -> Option<()> {
-        let off = world.grantors(Standing::Removed).filter(|&it| !world.machines[it].is_in_use());
+        let off = world.grantors(Enlistment::Removed).filter(|&it| !world.machines[it].is_in_use());
         let index = world.dice.pick_from(off).filter(|_| world.may_lose_a_disk())?;
         if world.dice.one_in(2) {
             disks::restore_backup(world, index);
@@ -108,7 +108,7 @@ impl Storm {
             let aim = if let Change::Add(_) = change { Role::Follower } else { Role::Leader };
             role.is_some_and(|role| anyone || role == aim)
         };
-        let index = world.dice.pick_from(world.grantors(Standing::Member).filter(fits))?;
+        let index = world.dice.pick_from(world.grantors(Enlistment::Member).filter(fits))?;
         let host = world.machines[index].host;
         if world.dice.one_in(2) {
             kill(world, index, false, until + ABSENCE_MS);

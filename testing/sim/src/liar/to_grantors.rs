@@ -16,7 +16,7 @@ use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
 
 use super::{Liar, VISIT_LIMIT, push_raw};
-use crate::{Verdict, ensure};
+use crate::{Checked, ensure};
 
 const ABSURD: [u64; 6] = [65, 1 << 32, 1 << 62, (1 << 62) + 1, u64::MAX - 1, u64::MAX];
 
@@ -231,7 +231,7 @@ impl Liar {
     }
 }
 
-fn check_invented_line(message: &FromGrantor) -> Verdict {
+fn check_invented_line(message: &FromGrantor) -> Checked {
     let FromGrantor::Notice { notice, .. } = message else { return Ok(()) };
     for update in notice.updates.iter().filter(|update| update.line == INVENTED_LINE) {
         ensure!(update.granted == 0, "an advance that the liar invented was booked: {update:?}");
