@@ -64,7 +64,7 @@ type Key = (SharePath, u64, Origin);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Origin {
     Version(Option<u64>),
-    /// So a follower's new version costs nothing for a file that has not changed.
+    /// So a following capability's new version costs nothing for a file that has not changed.
     Content(Hash),
 }
 
@@ -227,7 +227,8 @@ impl BlockReader {
         }
     }
 
-    /// Opens a file whose `entry` came from this handle's listing, so a follower's must be fixed. Free.
+    /// Opens a file whose `entry` came from this handle's listing, so a following capability's must
+    /// be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
         OpenFile::new(self.clone(), path, entry)
@@ -444,9 +445,9 @@ impl Inner {
 /// Reads from the cache reach no peer, so only the group can tell that they should stop.
 async fn watch_status(capability: Capability, inner: Weak<Inner>) {
     while inner.strong_count() > 0 {
-        let is_revoked = if let Some(follower) = capability.follower() {
-            // The group tells a follower unasked.
-            timeout(STATUS_INTERVAL, follower.versions.after(u64::MAX)).await.is_ok()
+        let is_revoked = if let Some(feed) = capability.feed() {
+            // The group tells a following capability unasked.
+            timeout(STATUS_INTERVAL, feed.versions.after(u64::MAX)).await.is_ok()
         } else {
             sleep(STATUS_INTERVAL).await;
             capability.is_revoked().await

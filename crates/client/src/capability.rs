@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::cache::{Lru, lru, trim};
 use crate::failover::{Failover, Preference};
 use crate::fetcher::Leaves;
-use crate::following::Follower;
+use crate::following::VersionFeed;
 use crate::listing::Listings;
 use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
@@ -59,12 +59,12 @@ struct Shared {
     /// Set if this device is a mirror that fetches for the holder.
     leaves: Option<Arc<Leaves>>,
     /// Set by the first routes. `None` if the capability is pinned.
-    follower: OnceLock<Option<Follower>>,
+    feed: OnceLock<Option<VersionFeed>>,
 }
 
 /// What is remembered of one version.
 pub(crate) struct View {
-    /// Only a follower's fixed handles have it.
+    /// Only a following capability's fixed handles have it.
     pub named: Option<Named>,
     paths: Mutex<Lru<SharePath, Known>>,
     listings: Listings,
@@ -122,7 +122,7 @@ impl Capability {
             group,
             pool,
             cache_dir: cache_dir.map(Path::to_owned),
-            follower: OnceLock::new(),
+            feed: OnceLock::new(),
             visits: Visits::new(id),
         });
         let view = View::new(id, None, cache_dir);
@@ -282,13 +282,13 @@ impl Capability {
         self.view.named.as_ref()
     }
 
-    pub(crate) fn follower(&self) -> Option<&Follower> {
-        self.shared.follower.get()?.as_ref()
+    pub(crate) fn feed(&self) -> Option<&VersionFeed> {
+        self.shared.feed.get()?.as_ref()
     }
 
     /// False also while that is not known.
     pub(crate) fn is_pinned(&self) -> bool {
-        matches!(self.shared.follower.get(), Some(None))
+        matches!(self.shared.feed.get(), Some(None))
     }
 
     pub(crate) fn new_view(&self, named: Named) -> Arc<View> {
@@ -343,14 +343,14 @@ impl Capability {
     ) -> Result<Arc<Route>, Refusal> {
         let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
         let table = table.map_err(|_| self.shared.group.why_late())??;
-        match (table.named().filter(|_| self.shared.leaves.is_none()), self.follower()) {
-            (Some(named), Some(follower)) => follower.versions.learn(named),
+        match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
+            (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
                 let versions = self.shared.group.follow(self.id(), named)?;
-                let Shared { follower, group, cache_dir, .. } = &*self.shared;
-                follower.get_or_init(|| Some(Follower::new(versions, group, cache_dir.as_deref())));
+                let Shared { feed, group, cache_dir, .. } = &*self.shared;
+                feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir.as_deref())));
             }
-            (None, _) => _ = self.shared.follower.get_or_init(|| None),
+            (None, _) => _ = self.shared.feed.get_or_init(|| None),
         }
         // Every read that waits comes here when its table is replaced, and a route is dear to make.
         if let Some(route) = self.known(path).route.filter(|it| Arc::ptr_eq(&it.table, &table)) {

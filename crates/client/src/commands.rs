@@ -187,7 +187,8 @@ impl Client {
     }
 
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
-    /// its parent's count as it reads; any other takes its count at once. A follower's children follow.
+    /// its parent's count as it reads; any other takes its count at once. A following capability's
+    /// children follow.
     pub async fn delegate(
         &self,
         parent: CapId,

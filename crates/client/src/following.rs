@@ -1,7 +1,7 @@
 //! Handles that move from version to version, and those that are fixed to one.
 //!
-//! Every request and every cache belongs to one version. A follower's moving handle has none, and
-//! gives each call to a fixed one. A pinned capability's handle is fixed from the start.
+//! Every request and every cache belongs to one version. A following capability's moving handle has
+//! none, and gives each call to a fixed one. A pinned capability's handle is fixed from the start.
 
 use std::borrow::Cow;
 use std::path::Path;
@@ -21,7 +21,7 @@ use crate::newest::NewestUsed;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT};
 
 /// What the handles of a capability that follows have in common.
-pub(crate) struct Follower {
+pub(crate) struct VersionFeed {
     pub versions: Subscription,
     /// That of the newest version which was used.
     view: Mutex<Option<Arc<View>>>,
@@ -32,7 +32,7 @@ pub(crate) struct Follower {
     device: Option<NewestUsed>,
 }
 
-impl Follower {
+impl VersionFeed {
     pub fn new(versions: Subscription, group: &Group, cache_dir: Option<&Path>) -> Self {
         let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
         let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
@@ -63,10 +63,10 @@ fn cannot_record(error: &std::io::Error) {
 impl Capability {
     /// Whether the capability follows its share's new versions. Free, and cached.
     pub async fn follows(&self) -> Result<bool, Refusal> {
-        if self.follower().is_none() && !self.is_pinned() {
+        if self.feed().is_none() && !self.is_pinned() {
             self.route(&SharePath::root()).await?;
         }
-        Ok(self.follower().is_some())
+        Ok(self.feed().is_some())
     }
 
     /// A handle that stays in the version which the capability names now. Take one for whatever must
@@ -90,15 +90,14 @@ impl Capability {
     /// # }
     /// ```
     pub async fn newer(&self) -> Result<Self, Refusal> {
-        let (Some(number), Some(follower)) = (self.fixed().await?.version(), self.follower())
-        else {
+        let (Some(number), Some(feed)) = (self.fixed().await?.version(), self.feed()) else {
             return std::future::pending().await;
         };
-        follower.versions.after(number).await?;
-        Ok(self.newest(follower))
+        feed.versions.after(number).await?;
+        Ok(self.newest(feed))
     }
 
-    /// The number of the share's version that a follower's handle is fixed to.
+    /// The number of the share's version that a following capability's handle is fixed to.
     pub fn version(&self) -> Option<u64> {
         self.named().map(|named| named.number)
     }
@@ -151,13 +150,13 @@ impl Capability {
 
     /// Like [`Self::fixed`], by what is known so far. It waits for nothing.
     pub fn fixed_now(&self) -> Cow<'_, Self> {
-        match self.follower().filter(|_| self.named().is_none()) {
-            Some(follower) => Cow::Owned(self.newest(follower)),
+        match self.feed().filter(|_| self.named().is_none()) {
+            Some(feed) => Cow::Owned(self.newest(feed)),
             None => Cow::Borrowed(self),
         }
     }
 
-    /// Fails on a follower's moving handle, which has no root to verify against.
+    /// Fails on a following capability's moving handle, which has no root to verify against.
     pub(crate) fn require_fixed(&self) -> Result<(), Refusal> {
         if !self.is_moving() {
             return Ok(());
@@ -196,26 +195,26 @@ impl Capability {
     /// The newest version, if it is later than `number` and may not meet the same refusal, and a
     /// call that `began` then has time to try it.
     async fn after(&self, number: u64, refusal: &Refusal, began: Instant) -> Option<Self> {
-        let follower = self.follower().filter(|_| began.elapsed() < OVERDUE)?;
+        let feed = self.feed().filter(|_| began.elapsed() < OVERDUE)?;
         if refusal.concerns_one_file() {
             // An owner overwrites a file first, and this device hears of the next version last.
-            timeout_at(follower.await_until(number), follower.versions.after(number)).await.ok();
+            timeout_at(feed.await_until(number), feed.versions.after(number)).await.ok();
         }
         let may_pass =
             refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer);
-        (may_pass && follower.versions.newest().number > number).then(|| self.newest(follower))
+        (may_pass && feed.versions.newest().number > number).then(|| self.newest(feed))
     }
 
     fn is_moving(&self) -> bool {
-        self.follower().is_some() && self.named().is_none()
+        self.feed().is_some() && self.named().is_none()
     }
 
-    fn newest(&self, follower: &Follower) -> Self {
-        let mut view = follower.view.lock();
-        let newest = follower.newest();
+    fn newest(&self, feed: &VersionFeed) -> Self {
+        let mut view = feed.view.lock();
+        let newest = feed.newest();
         view.take_if(|view| view.named != Some(newest));
         let view = view.get_or_insert_with(|| {
-            follower.device.iter().for_each(|it| _ = it.record(newest).inspect_err(cannot_record));
+            feed.device.iter().for_each(|it| _ = it.record(newest).inspect_err(cannot_record));
             self.new_view(newest)
         });
         self.viewing(view.clone())

@@ -11,8 +11,8 @@ const MAX_LINKS: usize = 40;
 
 impl Capability {
     /// Runs `work` on `path`, and again on what each link leads to that it is refused for with
-    /// [`Refusal::IsLink`]. A link that is not cached costs a unit. For a follower, this handle and
-    /// the one in `work` should be the same [fixed](Self::fixed) one.
+    /// [`Refusal::IsLink`]. A link that is not cached costs a unit. For a following capability,
+    /// this handle and the one in `work` should be the same [fixed](Self::fixed) one.
     pub async fn following<T, F: Future<Output = Result<T, Refusal>>>(
         &self,
         path: &SharePath,

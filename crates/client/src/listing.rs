@@ -46,7 +46,7 @@ pub(crate) struct Listings {
     seen_live_at: Mutex<Option<Instant>>,
 }
 
-/// The latest listing of each folder, in whichever of a follower's versions that was.
+/// The latest listing of each folder, in whichever of a following capability's versions that was.
 pub(crate) struct EarlierListings(Mutex<Weighted<SharePath, Listed>>);
 
 impl Listed {
@@ -186,8 +186,8 @@ impl Capability {
         if let Ok(listed) = &listed {
             let rows =
                 if let Listed::Folder { entries, .. } = &listed.0 { entries.len() } else { 0 };
-            if let Some(follower) = self.follower() {
-                follower.listings.0.lock().keep(path.clone(), listed.0.clone(), 1 + rows);
+            if let Some(feed) = self.feed() {
+                feed.listings.0.lock().keep(path.clone(), listed.0.clone(), 1 + rows);
             }
             memory.keep(path, listed.clone(), 1 + rows);
         }
@@ -198,7 +198,7 @@ impl Capability {
     /// one is listed for the purpose only if it has been before, and costs no more than this one.
     fn inherit<'a>(&'a self, path: &'a SharePath) -> BoxFuture<'a, Option<Spelled>> {
         Box::pin(async move {
-            let (earlier, parent) = (&self.follower()?.listings.0, path.parent()?);
+            let (earlier, parent) = (&self.feed()?.listings.0, path.parent()?);
             let listed = earlier.lock().get(path)?;
             let Listed::Folder { digest, pages, .. } = listed else { return None };
             let is_cheap =

@@ -83,8 +83,8 @@ impl Capability {
     }
 
     /// Sends exactly one request to exactly this peer, whatever its health and the capability's
-    /// state or scope, and verifies the reply. For tools that test peers. A follower's handle must be
-    /// [fixed](Self::fixed).
+    /// state or scope, and verifies the reply. For tools that test peers. A following capability's
+    /// handle must be [fixed](Self::fixed).
     pub async fn read_from(
         &self,
         peer: &Endpoint,
@@ -141,7 +141,7 @@ impl Capability {
         self.read_as_known(path, self.known(path), offset, length).await
     }
 
-    /// For a follower, whose version may go while the file stays the same.
+    /// For a following capability, whose version may go while the file stays the same.
     async fn read_or_carry_over(
         &self,
         path: &SharePath,

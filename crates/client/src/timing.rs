@@ -19,7 +19,8 @@ pub const OVERDUE: Duration = Duration::from_secs(5);
 pub const RESTART_WAIT: Duration = Duration::from_secs(3);
 /// How long a refusal is held back for the word of a mirror or of the group.
 pub const SECOND_OPINION: Duration = Duration::from_millis(750);
-/// How long a follower's read of an overwritten file waits for the version that has its new bytes.
+/// How long a following capability's read of an overwritten file waits for the version that has its
+/// new bytes.
 pub const NEXT_VERSION_WAIT: Duration = Duration::from_secs(2);
 /// How often a read in trouble reviews its choice of peer, if no event prompts it sooner, and how
 /// often all such reads together check on one peer.

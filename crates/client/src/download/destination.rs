@@ -265,8 +265,9 @@ impl Destination {
         working_name(self.version, path)
     }
 
-    /// Like [`Self::working_name`], for the bytes of `entry`. A follower's depends on those and not
-    /// on the version, so that it resumes in the next. That is for a version with no such names.
+    /// Like [`Self::working_name`], for the bytes of `entry`. A following capability's depends on
+    /// those and not on the version, so that it resumes in the next. That is for a version with no
+    /// such names.
     pub fn partial_name(&self, path: &SharePath, entry: FileEntry) -> String {
         working_name(if self.follows { entry.hash } else { self.version }, path)
     }

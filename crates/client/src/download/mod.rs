@@ -124,7 +124,7 @@ impl Capability {
     }
 
     /// Like [`Self::download`], for files whose entries came from [`Self::walk`] or a manifest.
-    /// A follower must use one [fixed](Self::fixed) handle for both.
+    /// A following capability must use one [fixed](Self::fixed) handle for both.
     pub async fn download_inventory(
         &self,
         destination: &Path,

@@ -53,7 +53,7 @@ pub enum Phase {
 pub struct Request {
     pub cap: CapId,
     pub operation: Operation,
-    /// The number of a follower's version.
+    /// The number of a following capability's version.
     pub version: Option<u64>,
     pub tag: u64,
 }

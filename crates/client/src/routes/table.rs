@@ -121,7 +121,7 @@ impl Table {
         self.routes.published_unix_ms
     }
 
-    /// What a follower named when the group answered.
+    /// What a following capability named when the group answered.
     pub fn named(&self) -> Option<Named> {
         self.routes.named
     }
