@@ -7,17 +7,18 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Following {
-    /// The latest versions of each share that has followers, oldest first and with no gap.
+    /// The latest versions of each share that has following capabilities, oldest first and with no
+    /// gap.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub histories: imbl::OrdMap<ShareId, imbl::Vector<Publication>>,
-    /// The last version of each follower that is marked revoked, or is being renewed.
+    /// The last version of each following capability that is marked revoked, or is being renewed.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub frozen: imbl::OrdMap<Slot, Named>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Publication {
-    /// Its audit row, or 0 if it came before every follower.
+    /// Its audit row, or 0 if it came before every following capability.
     pub row: u64,
     pub version: Named,
 }

@@ -34,8 +34,8 @@ pub struct Derived {
     pub in_force: imbl::OrdMap<ShareId, u64>,
     /// How many live records name each version by themselves, by whether they are for copying. Never 0.
     live_grants: imbl::OrdMap<(ShareId, Hash, bool), u64>,
-    /// The audit rows at which each share's live followers were granted.
-    followers: imbl::OrdSet<(ShareId, u64)>,
+    /// The audit rows at which each share's live following capabilities were granted.
+    following: imbl::OrdSet<(ShareId, u64)>,
 }
 
 impl Derived {
@@ -43,8 +43,8 @@ impl Derived {
     fn note_life(&mut self, cap: &Cap, is_live: bool) {
         if cap.follows() && cap.parent.is_none() {
             match is_live {
-                true => self.followers.insert((cap.share, cap.audit_row)),
-                false => self.followers.remove(&(cap.share, cap.audit_row)),
+                true => self.following.insert((cap.share, cap.audit_row)),
+                false => self.following.remove(&(cap.share, cap.audit_row)),
             };
         }
         let key = (cap.share, cap.root, cap.for_mirror);
@@ -118,9 +118,9 @@ impl Caps {
         grants.map(|(_, count)| count).sum()
     }
 
-    /// The audit row at which the share's oldest live follower was granted.
+    /// The audit row at which the share's oldest live following capability was granted.
     pub fn followed_since(&self, share: ShareId) -> Option<u64> {
-        self.derived.followers.range((share, 0)..=(share, u64::MAX)).next().map(|(_, row)| *row)
+        self.derived.following.range((share, 0)..=(share, u64::MAX)).next().map(|(_, row)| *row)
     }
 
     /// Whether a live capability that is not for copying names `root`.

@@ -48,7 +48,7 @@ impl<C> Record<C> {
         self.root == ANY_LIVE
     }
 
-    /// False for a grant, and for a child that was pinned under a follower.
+    /// False for a grant, and for a child that was pinned under a following capability.
     pub fn inherits_version(&self) -> bool {
         self.parent.is_some() && self.published_unix_ms == 0
     }

@@ -50,7 +50,10 @@ impl Ledger {
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
-        ensure!(self.followers_are_sound(), "a follower names no version, or a wrong one");
+        ensure!(
+            self.followers_are_sound(),
+            "a following capability names no version, or a wrong one"
+        );
         self.check_scopes()
     }
 

@@ -1,7 +1,8 @@
-//! Which versions a follower names. See [`countdown_model::following`].
+//! Which versions a following capability names. See [`countdown_model::following`].
 //!
 //! Publishing touches no capability. It adds a version to its share's list, with its place in the
-//! audit trail. A follower's issue and revocation have places there too, and it names what lies between.
+//! audit trail. A following capability's issue and revocation have places there too, and it names
+//! what lies between.
 
 use countdown_catalogue::editions::Edition;
 use countdown_catalogue::following::{Following, Publication};
@@ -15,7 +16,7 @@ use countdown_tables::{DeviceRef, Slot};
 use crate::state::Ledger;
 
 impl Ledger {
-    /// What a live follower that `by` holds names now.
+    /// What a live following capability that `by` holds names now.
     pub fn followed(&self, by: DeviceId, cap: CapId) -> Result<Named, Refusal> {
         let by = self.member(by)?;
         let slot = self.live(cap, |slot| self.caps[slot].holder == by)?;
@@ -23,7 +24,7 @@ impl Ledger {
     }
 
     /// For a share that has just been published, before that gets its audit row.
-    pub(crate) fn move_followers(&mut self, share: ShareId) {
+    pub(crate) fn extend_history(&mut self, share: ShareId) {
         let newest = Publication { row: self.audit.next_row(), version: self.newest_named(share) };
         let histories = &mut self.added.following.histories;
         if self.caps.live_grants(share, NEWEST) == 0 {
@@ -81,11 +82,11 @@ impl Ledger {
         Ok(asked.iter().map(root).collect())
     }
 
-    /// The versions that the share's followers may still read in, newest first.
+    /// The versions that the share's following capabilities may still read in, newest first.
     pub(crate) fn followed_roots(&self, share: ShareId) -> impl Iterator<Item = Hash> {
         let history = self.added.following.histories.get(&share);
         history.zip(self.caps.followed_since(share)).into_iter().flat_map(|(all, since)| {
-            // The last that was published before that grant was the follower's first.
+            // The last that was published before that grant was the following capability's first.
             let later = all.iter().rev().take_while(|it| it.row > since).count();
             all.iter().rev().take(later + 1).map(|it| it.version.root)
         })
@@ -102,7 +103,7 @@ impl Ledger {
         (replaced_at > self.caps[slot].audit_row).then(|| history[at].version.root)
     }
 
-    /// Whether every follower names a version, and only a revoked one is frozen.
+    /// Whether every following capability names a version, and only a revoked one is frozen.
     pub(crate) fn followers_are_sound(&self) -> bool {
         let frozen = &self.added.following.frozen;
         let names_one = |(slot, cap): (Slot, &countdown_counts::Cap)| {

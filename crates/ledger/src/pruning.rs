@@ -91,7 +91,7 @@ impl Ledger {
         let granted = self.caps.granted_roots(share, after).take(2 * PAGE_ROWS + 1);
         let mut kept: BTreeMap<_, _> = granted.map(|(root, _)| (root, None)).collect();
         kept.remove(&NEWEST);
-        let followers = self.caps.live_grants(share, NEWEST);
+        let following = self.caps.live_grants(share, NEWEST);
         let held = self.held_after(share, after).take(PAGE_ROWS);
         let editions = held.chain(self.recent_editions(share)).map(|it| (it.number, it));
         let editions: BTreeMap<_, _> = editions.collect();
@@ -104,7 +104,7 @@ impl Ledger {
             view,
             published: view.and_then(|view| self.publication(share, view.number)),
             grants: self.caps.live_grants(share, root)
-                + if root == self.shares[share].newest.root { followers } else { 0 },
+                + if root == self.shares[share].newest.root { following } else { 0 },
             mirrors: self.mirrors_holding(share, root),
         };
         Ok(rest.take(PAGE_ROWS).map(row).collect())

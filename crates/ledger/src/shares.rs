@@ -32,7 +32,7 @@ impl Ledger {
         self.copies.published(share, call.by, previous, newest);
         self.note_publication(call, share);
         self.resume_if_ended(call, share);
-        self.move_followers(share);
+        self.extend_history(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Published) });
         Ok(Done::Published(share))
     }

@@ -43,7 +43,8 @@ pub struct Names {
     pub follows: bool,
     /// The last that was acknowledged when its issue was sent.
     pub first: u64,
-    /// The last that was sent when its issue was acknowledged, or for a follower its revocation.
+    /// The last that was sent when its issue was acknowledged, or for a following capability its
+    /// revocation.
     pub last: Option<u64>,
     /// The latest that its holder has read.
     pub read: u64,
@@ -160,7 +161,8 @@ pub async fn run(holders: Arc<Holders>) {
     tokio::join!(publisher, join_all((0..4).map(reader)));
 }
 
-/// After the storm, a follower of each holder hears of a version, and then of the next one soon.
+/// After the storm, a following capability of each holder hears of a version, and then of the next
+/// one soon.
 pub async fn probe(holders: Arc<Holders>) -> Checked {
     let (holders, copying) = (&*holders, &mut JoinSet::new());
     let has_all_answers = |checker: &Checker| checker.published.acknowledged == checker.last_sent();

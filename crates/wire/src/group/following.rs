@@ -102,11 +102,11 @@ impl Followed {
 
 /// Moves the live capabilities that follow `named`'s share to the newest version that any has heard of.
 fn spread(all: &All, named: Named) {
-    let followers = all.values().map(|(_, heard)| heard);
-    let followers = followers.filter(|heard| heard.borrow().newest.share == named.share);
-    let known = followers.clone().map(|heard| heard.borrow().newest);
+    let following = all.values().map(|(_, heard)| heard);
+    let following = following.filter(|heard| heard.borrow().newest.share == named.share);
+    let known = following.clone().map(|heard| heard.borrow().newest);
     let newest = known.chain([named]).max_by_key(|it| it.number).unwrap_or(named);
-    for heard in followers {
+    for heard in following {
         heard.send_if_modified(|heard| {
             let moves = !heard.revoked && heard.newest.number < newest.number;
             if moves {
