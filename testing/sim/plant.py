@@ -196,8 +196,8 @@ BUGS = {
         ("ledger/src/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
         (
             "ledger/src/check.rs",
-            "ensure!(self.followers_are_sound(),",
-            "ensure!(BUG || self.followers_are_sound(),",
+            "ensure!(self.following_is_sound(),",
+            "ensure!(BUG || self.following_is_sound(),",
         ),
     ],
     "serve versions from before the grant": [

@@ -51,7 +51,7 @@ impl Ledger {
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
         ensure!(
-            self.followers_are_sound(),
+            self.following_is_sound(),
             "a following capability names no version, or a wrong one"
         );
         self.check_scopes()

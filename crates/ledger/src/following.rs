@@ -104,7 +104,7 @@ impl Ledger {
     }
 
     /// Whether every following capability names a version, and only a revoked one is frozen.
-    pub(crate) fn followers_are_sound(&self) -> bool {
+    pub(crate) fn following_is_sound(&self) -> bool {
         let frozen = &self.added.following.frozen;
         let names_one = |(slot, cap): (Slot, &countdown_counts::Cap)| {
             self.named(slot).is_some() && (!cap.is_revoked() || frozen.contains_key(&slot))
