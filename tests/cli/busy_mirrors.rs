@@ -1,4 +1,5 @@
-//! Mirrors and followers of a share whose files are overwritten faster than they can be copied.
+//! Mirrors and following capabilities of a share whose files are overwritten faster than they can
+//! be copied.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -38,7 +39,7 @@ fn an_overwritten_file_holds_up_no_other_though_another_mirror_has_crashed() {
 }
 
 #[test]
-fn a_follower_that_reads_between_an_overwrite_and_its_version_gets_that_version() {
+fn a_following_capability_that_reads_between_an_overwrite_and_its_version_gets_that_version() {
     let cluster = Cluster::new();
     cluster.share(&[("status", 10)]);
     let (admin, agent) = (cluster.admin(), cluster.agent(1));

@@ -12,7 +12,8 @@ use crate::common::{Cluster, MIB, assert_same_folders, eventually, noise, write}
 
 const SIZE: usize = 2 * MIB;
 
-/// Version 1 of `reel`, and `agent-1`'s follower of it. Only `shot` changes between versions.
+/// Version 1 of `reel`, and `agent-1`'s following capability of it. Only `shot` changes between
+/// versions.
 fn show(mirrors: usize) -> (Cluster, String) {
     let cluster = Cluster::with(mirrors, 2);
     write(cluster.path("reel/shot"), shot(1));
@@ -47,7 +48,7 @@ async fn read(capability: &Capability, file: &str) -> Result<Vec<u8>, Refusal> {
 }
 
 #[test]
-fn a_follower_and_its_children_read_each_new_version_unless_pinned() {
+fn a_following_capability_and_its_children_read_each_new_version_unless_pinned() {
     let (cluster, cap) = show(1);
     let (admin, agent, job) = (cluster.admin(), cluster.agent(1), cluster.agent(2));
     assert_eq!(agent.ok(&format!("ls {cap}")), "plate\nshot");
@@ -80,7 +81,7 @@ fn a_follower_and_its_children_read_each_new_version_unless_pinned() {
 }
 
 #[test]
-fn no_version_widens_a_followers_paths() {
+fn no_version_widens_a_following_capabilitys_paths() {
     let cluster = Cluster::new();
     cluster.share(&[("sh010/a", 9), ("sh020/secret", 9), ("note", 9)]);
     let (admin, agent) = (cluster.admin(), cluster.agent(1));
@@ -187,7 +188,7 @@ async fn a_mirror_that_lags_never_gives_an_older_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_hears_of_versions_whichever_grantor_is_lost() {
+async fn a_following_capability_hears_of_versions_whichever_grantor_is_lost() {
     let (cluster, cap) = show(0);
     let (_, capability) = library(&cluster, &cap);
     let mut version = capability.fixed().await.unwrap();

@@ -325,7 +325,7 @@ fn the_gateway_says_when_tools_would_send_its_url_to_a_proxy() {
     }
 }
 
-/// A gateway for a follower of `reel`, which `peer-1` mirrors.
+/// A gateway for a following capability of `reel`, which `peer-1` mirrors.
 fn following(cluster: &Cluster) -> Gateway<'_> {
     cluster.admin().ok("mirror add reel --to peer-1");
     let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow");
@@ -333,7 +333,7 @@ fn following(cluster: &Cluster) -> Gateway<'_> {
 }
 
 #[test]
-fn a_followers_gateway_moves_on_but_a_hash_keeps_a_reader_in_its_file() {
+fn a_following_capabilitys_gateway_moves_on_but_a_hash_keeps_a_reader_in_its_file() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("shot", 3 * MIB), ("gone", 9)]);
     let gateway = following(&cluster);

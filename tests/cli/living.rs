@@ -17,7 +17,7 @@ const WEEK: [&str; 6] = [
     "rm -r nothing/in sh010/v003; ln -sf nothing empty",
 ];
 
-pub fn follower(cluster: &Cluster, options: &str) -> String {
+pub fn grant_following(cluster: &Cluster, options: &str) -> String {
     cluster.admin().ok(&format!("grant reel --to agent-1 --follow {options}"))
 }
 
@@ -61,7 +61,7 @@ fn served(cluster: &Cluster, cap: &str) -> u64 {
 fn a_mount_is_a_true_copy_of_each_version() {
     let cluster = Cluster::new();
     share_show(&cluster);
-    let _mount = mount(&cluster, &follower(&cluster, "--reads 10k"));
+    let _mount = mount(&cluster, &grant_following(&cluster, "--reads 10k"));
     assert_true_copy(&cluster, "mnt");
     for (day, change) in WEEK.iter().enumerate() {
         publish(&cluster, &format!("{change}; : > day{day}"));
@@ -80,7 +80,7 @@ fn an_open_file_or_folder_stays_in_its_version_and_a_working_folder_moves_on() {
     (0..3000).for_each(|frame| write(cluster.path(format!("reel/shot/{frame:04}")), ""));
     cluster.share(&[("movie", 20 * MIB)]);
     cluster.admin().ok("mirror add reel --to peer-1");
-    let _mount = mount(&cluster, &follower(&cluster, "--reads 1000"));
+    let _mount = mount(&cluster, &grant_following(&cluster, "--reads 1000"));
     let movie = File::open(cluster.path("mnt/movie")).unwrap();
     let mut frames = fs::read_dir(cluster.path("mnt/shot")).unwrap();
     frames.next().unwrap().unwrap();
@@ -118,7 +118,7 @@ fn no_open_goes_back_a_version_and_none_mixes_two() {
     shell(&cluster, "mkdir -p reel/a reel/b");
     shoot(0);
     cluster.admin().ok("mirror add reel --to peer-1");
-    let _mount = mount(&cluster, &follower(&cluster, "--reads 100k"));
+    let _mount = mount(&cluster, &grant_following(&cluster, "--reads 100k"));
     let (top, has_failed) = (cluster.path("mnt"), AtomicBool::new(false));
     let read = || {
         let mut newest = 0;
@@ -144,7 +144,7 @@ fn a_version_costs_a_mount_only_what_it_uses_of_the_changes() {
     let cluster = Cluster::new();
     (0..30).for_each(|shot| write(cluster.path(format!("reel/sh{shot}/f")), "frame"));
     cluster.share(&[("movie", 10 * MIB)]);
-    let cap = follower(&cluster, "--reads 1000");
+    let cap = grant_following(&cluster, "--reads 1000");
     let _mount = mount(&cluster, &cap);
     let inode = || cluster.path("mnt/movie").metadata().unwrap().ino();
     assert_true_copy(&cluster, "mnt");
@@ -166,7 +166,7 @@ fn a_version_costs_a_mount_only_what_it_uses_of_the_changes() {
 fn a_following_mount_shows_nothing_outside_its_paths_and_ends_at_a_revocation() {
     let cluster = Cluster::new();
     cluster.share(&[("sh010/f", 10), ("sh020/f", 10)]);
-    let cap = follower(&cluster, "--reads 100 --path sh010");
+    let cap = grant_following(&cluster, "--reads 100 --path sh010");
     let _mount = mount(&cluster, &cap);
     publish(&cluster, "mkdir sh030; ln -s ../sh020 sh010/peek; echo new > sh010/g");
     await_name(&cluster, "mnt/sh010/g");
@@ -183,7 +183,7 @@ fn a_following_mount_shows_nothing_outside_its_paths_and_ends_at_a_revocation() 
 fn a_watched_copy_is_a_true_copy_of_each_version() {
     let cluster = Cluster::new();
     share_show(&cluster);
-    let cap = follower(&cluster, "--reads 10k");
+    let cap = grant_following(&cluster, "--reads 10k");
     let mut watching = watch(&cluster, &format!("{cap} out --delete"));
     await_line(&cluster, "version 1:");
     for change in WEEK {
@@ -212,7 +212,7 @@ fn a_version_costs_a_watched_copy_what_changed_and_deletes_nothing_unasked() {
     let cluster = Cluster::new();
     (0..30).for_each(|shot| write(cluster.path(format!("reel/sq/sh{shot}/f")), "frame"));
     cluster.share(&[("sq/sh7/g", 10)]);
-    let cap = follower(&cluster, "--reads 1000");
+    let cap = grant_following(&cluster, "--reads 1000");
     let _watching = watch(&cluster, &format!("{cap} out"));
     await_line(&cluster, "version 1:");
     let before = served(&cluster, &cap);
@@ -226,7 +226,8 @@ fn a_version_costs_a_watched_copy_what_changed_and_deletes_nothing_unasked() {
 fn a_watched_copy_fetches_a_renamed_file_only_if_its_own_was_altered() {
     let cluster = Cluster::new();
     cluster.share(&[("sh1/movie", 3 * MIB), ("sh1/altered", 10), ("sh1/empty", 0)]);
-    let _watching = watch(&cluster, &format!("{} out --delete", follower(&cluster, "--reads 99")));
+    let _watching =
+        watch(&cluster, &format!("{} out --delete", grant_following(&cluster, "--reads 99")));
     await_line(&cluster, "version 1:");
     write(cluster.path("out/sh1/altered"), "0123456789");
     publish(&cluster, "mv sh1 sh2; cp sh2/movie again");
@@ -240,7 +241,7 @@ fn a_watched_copy_fetches_a_renamed_file_only_if_its_own_was_altered() {
 fn a_watched_copy_outlasts_an_empty_count_and_a_file_that_is_overwritten_and_changed_back() {
     let cluster = Cluster::new();
     cluster.share(&[("a/first", 10), ("a/movie", 2 * MIB)]);
-    let cap = follower(&cluster, "--reads 8");
+    let cap = grant_following(&cluster, "--reads 8");
     let _watching = watch(&cluster, &format!("{cap} out --path a"));
     await_line(&cluster, "version 1:");
     shell(&cluster, "cp -a reel monday");
@@ -258,10 +259,10 @@ fn a_watched_copy_outlasts_an_empty_count_and_a_file_that_is_overwritten_and_cha
 }
 
 #[test]
-fn a_followers_download_resumes_in_the_next_version() {
+fn a_following_capabilitys_download_resumes_in_the_next_version() {
     let cluster = Cluster::new();
     cluster.share(&[("movie", 10 * MIB)]);
-    let (cap, agent) = (follower(&cluster, "--reads 7"), cluster.agent(1));
+    let (cap, agent) = (grant_following(&cluster, "--reads 7"), cluster.agent(1));
     agent.refused(5, &format!("get {cap} out"));
     publish(&cluster, ": > other");
     cluster.admin().ok(&format!("top-up {cap} --reads 5"));
@@ -283,7 +284,8 @@ fn deleting_takes_only_what_the_capability_and_the_paths_cover() {
     ]);
     let agent = cluster.agent(1);
     agent.ok(&format!("get {} out", cluster.grant(100)));
-    let cap = follower(&cluster, "--reads 100 --path sq1/sh1 --path sq2/sh1 --path p.%d.exr@1-5");
+    let cap =
+        grant_following(&cluster, "--reads 100 --path sq1/sh1 --path sq2/sh1 --path p.%d.exr@1-5");
     publish(&cluster, "rm -r sq1 sq2/sh1/cut sq2/sh2 p.2.exr p.9.exr");
     shell(
         &cluster,

@@ -11,7 +11,7 @@ use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
 use crate::mount::Unmounts;
 use crate::true_copies::shell;
 
-fn follower(cluster: &Cluster) -> String {
+fn grant_following(cluster: &Cluster) -> String {
     cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow")
 }
 
@@ -62,7 +62,7 @@ kept: $(FROM)/kept
         cluster.share(&[]);
         cluster.admin().ok("mirror add reel --to peer-1");
         write(cluster.path("Makefile"), RULES);
-        let cap = follower(&cluster);
+        let cap = grant_following(&cluster);
         let mount = |folder| cluster.agent(1).start(&format!("mount {cap} {folder} --foreground"));
         let mut first = mount("mnt");
         let edit =
@@ -86,7 +86,7 @@ kept: $(FROM)/kept
 fn unmount_fails_a_job_that_mixed_two_versions_and_no_other() {
     let cluster = mirrored(&[("scene", 9), ("texture", 9), ("notes", 9)]);
     let (agent, cap, _background) =
-        (cluster.agent(1), follower(&cluster), Unmounts(&cluster, "mnt"));
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
     let jobs = [
         ("scene texture", "texture", false),
         ("scene", "scene", false),
@@ -113,7 +113,7 @@ fn unmount_fails_a_job_that_mixed_two_versions_and_no_other() {
 fn a_pinned_mount_and_gateway_stay_on_their_version_until_a_revocation() {
     let cluster = mirrored(&[("scene", 9), ("texture", 9)]);
     let (agent, cap, _background) =
-        (cluster.agent(1), follower(&cluster), Unmounts(&cluster, "mnt"));
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
     agent.ok(&format!("mount {cap} mnt --pin"));
     let gateway = agent.start(&format!("gateway {cap} --pin"));
     let url = |path| format!("{}{path}", gateway.first_line);
@@ -133,7 +133,7 @@ fn a_pinned_mount_and_gateway_stay_on_their_version_until_a_revocation() {
 #[test]
 fn a_resumed_download_never_joins_two_versions() {
     let cluster = mirrored(&[("longer", 2 * MIB), ("shorter", 2 * MIB), ("same", 2 * MIB)]);
-    let start = || cluster.agent(1).start(&format!("gateway {}", follower(&cluster)));
+    let start = || cluster.agent(1).start(&format!("gateway {}", grant_following(&cluster)));
     let gateway = start();
     let url = |path: &str| format!("{}{path}", gateway.first_line);
     for name in ["longer", "shorter", "same"] {
@@ -165,7 +165,7 @@ fn a_resumed_download_never_joins_two_versions() {
 fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back() {
     let cluster = mirrored(&[("f", 9), ("other", 9)]);
     publish(&cluster, "touch -d '2002-01-01 00:00:00.5 UTC' f");
-    let gateway = cluster.agent(1).start(&format!("gateway {}", follower(&cluster)));
+    let gateway = cluster.agent(1).start(&format!("gateway {}", grant_following(&cluster)));
     let url = format!("{}f", gateway.first_line);
     let since = |date| {
         let header = format!("If-Unmodified-Since: {date} 00:00:00 GMT");
@@ -184,7 +184,8 @@ fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back()
 #[test]
 fn a_replaced_file_that_is_open_can_be_opened_again_through_its_descriptor() {
     let cluster = mirrored(&[("movie", 3 * MIB), ("gone", 3 * MIB)]);
-    let _mount = cluster.agent(1).start(&format!("mount {} mnt --foreground", follower(&cluster)));
+    let _mount =
+        cluster.agent(1).start(&format!("mount {} mnt --foreground", grant_following(&cluster)));
     let open = ["movie", "gone"].map(|name| (name, File::open(cluster.path("mnt").join(name))));
     publish(&cluster, "rm gone; echo 2 | tee movie new");
     await_name(&cluster, "mnt/new");
@@ -201,8 +202,9 @@ fn a_replaced_file_that_is_open_can_be_opened_again_through_its_descriptor() {
 #[test]
 fn a_program_that_reads_two_mounts_never_goes_back_a_version() {
     let cluster = mirrored(&[("f", 9)]);
-    let mount =
-        |n| cluster.agent(1).start(&format!("mount {} mnt{n} --foreground", follower(&cluster)));
+    let mount = |n| {
+        cluster.agent(1).start(&format!("mount {} mnt{n} --foreground", grant_following(&cluster)))
+    };
     let (mounts, files) = ([0, 1].map(mount), [0, 1].map(|n| cluster.path(format!("mnt{n}/f"))));
     let take = |n: usize| fs::read(&files[n]).unwrap().len();
     for size in 10..30 {
@@ -225,7 +227,7 @@ fn a_program_that_reads_two_mounts_never_goes_back_a_version() {
 async fn a_client_with_no_home_never_goes_back_under_another_capability() {
     let cluster = mirrored(&[("f", 9)]);
     let client = Client::new(Client::open(&cluster.agent(1).home).unwrap().group().clone());
-    let handles = [(); 2].map(|()| client.capability(follower(&cluster).parse().unwrap()));
+    let handles = [(); 2].map(|()| client.capability(grant_following(&cluster).parse().unwrap()));
     for take in 0..20 {
         let (before, other) = (handles[take % 2].fixed().await.unwrap(), &handles[1 - take % 2]);
         other.fixed().await.unwrap();

@@ -6,7 +6,7 @@ use std::io::Write;
 use serde_json::json;
 
 use crate::common::{BINARY, Cluster, MIB, Ran, noise, write};
-use crate::living::{await_line, follower, publish, watch};
+use crate::living::{await_line, grant_following, publish, watch};
 use crate::true_copies::{assert_true_copy, shell};
 
 fn text(cluster: &Cluster, path: &str) -> String {
@@ -17,7 +17,7 @@ fn text(cluster: &Cluster, path: &str) -> String {
 fn a_watch_leaves_an_edit_even_one_that_keeps_size_and_time_and_brings_the_rest() {
     let cluster = Cluster::new();
     cluster.share(&[("comp.nk", 5), ("frame", 5)]);
-    let _watching = watch(&cluster, &format!("{} out", follower(&cluster, "--reads 99")));
+    let _watching = watch(&cluster, &format!("{} out", grant_following(&cluster, "--reads 99")));
     await_line(&cluster, "version 1:");
     shell(&cluster, "echo mine > out/comp.nk; touch -r reel/comp.nk out/comp.nk");
     publish(&cluster, "echo theirs > comp.nk; echo retake > frame");
@@ -33,7 +33,7 @@ fn a_watch_leaves_an_edit_even_one_that_keeps_size_and_time_and_brings_the_rest(
 fn an_edit_made_while_its_replacement_is_on_the_way_stays() {
     let cluster = Cluster::new();
     cluster.share(&[("movie", 5)]);
-    let cap = follower(&cluster, "--reads 999");
+    let cap = grant_following(&cluster, "--reads 999");
     cluster.agent(1).ok(&format!("get {cap} out"));
     write(cluster.path("reel/movie"), noise("recut", 3 * MIB));
     publish(&cluster, "true");
@@ -47,7 +47,7 @@ fn an_edit_made_while_its_replacement_is_on_the_way_stays() {
 fn a_file_that_is_open_for_writing_is_neither_replaced_nor_deleted() {
     let cluster = Cluster::new();
     cluster.share(&[("redone", 0), ("cut", 0)]);
-    let cap = follower(&cluster, "--reads 99");
+    let cap = grant_following(&cluster, "--reads 99");
     cluster.agent(1).ok(&format!("get {cap} out"));
     let open = |path| fs::File::options().append(true).open(cluster.path(path)).unwrap();
     let files = ["out/redone", "out/cut"].map(open);
@@ -61,7 +61,7 @@ fn a_file_that_is_open_for_writing_is_neither_replaced_nor_deleted() {
 fn no_new_name_in_the_share_costs_the_user_a_folder_a_file_or_a_link() {
     let cluster = Cluster::new();
     cluster.share(&[("frame", 5), ("mixed/theirs", 5)]);
-    let cap = follower(&cluster, "--reads 999");
+    let cap = grant_following(&cluster, "--reads 999");
     let mut watching = watch(&cluster, &format!("{cap} out --delete"));
     await_line(&cluster, "version 1:");
     shell(
@@ -91,7 +91,7 @@ fn deleting_spares_ignored_files_edits_and_another_shares_files() {
     cluster.share(&[("sh1/cut", 5), ("sh1/edited", 5), ("sh1/cache/sim", 5), ("sh2/f", 5)]);
     write(cluster.path("other/texture"), "other\n");
     cluster.admin().ok("share other --name other");
-    let (cap, agent) = (follower(&cluster, "--reads 99"), cluster.agent(1));
+    let (cap, agent) = (grant_following(&cluster, "--reads 99"), cluster.agent(1));
     agent.ok(&format!("get {} out", cluster.admin().ok("grant other --to agent-1 --reads 9")));
     agent.ok(&format!("get {cap} out"));
     shell(&cluster, "mkdir out/sh1/cache; echo mine | tee out/sh1/cache/sim out/sh1/edited");
@@ -111,8 +111,8 @@ fn a_copy_outlasts_the_renaming_of_the_shot_that_was_granted() {
     let cluster = Cluster::new();
     cluster.share(&[("sh010/f", 5), ("sh020/p.1.exr", 5), ("sh020/p.2.exr", 5)]);
     let agent = cluster.agent(1);
-    let frames = follower(&cluster, "--reads 99 --path sh020/p.#.exr@1-2");
-    let shot = follower(&cluster, "--reads 99 --path sh010");
+    let frames = grant_following(&cluster, "--reads 99 --path sh020/p.#.exr@1-2");
+    let shot = grant_following(&cluster, "--reads 99 --path sh010");
     agent.ok(&format!("get {frames} out"));
     let _watching = watch(&cluster, &format!("{shot} out --delete"));
     await_line(&cluster, "version 1:");
@@ -130,7 +130,8 @@ fn a_copy_outlasts_the_renaming_of_the_shot_that_was_granted() {
 fn a_path_that_is_not_there_fails_even_if_it_is_just_what_was_granted() {
     let cluster = Cluster::new();
     cluster.share(&[("sh010/f", 5), ("sh020/f", 5)]);
-    let (cap, agent) = (follower(&cluster, "--reads 99 --path sh010 sh020"), cluster.agent(1));
+    let (cap, agent) =
+        (grant_following(&cluster, "--reads 99 --path sh010 sh020"), cluster.agent(1));
     publish(&cluster, "rm -r sh010");
     for options in ["", " --dry-run", " --watch"] {
         let refused = agent.refused(3, &format!("get {cap} out{options} --path sh010 sh020"));
@@ -166,7 +167,7 @@ fn a_copy_that_has_no_record_goes_on_and_keeps_its_edits() {
     cluster.admin().ok(&format!("revoke {first}"));
     write(cluster.path("out/sh1/edited"), "mine\n");
     publish(&cluster, "cd sh1; rm cut edited; echo retake > redone");
-    let cap = follower(&cluster, "--reads 99");
+    let cap = grant_following(&cluster, "--reads 99");
     assert_eq!(agent.json(&format!("get {cap} out --delete"))["deleted"], json!(["sh1/cut"]));
     assert_eq!(shell(&cluster, "cd out/sh1; cat redone edited"), "retake\nmine\n");
 
@@ -185,7 +186,7 @@ fn a_version_is_complete_only_when_what_has_gone_from_the_copy_is_back() {
     let cluster = Cluster::new();
     cluster.share(&[("a/b/frame", 5), ("a/b/other", 5), ("c/d/frame", 5), ("e/frame", 5)]);
     publish(&cluster, "ln -s frame e/link");
-    let _watching = watch(&cluster, &format!("{} out", follower(&cluster, "--reads 99")));
+    let _watching = watch(&cluster, &format!("{} out", grant_following(&cluster, "--reads 99")));
     await_line(&cluster, "version 2:");
     shell(&cluster, "cd out; rm -r a/b/frame c e/link");
     publish(&cluster, ": > new");
@@ -202,7 +203,8 @@ fn a_link_that_leads_out_of_what_is_fetched_is_named_and_not_made() {
     let cluster = Cluster::new();
     cluster.share(&[("p.1.exr", 5), ("p.3.exr", 5)]);
     publish(&cluster, "ln -s p.1.exr p.2.exr");
-    let (cap, agent) = (follower(&cluster, "--reads 99 --path p.#.exr@2-3"), cluster.agent(1));
+    let (cap, agent) =
+        (grant_following(&cluster, "--reads 99 --path p.#.exr@2-3"), cluster.agent(1));
     for options in ["", " --delete"] {
         let refused = agent.refused(3, &format!("get {cap} out{options}"));
         assert!(refused.contains("`p.2.exr` is a link to `p.1.exr`"), "{refused}");
@@ -219,7 +221,7 @@ fn a_link_that_leads_out_of_what_is_fetched_is_named_and_not_made() {
 fn a_watch_keeps_no_listing_of_a_folder_that_is_gone() {
     let cluster = Cluster::new();
     cluster.share(&[("take0/in/f", 5)]);
-    let cap = follower(&cluster, "--reads 999");
+    let cap = grant_following(&cluster, "--reads 999");
     let listings = cluster.agent(1).home.join("cache/listings").join(&cap);
     for takes in [1..6, 6..8] {
         publish(&cluster, &format!("mv take* while-stopped-{}; mkdir take", takes.start));

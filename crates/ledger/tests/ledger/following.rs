@@ -1,4 +1,4 @@
-//! Which versions a follower names, as its peers and its holder are told.
+//! Which versions a following capability names, as its peers and its holder are told.
 
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Done, Issue, Version};
@@ -16,7 +16,7 @@ pub fn follow(issue: Issue) -> Command {
     Command::GrantVersion { share: name("reel"), root: NEWEST, issue }
 }
 
-fn follower(world: &mut World) -> CapId {
+fn grant_following(world: &mut World) -> CapId {
     world.issued("owner", follow(Issue { leaves: Some(1_000), ..issue(&["ann"], 1_000) }))[0]
 }
 
@@ -59,11 +59,11 @@ fn begin(world: &mut World, command: Command) {
 }
 
 #[test]
-fn a_follower_names_the_versions_from_its_issue_to_its_revocation() {
+fn a_following_capability_names_the_versions_from_its_issue_to_its_revocation() {
     let mut world = World::new();
-    let (early, pinned) = (follower(&mut world), world.grant("ann", 1));
+    let (early, pinned) = (grant_following(&mut world), world.grant("ann", 1));
     world.ok("owner", publish(2));
-    let late = follower(&mut world);
+    let late = grant_following(&mut world);
     world.ok("owner", publish(3));
     let child = world.delegate(late, "bob", 5, false);
     world.ok("owner", publish(4));
@@ -86,13 +86,13 @@ fn a_follower_names_the_versions_from_its_issue_to_its_revocation() {
 }
 
 #[test]
-fn only_an_owner_grants_following_and_only_a_follower_passes_it_on() {
+fn only_an_owner_grants_following_and_only_a_following_capability_passes_it_on() {
     let mut world = World::new();
     for device in ["ann", "p0", "admin"] {
         let refusal = world.ask(device, follow(issue(&[device], 1))).unwrap_err();
         assert_eq!(refusal.outcome(), Outcome::Denied);
     }
-    let (top, granted) = (follower(&mut world), world.grant("ann", 9));
+    let (top, granted) = (grant_following(&mut world), world.grant("ann", 9));
     world.ok("owner", publish(2));
     let (pinned, date) =
         (pin(&mut world, top), routes(&world, top).named.unwrap().published_unix_ms);
@@ -116,7 +116,7 @@ fn a_revocation_that_takes_many_entries_freezes_all_at_its_first() {
     for renews in [false, true] {
         let mut world = World::new();
         world.set_slice(2);
-        let cap = follower(&mut world);
+        let cap = grant_following(&mut world);
         let mut all: Vec<_> = (0..20).map(|_| world.delegate(cap, "ann", 5, true)).collect();
         all.push(cap);
         world.ok("owner", publish(2));
@@ -133,9 +133,9 @@ fn a_revocation_that_takes_many_entries_freezes_all_at_its_first() {
 }
 
 #[test]
-fn prune_keeps_what_followers_and_their_pinned_children_name_now() {
+fn prune_keeps_what_following_capabilitys_and_their_pinned_children_name_now() {
     let mut world = World::new();
-    let top = follower(&mut world);
+    let top = grant_following(&mut world);
     world.ok("owner", publish(2));
     let pinned = pin(&mut world, top);
     (3..=4).for_each(|root| drop(world.ok("owner", publish(root))));
@@ -154,7 +154,7 @@ fn prune_keeps_what_followers_and_their_pinned_children_name_now() {
 #[test]
 fn the_ledger_remembers_a_bounded_number_of_versions() {
     let mut world = World { checked: false, ..World::new() };
-    let (live, revoked) = (follower(&mut world), follower(&mut world));
+    let (live, revoked) = (grant_following(&mut world), grant_following(&mut world));
     world.revoke(revoked);
     let last = FOLLOWED_VERSIONS as u64 + 10;
     (2..=last).for_each(|number| drop(world.ok("owner", publish(number as u8))));
@@ -166,7 +166,7 @@ fn the_ledger_remembers_a_bounded_number_of_versions() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
-    /// The reference touches every live follower at each publication.
+    /// The reference touches every live following capability at each publication.
     #[test]
     fn any_history_names_what_a_plain_list_does(steps in prop::collection::vec((0..6, any::<Index>()), 1..40)) {
         let mut world = World::new();
@@ -195,12 +195,13 @@ proptest! {
                         caps[below].3 &= caps[below].1.is_none_or(|parent| caps[parent].3);
                     }
                 }
-                _ => caps.push((follower(&mut world), None, vec![newest], true)),
+                _ => caps.push((grant_following(&mut world), None, vec![newest], true)),
             }
         }
         world.commit();
         for (cap, _, versions, is_live) in caps {
-            // A share that was published while it had no live follower has dropped its list.
+            // A share that was published while it had no live following capability has dropped its
+            // list.
             let named = named(&world, cap);
             let is_last = !is_live && named == versions[versions.len() - 1..];
             prop_assert!(named == versions || is_last, "{named:?} is not {versions:?}");

@@ -167,7 +167,7 @@ fn a_grant_to_many_holders_makes_few_records_in_each_entry() {
 }
 
 #[test]
-fn publishing_to_followers_and_revoking_them() {
+fn publishing_to_following_capabilitys_and_revoking_them() {
     is_bounded(|big| {
         let issue = issue(&vec!["cy"; big.leaves.len()], 1_000);
         big.world.issued("owner", crate::following::follow(issue));
