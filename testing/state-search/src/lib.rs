@@ -1,7 +1,7 @@
 //! Small models that are searched exhaustively. Each says at its top what production code it
 //! drives, and what it leaves out. The configurations and the planted bugs are in `tests/`.
 
-pub mod dispenser;
+pub mod advances;
 pub mod recovery;
 pub mod refill;
 

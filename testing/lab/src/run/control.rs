@@ -29,8 +29,8 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::TaskTracker;
 
 use super::layout::{Duty, listening_for};
-use super::line::Line;
 use super::part::Part;
+use super::pipe::Pipe;
 use super::plain::{self, Files};
 use super::{slowing, stock};
 use crate::host::clock::{Alarm, Clock};
@@ -55,7 +55,7 @@ struct Fetcher {
     network: Arc<dyn Network>,
     plain: Plain,
     routes: Arc<PlainRoutes<'static>>,
-    lines: Mutex<BTreeMap<DeviceIndex, Line>>,
+    pipes: Mutex<BTreeMap<DeviceIndex, Pipe>>,
     next_id: AtomicU64,
     waits: Mutex<ControlWaits>,
 }
@@ -126,7 +126,7 @@ async fn read(part: &'static Part, run: &Run, clock: Clock) -> Result<ControlWai
             network: part.network(node, node),
             plain: run.plain,
             routes: routes.clone(),
-            lines: Mutex::default(),
+            pipes: Mutex::default(),
             next_id: AtomicU64::new(0),
             waits: Mutex::new(waits.clone()),
         };
@@ -151,19 +151,19 @@ async fn read(part: &'static Part, run: &Run, clock: Clock) -> Result<ControlWai
 
 impl Fetcher {
     async fn fetch(self: Arc<Self>, part: &Part, clock: Clock, agent: u32, read: PlannedRead) {
-        let open_reads = |peer| self.lines.lock().get(&peer).map_or(0, Line::open_reads);
+        let open_reads = |peer| self.pipes.lock().get(&peer).map_or(0, Pipe::open_reads);
         let (peer, file, offset) = self.routes.route(agent, &read, open_reads);
         let open = || {
             let endpoint = part.nodes[part.layout.device(peer)].endpoint.clone();
-            Line::open(self.network.clone(), endpoint, async {})
+            Pipe::open(self.network.clone(), endpoint, async {})
         };
-        let line = self.lines.lock().entry(peer).or_insert_with(open).clone();
+        let pipe = self.pipes.lock().entry(peer).or_insert_with(open).clone();
         let pieces = (0..read.length).step_by(OPERATION_BYTES as usize).map(|skip| {
             let path = part.plan.files[file as usize].path.clone();
             let (offset, length) = (offset + u64::from(skip), read.length - skip);
             let length = length.min(OPERATION_BYTES);
             let operation = Operation::Read { path, offset, length, known_entry: true };
-            line.ask(self.next_id.fetch_add(1, Relaxed), CapId::default(), operation)
+            pipe.ask(self.next_id.fetch_add(1, Relaxed), CapId::default(), operation)
         });
         let give_up = clock.instant(read.at + part.plan.give_up);
         let replies =

@@ -22,8 +22,8 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::line::{Line, Reply, reply_in};
 use super::part::Part;
+use super::pipe::{Pipe, Reply, reply_in};
 use super::reader::{Lease, Reader};
 
 /// `reconnect` and `hangup` each make a connection at most this often.
@@ -46,7 +46,7 @@ pub struct Tricks {
     /// What `split` has obtained, by parent.
     children: Mutex<BTreeMap<CapIndex, Vec<Lease>>>,
     /// By peer, and by whether replies are left unread.
-    lines: Mutex<BTreeMap<(DeviceIndex, bool), Line>>,
+    pipes: Mutex<BTreeMap<(DeviceIndex, bool), Pipe>>,
     turn: AtomicU64,
     next_reconnect: AtomicU64,
     next_hangup: AtomicU64,
@@ -72,7 +72,7 @@ impl Tricks {
             reader,
             tricks: &group.tricks,
             children: Mutex::default(),
-            lines: Mutex::default(),
+            pipes: Mutex::default(),
             turn: AtomicU64::new(0),
             next_reconnect: AtomicU64::new(0),
             next_hangup: AtomicU64::new(0),
@@ -194,9 +194,9 @@ impl Tricks {
     /// already has as many requests as it will take.
     async fn ask(&self, ruse: Ruse, holder: usize, stalling: bool) -> Option<Reply> {
         let peer = self.holder(&ruse, holder);
-        let line = Some(self.line(peer, ruse.read.cap, stalling)).filter(|line| !line.is_full())?;
+        let pipe = Some(self.pipe(peer, ruse.read.cap, stalling)).filter(|pipe| !pipe.is_full())?;
         let entry = self.enter(&ruse, peer);
-        let reply = line.ask(ruse.turn, ruse.cap, self.operation(&ruse)).await;
+        let reply = pipe.ask(ruse.turn, ruse.cap, self.operation(&ruse)).await;
         self.settle(entry, &reply);
         // A peer that sent more than one unit pays for is charged for the rest.
         for _ in 1..reply.as_ref().map_or(0, |body| body.len().div_ceil(LARGEST_REPLY)) {
@@ -205,7 +205,7 @@ impl Tricks {
         Some(reply)
     }
 
-    fn line(&self, peer: DeviceIndex, cap: CapIndex, stalling: bool) -> Line {
+    fn pipe(&self, peer: DeviceIndex, cap: CapIndex, stalling: bool) -> Pipe {
         let part = self.part;
         let listening = async move {
             while stalling && !part.is_told(cap) && part.now() < part.plan.duration {
@@ -215,12 +215,12 @@ impl Tricks {
                 tokio::time::sleep(STALL_BEYOND).await;
             }
         };
-        let mut lines = self.lines.lock();
-        if lines.get(&(peer, stalling)).is_none_or(Line::is_broken) {
-            let line = Line::open(self.reader.network.clone(), part.peer(peer), listening);
-            lines.insert((peer, stalling), line);
+        let mut pipes = self.pipes.lock();
+        if pipes.get(&(peer, stalling)).is_none_or(Pipe::is_broken) {
+            let pipe = Pipe::open(self.reader.network.clone(), part.peer(peer), listening);
+            pipes.insert((peer, stalling), pipe);
         }
-        lines[&(peer, stalling)].clone()
+        pipes[&(peer, stalling)].clone()
     }
 
     fn holder(&self, ruse: &Ruse, skip: usize) -> DeviceIndex {

@@ -87,7 +87,7 @@ pub enum Bug {
     ClaimOnOldLine,
 }
 
-pub struct Dispenser {
+pub struct Advances {
     pub bounds: Bounds,
     pub bug: Option<Bug>,
 }
@@ -169,7 +169,7 @@ pub enum Lie {
     Rewind,
 }
 
-impl Dispenser {
+impl Advances {
     /// Fails if the amounts are more than there is.
     fn batch(&self, state: &mut State, batch: Batch) -> Option<()> {
         let Batch { peer: run, epoch, from_credit, from_count, top_up, .. } = batch;
@@ -367,7 +367,7 @@ impl State {
     }
 }
 
-impl Model for Dispenser {
+impl Model for Advances {
     type State = State;
     type Action = Action;
 

@@ -3,7 +3,7 @@
 
 use super::leader::Entry;
 use super::ledger::{Advance, Totals};
-use super::{Batch, Bug, Dispenser, Notice, State};
+use super::{Advances, Batch, Bug, Notice, State};
 
 /// A batch that asks for nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -13,7 +13,7 @@ pub struct Renunciation {
     claims: Vec<Advance>,
 }
 
-impl Dispenser {
+impl Advances {
     /// The peer serves all that it holds, or nothing, and renounces.
     pub(super) fn renounce(&self, state: &mut State, run: usize, serves: bool) {
         let peer = &mut state.peers[run];

@@ -1,5 +1,5 @@
 //! A leader's copy of the ledger, its uncommitted entries, and the rule of the allocator's
-//! `Dispenser` for what it may advance.
+//! `Advancer` for what it may advance.
 
 use super::ledger::{Advance, Ledger};
 use super::{Bug, Notice};

@@ -1,7 +1,7 @@
 //! Searches of the rules for advances. `--nocapture` shows their sizes.
 
-use countdown_state_search::dispenser::{
-    Bounds, Bug, Dispenser, EXACT, PROMISE_2, PROMISE_3, WINDOW_COVERS,
+use countdown_state_search::advances::{
+    Advances, Bounds, Bug, EXACT, PROMISE_2, PROMISE_3, WINDOW_COVERS,
 };
 use countdown_state_search::{counterexample, verify};
 
@@ -20,7 +20,7 @@ const SILENCE: Bounds = Bounds { batches: 2, renunciations: 1, ..FAILOVER };
 const ROTATING: Bounds = Bounds { batches: 2, rotations: 2, ..FAILOVER };
 
 fn holds(bounds: Bounds) {
-    println!("{} states within {bounds:?}", verify(Dispenser { bounds, bug: None }));
+    println!("{} states within {bounds:?}", verify(Advances { bounds, bug: None }));
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn all_faults_together_hold_too() {
 #[test]
 fn a_claim_after_a_lost_renunciation_needs_its_rule() {
     let (bounds, bug) = (Bounds { batches: 3, ..SILENCE }, Some(Bug::ClaimOnOldLine));
-    assert!(counterexample(Dispenser { bounds, bug }, WINDOW_COVERS).is_some());
+    assert!(counterexample(Advances { bounds, bug }, WINDOW_COVERS).is_some());
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn each_rule_is_needed() {
         (Bug::ForgedRenunciation, SILENCE, WINDOW_COVERS),
     ];
     for (bug, bounds, property) in cases {
-        let steps = counterexample(Dispenser { bounds, bug: Some(bug) }, property);
+        let steps = counterexample(Advances { bounds, bug: Some(bug) }, property);
         let steps = steps.unwrap_or_else(|| panic!("{bug:?} is not found"));
         println!("{bug:?} is found in {} steps", steps.len());
     }

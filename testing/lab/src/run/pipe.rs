@@ -17,14 +17,14 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 /// The unverified body of a reply, or why none came.
 pub type Reply = Result<Bytes, Refusal>;
 
-/// Dials in the background. Once the connection fails, the line is broken for good.
+/// Dials in the background. Once the connection fails, the pipe is broken for good.
 #[derive(Clone)]
-pub struct Line {
+pub struct Pipe {
     requests: mpsc::UnboundedSender<(u64, ToPeer, oneshot::Sender<Reply>)>,
     room: Arc<Semaphore>,
 }
 
-impl Line {
+impl Pipe {
     /// No reply is read from the socket until `listening` has returned.
     pub fn open(
         network: Arc<dyn Network>,
@@ -67,7 +67,7 @@ impl Line {
     /// Replies to requests with the same id are taken in order.
     pub async fn ask(&self, id: u64, cap: CapId, operation: Operation) -> Reply {
         let (_room, (reply, answered)) = (self.room.acquire().await, oneshot::channel());
-        // If the line is broken, the reply's sender is dropped.
+        // If the pipe is broken, the reply's sender is dropped.
         let _ = self.requests.send((id, ToPeer::Request { id, cap, operation }, reply));
         answered.await.unwrap_or(Err(Refusal::NoPeer))
     }
