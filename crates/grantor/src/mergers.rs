@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use countdown_model::merge::{FromMerger, ToMerger};
 use countdown_model::refill::Batch;
@@ -13,8 +12,6 @@ use futures::future::OptionFuture;
 use crate::hold::Hold;
 use crate::office::{Delivery, ForMerger, Office, Outbox, Peer, Queued, Via};
 
-/// A busy merger's next round comes sooner than this.
-const HOLD: Duration = Duration::from_millis(1);
 /// A round goes to the office in parts of about this much, so that none holds it for long.
 const DELIVERY_BYTES: usize = 16 << 10;
 
@@ -120,7 +117,7 @@ impl Session<'_> {
             }
             ForMerger::Notice(position, notice) => {
                 let Some((_, cipher)) = self.members.get_mut(&notice.run) else { return Ok(()) };
-                self.hold.before_notice(&notice, HOLD + self.office.hold(), writer);
+                self.hold.before_notice(&notice, self.office.hold(), writer);
                 cipher.push(writer, &ToMerger::Notice(notice.run), &(position, &notice))
             }
         }

@@ -14,7 +14,6 @@ use countdown_model::refill::Batch;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
 
 use super::{Office, Via};
 
@@ -40,7 +39,6 @@ struct Queue {
 
 struct Waiting {
     delivery: Weak<Delivery>,
-    since: Instant,
     decided: oneshot::Sender<()>,
 }
 
@@ -58,11 +56,9 @@ impl Office {
         let mut queue = self.intake.queue.lock();
         if queue.is_busy || !queue.waiting.is_empty() || !self.has_room() {
             let (delivery, (sender, decided)) = (Arc::new(delivery), oneshot::channel());
-            queue.waiting.push_back(Waiting {
-                delivery: Arc::downgrade(&delivery),
-                since: Instant::now(),
-                decided: sender,
-            });
+            queue
+                .waiting
+                .push_back(Waiting { delivery: Arc::downgrade(&delivery), decided: sender });
             let is_unnoticed = !queue.is_busy;
             drop(queue);
             is_unnoticed.then(|| self.intake.ready.notify_one());
@@ -70,7 +66,7 @@ impl Office {
         }
         queue.is_busy = true;
         drop(queue);
-        self.decide(&delivery, None);
+        self.decide(&delivery);
         let mut queue = self.intake.queue.lock();
         queue.is_busy = false;
         let others_wait = !queue.waiting.is_empty();
@@ -84,9 +80,9 @@ impl Office {
         loop {
             self.intake.ready.notified().await;
             while let () = self.until(|| self.has_room()).await
-                && let Some(Waiting { delivery, since, decided }) = self.intake.begin_next()
+                && let Some(Waiting { delivery, decided }) = self.intake.begin_next()
             {
-                delivery.upgrade().inspect(|delivery| self.decide(delivery, Some(since)));
+                delivery.upgrade().inspect(|delivery| self.decide(delivery));
                 self.intake.queue.lock().is_busy = false;
                 let _ = decided.send(());
                 tokio::task::consume_budget().await;

@@ -237,7 +237,7 @@ impl Office {
         };
         // A follower cannot be made to wait, so without room its peers have to repeat their batches.
         for batch in batches.iter().take_while(|_| self.has_room()).filter_map(batch) {
-            self.decide(&Delivery { via: Via::Follower(from), batches: vec![batch] }, None);
+            self.decide(&Delivery { via: Via::Follower(from), batches: vec![batch] });
         }
     }
 
@@ -313,10 +313,9 @@ impl Office {
     }
 
     /// Answers batches, if this replica holds office.
-    fn decide(&self, &Delivery { via, ref batches }: &Delivery, queued: Option<Instant>) {
+    fn decide(&self, &Delivery { via, ref batches }: &Delivery) {
         self.with_tenure("batches", |tenure| {
             let now = Instant::now();
-            tenure.traffic.on_wait(now, now - queued.unwrap_or(now));
             tenure.allocator.expect(batches.iter().map(|(_, batch)| batch));
             for (by, batch) in batches {
                 let earlier = tenure.out.len();

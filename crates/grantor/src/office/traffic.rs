@@ -18,11 +18,6 @@ use super::interval::{Interval, TICK};
 use super::outbox::{Outbox, Wakeups};
 use super::seating::{Arrival, Merging, Order, Peer, Seating};
 
-/// Batches that wait this long for the allocator make members leave even a sound merger. More
-/// mergers would not help either, so for a `RESPITE` none is judged or appointed, and nobody is seated.
-const SWAMPED: Duration = Duration::from_millis(40);
-const RESPITE: Duration = Duration::from_millis(200);
-
 /// The way that a batch came, which its run's notices then take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Via {
@@ -44,7 +39,6 @@ pub struct Traffic {
     interval: Interval,
     seating: Seating,
     reviewed: Instant,
-    swamped_until: Instant,
     /// Leaves out the runs that send directly.
     ways: HashMap<(RunId, DeviceId), Via, FixedState>,
     mergers: BTreeMap<RunId, Link>,
@@ -61,7 +55,6 @@ impl Traffic {
             interval,
             seating: Seating::new(merging),
             reviewed: Instant::now(),
-            swamped_until: Instant::now(),
             ways,
             mergers,
         }
@@ -95,13 +88,6 @@ impl Traffic {
         match via {
             Via::Merger(_) => Pace::Merged,
             _ => Pace::Direct { gap_us: self.gap().as_micros().try_into().unwrap_or(u16::MAX) },
-        }
-    }
-
-    /// Some batches have `waited` for the allocator.
-    pub fn on_wait(&mut self, now: Instant, waited: Duration) {
-        if waited >= SWAMPED {
-            self.swamped_until = now + RESPITE;
         }
     }
 
@@ -146,9 +132,6 @@ impl Traffic {
         }
         self.reviewed = now;
         self.interval.on_tick();
-        if now < self.swamped_until {
-            return;
-        }
         for order in self.seating.review(now, self.interval.is_costly()) {
             tracing::debug!(?order, "arranging mergers");
             match order {
