@@ -1,5 +1,6 @@
 //! Answers a device's commands and queries.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_ledger::unfinished;
@@ -18,6 +19,10 @@ use crate::replica::Replica;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
 
+/// Held by the one command of a connection that waits for room at the leader. So connections take
+/// turns, and one that sends many commands delays only itself.
+pub type Turn = Arc<tokio::sync::Mutex<()>>;
+
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
     pub async fn answer(
@@ -25,8 +30,9 @@ impl Replica {
         by: DeviceId,
         call: Call,
         bytes: usize,
+        turn: Turn,
     ) -> (Position, Result<Reply, Refusal>) {
-        let result = self.while_in_majority(self.work_on(by, call, bytes)).await;
+        let result = self.while_in_majority(self.work_on(by, call, bytes, turn)).await;
         match result {
             Err(Refusal::NoMajority) => _ = self.core.counters.no_majority.add(1),
             Err(Refusal::Overloaded) => _ = self.core.counters.overloaded.add(1),
@@ -69,7 +75,13 @@ impl Replica {
         judge(&self.core.state.read().ledger, by, need)
     }
 
-    async fn work_on(&self, by: DeviceId, call: Call, bytes: usize) -> Result<Reply, Refusal> {
+    async fn work_on(
+        &self,
+        by: DeviceId,
+        call: Call,
+        bytes: usize,
+        turn: Turn,
+    ) -> Result<Reply, Refusal> {
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
             Call::Query(query) => self.query(by, &query).await.map(Reply::Answer),
@@ -83,7 +95,7 @@ impl Replica {
                     Command::EndRun { .. } => self.admit(by, Required::Known).await?,
                     _ => self.admit(by, Required::Member).await?,
                 }
-                self.command(by, id, command).await.map(Reply::Done)
+                self.command(by, id, command, &turn).await.map(Reply::Done)
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
@@ -97,12 +109,16 @@ impl Replica {
         by: DeviceId,
         id: RequestId,
         command: Command,
+        turn: &Turn,
     ) -> Result<Done, Refusal> {
         let command = &command;
         let execute = |leader| async move {
             let _place = match command.ends_access() {
                 true => None,
-                false => Some(self.open_commands.acquire().await),
+                false => {
+                    let _turn = turn.lock().await;
+                    Some(self.open_commands.acquire().await)
+                }
             };
             if leader == self.members.me() {
                 return self.execute_as_leader(by, id, command.clone()).await;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::{Required, judge};
+use crate::calls::Turn;
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
@@ -69,6 +70,7 @@ pub async fn serve(
                 is_seated: false,
                 follows: BTreeSet::new(),
                 calls: FuturesUnordered::new(),
+                turn: Turn::default(),
                 queued: None,
                 waiting: VecDeque::new(),
                 open_bytes: 0,
@@ -134,6 +136,7 @@ struct Session<'a> {
     follows: BTreeSet<CapId>,
     /// Unanswered calls, each with its id and size.
     calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
+    turn: Turn,
     /// A batch that waits its turn in the office, and those behind it.
     queued: Option<Queued>,
     waiting: VecDeque<(Batch, Bytes)>,
@@ -269,7 +272,7 @@ impl<'a> Session<'a> {
                 self.slot.on_work();
                 let bytes = frame.len();
                 self.open_bytes += bytes;
-                let answer = replica.answer(self.device, call, bytes);
+                let answer = replica.answer(self.device, call, bytes, self.turn.clone());
                 self.calls.push(answer.map(move |answer| (id, bytes, answer)).boxed());
             }
             Ok(ToGrantor::Refill(batch)) => {

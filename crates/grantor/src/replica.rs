@@ -30,7 +30,7 @@ const STALLED: &str = "it cannot commit, so it gives way to any grantor that can
 
 /// A replica has the leader work on at most this many commands that end no access. The rest wait here,
 /// so that its link to the leader always has room for votes, queries and revocations.
-const OPEN_COMMANDS: usize = 512;
+const OPEN_COMMANDS: usize = 256;
 
 pub struct Replica {
     pub raft: openraft::Raft<Types, Machine>,

@@ -107,7 +107,7 @@ async fn a_device_tells_slow_grantors_from_a_lost_majority() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_revocation_passes_the_commands_that_wait_at_a_follower() {
+async fn a_revocation_and_a_newcomer_pass_the_commands_that_wait_at_a_follower() {
     const CONNECTIONS: usize = 8;
     const EACH: usize = 500;
     let bed = Bed::new().await;
@@ -115,6 +115,7 @@ async fn a_revocation_passes_the_commands_that_wait_at_a_follower() {
     bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
     let mut crowd = join_all((0..CONNECTIONS).map(|_| bed.connect_from(&port, 1))).await;
     let mut revoker = bed.connect_from(&port, 1).await;
+    let mut newcomer = bed.connect_from(&port, 1).await;
     let before = bed.grantors[0].0.stats().commands_total;
     for number in 0..CONNECTIONS * EACH {
         let call = Call::Command(RequestId { nonce: 1 + number as u64, ..ID }, invite(number));
@@ -124,6 +125,9 @@ async fn a_revocation_passes_the_commands_that_wait_at_a_follower() {
     sleep(Duration::from_millis(1)).await;
     let call = Call::Command(ID, Command::Revoke { cap: bed.cap });
     revoker.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+    let call = Call::Command(RequestId { nonce: u64::MAX, ..ID }, invite(usize::MAX));
+    newcomer.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+    assert!(matches!(next(&mut newcomer).await, FromGrantor::Reply { result: Ok(_), .. }));
     assert!(matches!(next(&mut revoker).await, FromGrantor::Reply { result: Ok(_), .. }));
     let taken = || (bed.grantors[0].0.stats().commands_total - before) as usize;
     assert!(taken() < CONNECTIONS * EACH / 2, "{} commands went first", taken());
@@ -133,5 +137,5 @@ async fn a_revocation_passes_the_commands_that_wait_at_a_follower() {
             assert!(matches!(next(connection).await, FromGrantor::Reply { result: Ok(_), .. }));
         }
     }
-    assert_eq!(taken(), CONNECTIONS * EACH + 1, "none was sent twice");
+    assert_eq!(taken(), CONNECTIONS * EACH + 2, "none was sent twice");
 }
