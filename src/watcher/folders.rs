@@ -17,8 +17,8 @@ use countdown_model::{Refusal, Scope, SharePath};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
-use super::Hints;
 use super::anchor::Anchor;
+use super::hints::Hints;
 use super::writes::{FileKey, Write, Writes};
 use crate::input::shown;
 

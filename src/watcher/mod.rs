@@ -7,9 +7,9 @@
 mod anchor;
 mod backlog;
 mod folders;
+mod hints;
 mod writes;
 
-use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -26,8 +26,6 @@ use self::folders::Folders;
 
 /// How often the folder is checked to be the one that is watched.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// A path that never falls quiet is still looked at this often.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Watches a folder until it is dropped.
 pub struct Watcher(Arc<Shared>);
@@ -35,16 +33,6 @@ pub struct Watcher(Arc<Shared>);
 struct Shared {
     folders: Mutex<Folders>,
     hinted: Notify,
-}
-
-/// The paths that may have changed.
-#[derive(Default)]
-struct Hints(BTreeMap<SharePath, Hint>);
-
-struct Hint {
-    first: Instant,
-    /// When the path will have been quiet for long enough.
-    due: Instant,
 }
 
 impl Watcher {
@@ -99,7 +87,7 @@ fn keep_watch(shared: &Weak<Shared>, inotify: &OwnedFd) {
     let mut checked = Instant::now();
     while let Some(shared) = shared.upgrade() {
         let mut folders = shared.folders();
-        let had_hints = !folders.hints.0.is_empty();
+        let had_hints = !folders.hints.is_empty();
         folders.read_events();
         if checked.elapsed() >= CHECK_EVERY {
             folders.check();
@@ -107,7 +95,7 @@ fn keep_watch(shared: &Weak<Shared>, inotify: &OwnedFd) {
         }
         let is_walking = folders.walk_on();
         // A later hint is never due before an earlier one.
-        if !had_hints && !folders.hints.0.is_empty() {
+        if !had_hints && !folders.hints.is_empty() {
             shared.hinted.notify_one();
         }
         drop(folders);
@@ -115,20 +103,5 @@ fn keep_watch(shared: &Weak<Shared>, inotify: &OwnedFd) {
         let wait = if is_walking { Duration::from_micros(100) } else { CHECK_EVERY };
         let wait = Timespec::try_from(wait).expect("it is short");
         poll(&mut [PollFd::new(inotify, PollFlags::IN)], Some(&wait)).ok();
-    }
-}
-
-impl Hints {
-    fn add(&mut self, path: SharePath) {
-        let now = Instant::now();
-        let hint = self.0.entry(path).or_insert(Hint { first: now, due: now });
-        hint.due = (now + Watched::QUIET).min(hint.first + LONGEST_WAIT);
-    }
-
-    /// Also says when the next of the others is due.
-    fn take_quiet(&mut self, now: Instant) -> (Vec<SharePath>, Option<Instant>) {
-        let quiet =
-            self.0.extract_if(.., |_, hint| hint.due <= now).map(|(path, _)| path).collect();
-        (quiet, self.0.values().map(|hint| hint.due).min())
     }
 }

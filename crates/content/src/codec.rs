@@ -1,7 +1,5 @@
 //! Fixed-width little-endian fields, and the header that starts every stored format.
 
-use crate::BadProof;
-
 /// The input ended inside a field.
 #[derive(Debug)]
 pub(crate) struct Truncated;
@@ -95,3 +93,8 @@ impl Format {
         }
     }
 }
+
+/// A reply that proves nothing. The peer that sent it is faulty or lying; ask another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a peer's reply does not verify: {0}")]
+pub struct BadProof(pub(crate) &'static str);

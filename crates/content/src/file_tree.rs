@@ -7,10 +7,9 @@
 
 use countdown_model::Hash;
 
+use crate::fault::Fault;
 use crate::lanes::{self, subtree};
 use crate::shape::{Span, VALUE_BYTES, Value};
-use crate::source::Fault;
-use crate::verified_tree::ReadAt;
 
 /// The fewest bytes that fill BLAKE3's widest SIMD.
 pub(crate) const LEAF_BYTES: u64 = 16 << 10;
@@ -172,3 +171,8 @@ fn write_tiles(leaves: &[Value], tier_leaves: u64, tree: &mut Vec<u8>) -> Vec<Va
     };
     leaves.chunks(TILE_LEAVES as usize).map(write_tile).collect()
 }
+
+/// Reads from a file or its stored tree: fills a buffer from an offset.
+pub(crate) trait ReadAt: Fn(u64, &mut [u8]) -> Result<(), Fault> {}
+
+impl<F: Fn(u64, &mut [u8]) -> Result<(), Fault>> ReadAt for F {}

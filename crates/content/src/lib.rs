@@ -26,8 +26,10 @@ mod block_mac;
 mod cache;
 mod codec;
 mod entry;
+mod fault;
 mod file_tree;
 mod folder;
+mod folder_ref;
 mod lanes;
 mod library;
 mod listing;
@@ -48,17 +50,20 @@ mod verified_tree;
 mod verify;
 
 pub use cache::{Arrived, PIECE_BYTES, PieceCache};
+pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use fault::{Fetching, Unserved};
 pub use library::{
     Adopted, Adoption, Catalog, Excludes, LeftOut, Library, LibraryError, Loss, Pass, Problem,
     Progress, ShareOptions, Shared, Unshareable, Watched,
 };
+pub use listing::{Listing, Proven};
 pub use manifest::Manifest;
 pub use manifest_copy::{Earlier, ManifestCopy};
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;
-pub use range::BLOCK_BYTES;
-pub use source::{Fetching, Partial, Source, Unserved, Wait};
+pub use shape::BLOCK_BYTES;
+pub use source::{Partial, Source, Wait};
 pub use survey::Measure;
-pub use verify::{BadProof, Listing, Proven, Verified, read_own_page, verify_page, verify_read};
+pub use verify::{Verified, read_own_page, verify_page, verify_read};

@@ -9,12 +9,13 @@ use countdown_model::limits::OPERATION_BYTES;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use crate::codec::Reader;
-use crate::folder::{Folder, FolderKey, FolderRef, NO_ROWS, Salt, branch, read_time, write_time};
+use crate::fault::Fault;
+use crate::folder::{Folder, FolderKey, NO_ROWS};
+use crate::folder_ref::{FolderRef, Salt, branch, read_time, write_time};
 use crate::row::{FOLDER, Row, Target};
 use crate::shape::{Span, Value};
-use crate::source::Fault;
-use crate::tree::{At, Found, Node};
-use crate::{BadProof, Entry, Listing, Modified, Proven, path_proof};
+use crate::tree::{At, Found, Node, shows};
+use crate::{BadProof, Entry, FileEntry, Link, Modified, path_proof};
 
 // Tags of the nodes in a page.
 pub(crate) const HIDDEN: u8 = 0;
@@ -27,11 +28,6 @@ const HIDDEN_BYTES: usize = 2 + 32;
 const DEPTH: usize = 32;
 /// Room for a page's head, and for the hidden subtrees after its last entry.
 const FRAME_BYTES: usize = 64 + DEPTH * HIDDEN_BYTES;
-
-/// Whether a holder of `scope` may learn of what is at `path`.
-pub(crate) fn shows(scope: &Scope, path: &SharePath, is_folder: bool) -> bool {
-    if is_folder { scope.reveals(path) } else { scope.covers(path) }
-}
 
 /// Appends the reply to a `List` of `found`, and returns the cursor of the next page.
 pub(crate) fn write<'a, N: Node<'a>>(
@@ -260,4 +256,26 @@ impl Checker<'_, '_> {
         self.entries.push(row.entry());
         Ok(row.leaf(&salt))
     }
+}
+
+/// A proven reply to a `List`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven {
+    pub listing: Listing,
+    /// Each name of the path that was listed, as its owner spells it.
+    pub spelled: Vec<Box<str>>,
+    /// See [`Entry::digest`].
+    pub digest: Option<Hash>,
+}
+
+/// What a path holds, or one page of that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listing {
+    /// The path is a file.
+    File(FileEntry),
+    /// The path is a symbolic link.
+    Link(Link),
+    /// Entries of a folder, sorted by the bytes of their names, the cursor of the next page, and
+    /// the folder's own time.
+    Page { entries: Vec<Entry>, next: Option<u64>, modified: Option<Modified> },
 }

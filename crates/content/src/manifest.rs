@@ -7,9 +7,9 @@ use std::sync::Arc;
 use countdown_model::command::Version;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
+use crate::fault::Fault;
 use crate::folder::{Folder, FolderKey, Totals};
 use crate::row::{Row, Target};
-use crate::source::Fault;
 use crate::tree::{At, Node};
 use crate::{Entry, FileEntry, Kind, ManifestCopy, Measure, Modified, manifest_copy, survey};
 

@@ -10,10 +10,11 @@ use countdown_model::{Hash, Refusal, SharePath};
 
 use crate::Manifest;
 use crate::codec::Reader;
-use crate::folder::{Folder, FolderRef};
+use crate::fault::Fault;
+use crate::folder::Folder;
+use crate::folder_ref::FolderRef;
 use crate::manifest::{Subtree, refused};
 use crate::row::Target;
-use crate::source::Fault;
 use crate::tree::Node;
 
 /// Puts a manifest together from pieces of its encoded form.

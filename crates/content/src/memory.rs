@@ -10,9 +10,9 @@ use countdown_model::{Hash, Refusal, ShareId, SharePath};
 use parking_lot::RwLock;
 
 use crate::codec::{Reader, Truncated};
-use crate::file_tree::FileTree;
+use crate::file_tree::{FileTree, ReadAt};
 use crate::source::{self, Admitted};
-use crate::verified_tree::{ReadAt, VerifiedTree};
+use crate::verified_tree::VerifiedTree;
 use crate::{FileEntry, Manifest, Source, Unserved, Wait};
 
 /// A source for tests and simulation. It never blocks, starts no thread and draws no randomness:

@@ -4,7 +4,7 @@ use countdown_model::Hash;
 
 use crate::FileEntry;
 use crate::codec::{Reader, Truncated, write_text};
-use crate::folder::{FolderRef, Salt};
+use crate::folder_ref::{FolderRef, Salt};
 use crate::listing::{BRANCH, HIDDEN, ROW};
 use crate::row::{FOLDER, Target};
 

@@ -8,10 +8,10 @@ use countdown_model::{Hash, SharePath};
 
 use crate::BadProof;
 use crate::codec::{Reader, write_text};
-use crate::folder::{branch, dated};
+use crate::fault::Fault;
+use crate::folder_ref::{branch, dated};
 use crate::row::{Target, canonical, folder_leaf};
 use crate::shape::Span;
-use crate::source::Fault;
 use crate::tree::Node;
 
 pub(crate) fn write<'a>(trail: &[(impl Node<'a>, usize)], out: &mut Vec<u8>) -> Result<(), Fault> {

@@ -8,11 +8,8 @@ use std::ops::Range;
 use crate::codec::Reader;
 use crate::lanes::{self, LANES};
 use crate::sectors::{SECTOR_BLOCKS, SECTOR_BYTES};
-use crate::shape::{Span, Value};
+use crate::shape::{BLOCK_BYTES, Span, Value};
 use crate::{BadProof, FileEntry};
-
-/// The unit in which file bytes are proven, which is BLAKE3's chunk. A reply is widened to whole blocks.
-pub const BLOCK_BYTES: u64 = blake3::CHUNK_LEN as u64;
 
 /// A file has under 2^54 blocks, and a range has at most one sibling on each side at each level.
 const MAX_SIBLINGS: usize = 2 * 54;

@@ -14,7 +14,7 @@ use countdown_model::{Hash, SharePath};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::codec::{Reader, write_text};
-use crate::folder::{FolderRef, Salt};
+use crate::folder_ref::{FolderRef, Salt};
 use crate::shape::Value;
 use crate::{Attributes, BadProof, Entry, FileEntry, Kind, Link, Modified};
 

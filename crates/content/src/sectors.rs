@@ -5,9 +5,9 @@
 
 use crate::BLOCK_BYTES;
 use crate::block_mac::BlockMac;
+use crate::fault::Fault;
 use crate::lanes;
 use crate::shape::{Span, Value};
-use crate::source::Fault;
 
 pub(crate) const SECTOR_BLOCKS: u64 = 4;
 pub(crate) const SECTOR_BYTES: u64 = SECTOR_BLOCKS * BLOCK_BYTES;

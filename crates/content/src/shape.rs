@@ -82,3 +82,6 @@ impl Span {
         places[self.place() as usize]
     }
 }
+
+/// The unit in which file bytes are proven, which is BLAKE3's chunk. A reply is widened to whole blocks.
+pub const BLOCK_BYTES: u64 = blake3::CHUNK_LEN as u64;

@@ -1,7 +1,5 @@
 //! What a serving peer answers from, and the rules that every source applies.
 
-use std::fmt::Display;
-use std::pin::Pin;
 use std::sync::Arc;
 
 use countdown_model::limits::OPERATION_BYTES;
@@ -9,11 +7,11 @@ use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, Scope, SharePath};
 
-use crate::codec::Truncated;
+use crate::fault::{Fault, Fetching, Unserved};
 use crate::range::Blocks;
 use crate::row::Target;
 use crate::tree::{At, Found, Node};
-use crate::{BadProof, FileEntry, listing, manifest_copy, path_proof};
+use crate::{FileEntry, listing, manifest_copy, path_proof};
 
 /// Content that can be served.
 pub trait Source: Send + Sync {
@@ -39,31 +37,11 @@ pub trait Source: Send + Sync {
     fn on_served(&self, _cap: CapId, _terms: &Terms, _operation: &Operation) {}
 }
 
-/// Ends once what a read lacks has come from other peers, or will not.
-pub type Fetching = Pin<Box<dyn Future<Output = Result<(), Refusal>> + Send>>;
-
 /// Whether an answer may wait for a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     No,
     Yes,
-}
-
-/// Why there is no answer.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unserved {
-    /// Only after [`Wait::No`]. Ask again with [`Wait::Yes`], on a thread that may block.
-    #[error("the answer would have to wait for a disk")]
-    WouldBlock,
-    /// Only after [`Wait::No`]. The bytes were not in the page cache, and may be on their way. Ask
-    /// again soon, or as after [`Self::WouldBlock`].
-    #[error("the answer is being read from a disk")]
-    Loading,
-    /// The source lacks it, and can [fetch](Source::fetch) it.
-    #[error("the answer must be fetched from another peer")]
-    Missing,
-    #[error(transparent)]
-    Refused(#[from] Refusal),
 }
 
 /// A device that holds only some files of a source, so that many simulated devices can share one.
@@ -95,60 +73,6 @@ impl Source for Partial {
             return Err(Refusal::NotHere.into());
         }
         Ok(())
-    }
-}
-
-/// [`Unserved`], or a problem that its source has yet to record.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
-    #[error(transparent)]
-    Unserved(#[from] Unserved),
-    #[error("{0}")]
-    Damaged(String),
-    #[error("it cannot be read: {0}")]
-    Unreadable(std::io::Error),
-}
-
-impl Fault {
-    pub fn damaged(reason: impl Display) -> Self {
-        Self::Damaged(reason.to_string())
-    }
-
-    /// Fails if bytes that were checked before no longer match.
-    pub fn unless_unchanged(matches: bool) -> Result<(), Self> {
-        if matches { Ok(()) } else { Err(Self::damaged("its bytes have changed")) }
-    }
-
-    /// What the holder who asked for `operation` is told.
-    pub fn told(self, operation: &Operation) -> Unserved {
-        self.refusal(operation.path().unwrap_or(&SharePath::root()))
-    }
-
-    /// What the holder who asked for `path` is told.
-    pub fn refusal(self, path: &SharePath) -> Unserved {
-        match self {
-            Self::Unserved(unserved) => unserved,
-            Self::Damaged(_) => Refusal::Corrupt(path.clone()).into(),
-            Self::Unreadable(_) => Refusal::Unreadable(path.clone()).into(),
-        }
-    }
-}
-
-impl From<Refusal> for Fault {
-    fn from(refusal: Refusal) -> Self {
-        Self::Unserved(refusal.into())
-    }
-}
-
-impl From<Truncated> for Fault {
-    fn from(_: Truncated) -> Self {
-        Self::damaged("it is cut short")
-    }
-}
-
-impl From<BadProof> for Fault {
-    fn from(fault: BadProof) -> Self {
-        Self::damaged(fault.0)
     }
 }
 

@@ -2,9 +2,9 @@
 
 use countdown_model::{Frames, Scope};
 
+use crate::fault::Fault;
 use crate::listing;
 use crate::row::Target;
-use crate::source::Fault;
 use crate::tree::Node;
 
 /// The size of a scope.

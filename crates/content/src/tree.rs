@@ -2,10 +2,9 @@
 
 use countdown_model::{Scope, SharePath};
 
+use crate::fault::Fault;
 use crate::folder::{Folder, Totals};
-use crate::listing;
 use crate::row::{Row, Target};
-use crate::source::Fault;
 
 /// A handle on one folder of a version.
 pub(crate) trait Node<'a>: Copy {
@@ -65,7 +64,7 @@ pub(crate) trait Node<'a>: Copy {
             let (mut shown, whole) = (Vec::new(), scope.covers(&path));
             for (position, row) in node.folder().rows.iter().enumerate() {
                 let child = path.join(&row.name).map_err(Fault::damaged)?;
-                if whole || listing::shows(scope, &child, row.target.is_folder()) {
+                if whole || shows(scope, &child, row.target.is_folder()) {
                     if row.target.is_folder() && node.has_below(position) {
                         waiting.push((child.clone(), Some((node, position))));
                     }
@@ -96,4 +95,9 @@ pub(crate) enum At<'a, N> {
 pub(crate) struct Visit<'a> {
     pub path: SharePath,
     pub shown: Vec<(SharePath, &'a Row)>,
+}
+
+/// Whether a holder of `scope` may learn of what is at `path`.
+pub(crate) fn shows(scope: &Scope, path: &SharePath, is_folder: bool) -> bool {
+    if is_folder { scope.reveals(path) } else { scope.covers(path) }
 }

@@ -10,19 +10,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::FileEntry;
 use crate::block_mac::BlockMac;
-use crate::file_tree::{FileTree, LEAF_BYTES, TILE_LEAVES, Tile};
+use crate::fault::Fault;
+use crate::file_tree::{FileTree, LEAF_BYTES, ReadAt, TILE_LEAVES, Tile};
 use crate::range::Blocks;
 use crate::sectors::{SECTOR_BYTES, Sectors};
 use crate::shape::{Span, Value};
-use crate::source::Fault;
 
 const LEAF_SECTORS: u64 = LEAF_BYTES / SECTOR_BYTES;
 
 static MEMORY_USED: AtomicUsize = AtomicUsize::new(0);
-
-/// Reads from a file or its stored tree: fills a buffer from an offset.
-pub(crate) trait ReadAt: Fn(u64, &mut [u8]) -> Result<(), Fault> {}
-impl<F: Fn(u64, &mut [u8]) -> Result<(), Fault>> ReadAt for F {}
 
 /// The checked parts of one file's tree. It hands out only values that lead to the file's hash.
 pub(crate) struct VerifiedTree {

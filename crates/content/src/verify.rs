@@ -3,15 +3,11 @@
 use bytes::Bytes;
 use countdown_model::{Hash, Scope, SharePath};
 
-use crate::codec::Reader;
+use crate::codec::{BadProof, Reader};
+use crate::listing::Proven;
 use crate::range::Blocks;
 use crate::row::Target;
-use crate::{Entry, FileEntry, Link, Modified, listing, path_proof};
-
-/// A reply that proves nothing. The peer that sent it is faulty or lying; ask another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a peer's reply does not verify: {0}")]
-pub struct BadProof(pub(crate) &'static str);
+use crate::{FileEntry, listing, path_proof};
 
 /// Bytes that are proven to be the range that was asked for, clipped only by the end of the file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,28 +15,6 @@ pub struct BadProof(pub(crate) &'static str);
 pub struct Verified {
     pub entry: FileEntry,
     pub bytes: Bytes,
-}
-
-/// A proven reply to a `List`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proven {
-    pub listing: Listing,
-    /// Each name of the path that was listed, as its owner spells it.
-    pub spelled: Vec<Box<str>>,
-    /// See [`Entry::digest`].
-    pub digest: Option<Hash>,
-}
-
-/// What a path holds, or one page of that.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Listing {
-    /// The path is a file.
-    File(FileEntry),
-    /// The path is a symbolic link.
-    Link(Link),
-    /// Entries of a folder, sorted by the bytes of their names, the cursor of the next page, and
-    /// the folder's own time.
-    Page { entries: Vec<Entry>, next: Option<u64>, modified: Option<Modified> },
 }
 
 /// Checks the reply to a `Read`, and copies nothing.

@@ -17,7 +17,8 @@ use crate::frames::Frame;
 use crate::opened::Found;
 use crate::range::Wanted;
 use crate::resuming::{Reader, Sent};
-use crate::{Shared, body, frames, listing, precondition, refusal};
+use crate::shared::Shared;
+use crate::{body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 

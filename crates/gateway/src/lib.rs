@@ -22,6 +22,7 @@ mod precondition;
 mod range;
 mod refusal;
 mod resuming;
+mod shared;
 
 use std::io;
 use std::net::SocketAddr;
@@ -40,6 +41,7 @@ use tokio::sync::Semaphore;
 use crate::frames::Probes;
 use crate::opened::Opened;
 use crate::resuming::Sent;
+use crate::shared::Shared;
 
 /// Each holds a block in memory.
 const MAX_RESPONSES: usize = 1_024;
@@ -51,16 +53,6 @@ pub struct Gateway {
     listener: TcpListener,
     base_url: String,
     shared: Arc<Shared>,
-}
-
-struct Shared {
-    blocks: BlockReader,
-    /// The first part of every path.
-    secret: String,
-    responses: Arc<Semaphore>,
-    probes: Probes,
-    opened: Opened,
-    sent: Sent,
 }
 
 impl Gateway {

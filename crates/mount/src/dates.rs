@@ -10,8 +10,6 @@ use std::collections::HashMap;
 use countdown_client::{Kind, Modified};
 use countdown_model::{Scope, SharePath};
 
-use crate::views::Stamp;
-
 /// Past this many records all are forgotten, and every name counts as changed.
 const MAX_RECORDS: usize = 4 << 20;
 /// The key of the record whose `used` is when a file was last opened.
@@ -221,6 +219,19 @@ pub fn digest(parts: &[&[u8]]) -> u64 {
     parts.iter().for_each(|part| _ = hasher.update(part));
     let hash = hasher.finalize();
     u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+/// What dating a name needs to know of its version.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    /// Rises with each version.
+    pub number: u64,
+    /// Stands in for the owner's times where the version keeps none.
+    pub date: Modified,
+    /// When this device last read a file, before the mount showed this version.
+    pub read_before: Modified,
+    /// Tells the capability's paths from another's.
+    pub scope: u64,
 }
 
 #[cfg(test)]

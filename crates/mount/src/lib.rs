@@ -12,6 +12,7 @@
 //! # }
 //! ```
 
+mod cached_names;
 mod dates;
 mod filesystem;
 mod history;

@@ -10,9 +10,9 @@ use countdown_model::{Refusal, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
+use crate::cached_names::{CachedNames, ttl};
 use crate::history::History;
 use crate::inodes::{Inodes, Seen};
-use crate::kernel::{self, CachedNames};
 use crate::mixing::Delivered;
 use crate::probes::{Frame, Probes};
 use crate::process::Process;
@@ -130,7 +130,7 @@ impl State {
             self.confirm(inode, &mut view).await.ok();
         }
         let attributes = self.inodes.lock().attributes_of(inode).ok_or(Errno::ESTALE)?;
-        Ok((attributes, kernel::ttl(&view, &self.views.newest())))
+        Ok((attributes, ttl(&view, &self.views.newest())))
     }
 
     pub async fn link(&self, inode: INodeNo, thread: u32) -> Result<Link, Errno> {
@@ -222,7 +222,7 @@ impl State {
             };
             let date = index.map_or(view.stamp.date, |index| dates[index]);
             let seen = Seen { path, kind, date, number: view.stamp.number };
-            let (attributes, ttl) = (inodes.attributes(&seen), kernel::ttl(&view, &newest));
+            let (attributes, ttl) = (inodes.attributes(&seen), ttl(&view, &newest));
             match add(Row { name, attributes, ttl, next: position as u64 + 1 }) {
                 Added::No => break,
                 Added::Inode if index.is_some() => {

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use countdown_client::{BlockReader, Capability, Kind, Modified};
+use countdown_client::{BlockReader, Capability, Kind};
 use countdown_model::{Refusal, Scope, SharePath};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::dates::scope_tag;
+use crate::dates::{Stamp, scope_tag};
 use crate::history::{self, History};
 use crate::names::Names;
 
@@ -30,19 +30,6 @@ pub struct View {
     pub stamp: Stamp,
     /// The mount will leave it for the next.
     pub follows: bool,
-}
-
-/// What dating a name needs to know of its version.
-#[derive(Clone, Copy)]
-pub struct Stamp {
-    /// Rises with each version.
-    pub number: u64,
-    /// Stands in for the owner's times where the version keeps none.
-    pub date: Modified,
-    /// When this device last read a file, before the mount showed this version.
-    pub read_before: Modified,
-    /// Tells the capability's paths from another's.
-    pub scope: u64,
 }
 
 pub struct Views {

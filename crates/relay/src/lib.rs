@@ -7,6 +7,7 @@ mod circuit;
 mod desk;
 mod members;
 mod session;
+mod shared;
 mod stats;
 
 use std::num::NonZeroU64;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use circuit::Pacer;
 use countdown_model::command::Command;
 use countdown_model::ways::Ways;
-use countdown_model::{DeviceId, Outcome, Refusal, escape};
+use countdown_model::{Outcome, Refusal, escape};
 use countdown_wire::{Group, Lines, Network, Tls};
 use futures::StreamExt;
 use members::Members;
@@ -24,6 +25,8 @@ use stats::Counters;
 pub use stats::RelayStats;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+
+use crate::shared::Shared;
 
 /// What a [`Relay`] needs to start.
 pub struct RelayConfig {
@@ -41,13 +44,6 @@ pub struct Relay {
     address: String,
     shared: Arc<Shared>,
     _tasks: JoinSet<()>,
-}
-
-struct Shared {
-    device: DeviceId,
-    members: Members,
-    pacer: Pacer,
-    counters: Counters,
 }
 
 impl Relay {

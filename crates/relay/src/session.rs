@@ -9,9 +9,10 @@ use countdown_model::ways::own_relays;
 use countdown_wire::Line;
 use tokio::time::timeout;
 
+use crate::circuit;
 use crate::desk::Offer;
 use crate::members::Member;
-use crate::{Shared, circuit};
+use crate::shared::Shared;
 
 /// Most lines of one member. `status` makes 256 calls at once.
 const LINES_OF_A_MEMBER: u64 = 512;

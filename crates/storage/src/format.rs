@@ -15,7 +15,6 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::SnapshotInfo;
 use crate::disk::damage;
 
 pub(crate) const SEGMENT_MAGIC: &[u8; 8] = b"CNTDNLOG";
@@ -160,6 +159,19 @@ pub(crate) fn segment_name(number: u64) -> String {
 pub(crate) fn segment_number(name: &str) -> Option<u64> {
     let number = name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?;
     (segment_name(number) == name).then_some(number)
+}
+
+/// Describes a snapshot. Send it along with the bytes, for [`Incoming::finish`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// The index of the last entry that it covers.
+    pub index: u64,
+    /// Whatever its writer wants to know without reading it.
+    pub meta: Vec<u8>,
+    /// The length of its contents.
+    pub length: u64,
+    /// The checksum of its contents.
+    pub checksum: u64,
 }
 
 #[cfg(test)]

@@ -41,9 +41,10 @@ mod writer;
 
 pub use disk::{Disk, DiskFile, Job, Lane, Sizes};
 pub use file_disk::FileDisk;
+pub use format::SnapshotInfo;
 pub use format::{Register, is_log_or_snapshot};
 pub use recovery::{Condition, is_cut_short};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
-pub use snapshot::{Incoming, Snapshot, SnapshotInfo};
+pub use snapshot::{Incoming, Snapshot};
 pub use store::Store;

@@ -6,25 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, mem};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::disk::{closed, damage, on_lane};
-use crate::format::{self, FILE_HEADER, SNAPSHOT_MAGIC, SNAPSHOT_PREFIX};
+use crate::format::{self, FILE_HEADER, SNAPSHOT_MAGIC, SNAPSHOT_PREFIX, SnapshotInfo};
 use crate::{Disk, DiskFile, Lane};
-
-/// Describes a snapshot. Send it along with the bytes, for [`Incoming::finish`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SnapshotInfo {
-    /// The index of the last entry that it covers.
-    pub index: u64,
-    /// Whatever its writer wants to know without reading it.
-    pub meta: Vec<u8>,
-    /// The length of its contents.
-    pub length: u64,
-    /// The checksum of its contents.
-    pub checksum: u64,
-}
 
 /// A complete, durable snapshot. Unless it is installed, its file goes with the last clone.
 #[derive(Clone)]

@@ -191,18 +191,6 @@ impl Remembered {
     }
 }
 
-/// Checks the value of `--exclude`.
-pub(super) fn pattern(text: &str) -> Result<String, &'static str> {
-    match text {
-        _ if text.trim().is_empty() => Err("it is empty; to end an exclude, use --unexclude GLOB"),
-        _ if text.contains(['\r', '\n']) => {
-            Err("it has several lines; give each its own --exclude")
-        }
-        _ if text.starts_with('#') => Err(r"that is a comment; write `\#` for a name's first `#`"),
-        _ => Ok(text.into()),
-    }
-}
-
 fn hash(text: &str) -> Hash {
     FileEntry::of(text.as_bytes()).hash
 }

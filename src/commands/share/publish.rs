@@ -21,7 +21,8 @@ use tokio::task::block_in_place;
 
 use super::excludes::Rules;
 use super::reverts::{Candidate, Seen};
-use super::{Share, hashing, named};
+use super::wording::named;
+use super::{Share, hashing};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;

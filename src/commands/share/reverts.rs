@@ -15,7 +15,7 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::excludes::Rules;
-use super::named;
+use super::wording::named;
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;

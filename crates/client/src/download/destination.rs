@@ -2,7 +2,6 @@
 //! open folder, following no link, so that nothing can redirect a write.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -20,12 +19,13 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::Existing;
 use super::attributes::{has_attributes, set_attributes};
+use super::disk::disk_refusal;
 use super::guard::Guard;
-use super::{Existing, disk_refusal};
+use super::working::{WORKING_PREFIX, open_in, remove};
 use crate::Inventory;
 
-pub(super) const WORKING_PREFIX: &str = ".countdown-";
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 #[derive(Clone)]
@@ -249,7 +249,7 @@ impl Destination {
         if renamed == Err(Errno::ISDIR) {
             let removed = match &self.guard {
                 Some(guard) => guard.remove_own(folder, to.as_ref(), path, true, &mut Vec::new()),
-                None => super::sweep::remove(folder, to.as_ref()).map(|()| true),
+                None => remove(folder, to.as_ref()).map(|()| true),
             };
             if !removed.map_err(failed)? {
                 return Err(changed_meanwhile(path));
@@ -319,16 +319,6 @@ impl Destination {
 fn working_name(key: Hash, path: &SharePath) -> String {
     let digest = blake3::keyed_hash(&key.0, path.as_str().as_bytes());
     format!("{WORKING_PREFIX}{}", &digest.to_hex()[..32])
-}
-
-/// Opens `name` in `folder`, unless it is a link.
-pub(super) fn open_in(
-    folder: &OwnedFd,
-    name: impl AsRef<OsStr>,
-    flags: OFlags,
-) -> io::Result<File> {
-    let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC | OFlags::NONBLOCK;
-    Ok(openat(folder, name.as_ref(), flags, Mode::from_raw_mode(0o666))?.into())
 }
 
 /// For a name that the user changed after the download had looked at it.

@@ -19,9 +19,8 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::Existing;
-use super::destination::open_in;
 use super::record::{Mark, Record};
-use super::sweep::{is_in_use, working_stem};
+use super::working::{is_in_use, open_in, working_stem};
 
 /// Tells the copy's files from the user's, during one download.
 pub(super) struct Guard {

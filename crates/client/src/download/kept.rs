@@ -10,16 +10,15 @@ use countdown_model::{Refusal, Scope, SharePath};
 use parking_lot::Mutex;
 
 use super::destination::Destination;
+use super::disk::{blocking, disk_refusal};
 use super::drift::drifted;
 use super::guard::Guard;
 use super::known::{Changed, Known};
 use super::record::{Mark, Record};
 use super::reuse::{LocalCopy, copy_all};
-use super::shortfall::{Scopes, Shortfall};
+use super::shortfall::{Scopes, Shortfall, folders_of};
 use super::sweep::Sweep;
-use super::{
-    Existing, MAX_CACHED_BYTES, Progress, blocking, check_names, disk_refusal, folders_of, stopped,
-};
+use super::{Existing, MAX_CACHED_BYTES, Progress, check_names, stopped};
 use crate::disk_cache::DiskCache;
 use crate::{Capability, Inventory};
 

@@ -18,8 +18,9 @@ use countdown_model::{Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 
+use super::Progress;
+use super::disk::{blocking, sync_all};
 use super::partial::{Partial, Written};
-use super::{Progress, blocking, sync_all};
 use crate::cache::interrupted;
 use crate::{BLOCK_BYTES, Capability};
 

@@ -3,6 +3,7 @@
 mod alongside;
 mod attributes;
 mod destination;
+mod disk;
 mod drift;
 mod earlier;
 mod guard;
@@ -10,46 +11,44 @@ mod kept;
 mod known;
 mod lanes;
 mod names;
+mod options;
 mod partial;
 mod record;
 mod reuse;
 mod shortfall;
 mod sweep;
+mod wanted;
+mod working;
 
 pub use alongside::{Alongside, Reply};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::pending;
-use std::io;
 use std::path::Path;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use countdown_content::FileEntry;
-use countdown_model::{Refusal, Scope, SharePath, escape};
-use futures::future::try_join_all;
+use countdown_model::{Refusal, Scope, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
 use self::destination::{Destination, Found, LastFolder};
+use self::disk::{blocking, sync_all};
 pub use self::kept::{Extras, KeptCopy, Updated};
 use self::lanes::Lanes;
 use self::names::HardLinks;
+pub use self::options::{Existing, Progress};
 use self::partial::{Opened, Partial};
 pub use self::shortfall::Shortfall;
-use crate::cache::interrupted;
+use self::shortfall::folders_of;
+use self::wanted::{Files, Wanted};
 use crate::{Capability, Inventory};
 
 /// Batches of files or folders that are examined or made at once.
 const BATCHES_AT_ONCE: usize = 8;
 /// Batches of working files that are made ahead of their turn. More would fight over their folder.
 const BATCHES_AHEAD: usize = 2;
-/// A disk whose syncs take 5 ms can then take 12,800 files a second.
-const SYNCS_AT_ONCE: usize = 64;
 const BATCH_BLOCKS: u64 = 64;
 const BATCH_FOLDERS: usize = 64;
 /// A larger file leaves the page cache as it is synced. It then goes through the same few pages,
@@ -57,38 +56,6 @@ const BATCH_FOLDERS: usize = 64;
 const MAX_CACHED_BYTES: u64 = 256 << 20;
 /// How often a download looks again at the files that another is writing.
 const BUSY_POLL: Duration = Duration::from_millis(100);
-
-/// A file to fetch, and what had its name when that was last looked at.
-struct Wanted {
-    path: SharePath,
-    entry: FileEntry,
-    found: Found,
-}
-
-type Files = Vec<Wanted>;
-
-/// What to do about something in the destination that differs from the share's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Existing {
-    /// Refuse the download, before any file is fetched.
-    #[default]
-    Refuse,
-    /// Replace it, a folder with all that is in it. A file waits until its replacement is verified.
-    Replace,
-}
-
-/// How far a download has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
-pub struct Progress {
-    pub files: u64,
-    pub bytes: u64,
-    /// Files that have their final names, including those that were already there.
-    pub files_done: u64,
-    /// Bytes that are on disk, including those that were already there.
-    pub bytes_done: u64,
-    /// Bytes that this run has fetched.
-    pub bytes_fetched: u64,
-}
 
 /// How many blocks are in flight.
 fn lanes(blocks: u64) -> u64 {
@@ -353,35 +320,6 @@ fn prepare(destination: &Destination, batch: Files) -> Vec<Result<Opened, Refusa
     prepared
 }
 
-/// Every folder that holds a name from `inventory`, or lies on the way to one.
-fn folders_of(inventory: &Inventory) -> Vec<SharePath> {
-    let mut folders = BTreeSet::from([SharePath::root()]);
-    for path in inventory.paths() {
-        let mut above = path.parent();
-        while let Some(folder) = above.filter(|folder| !folders.contains(folder)) {
-            above = folder.parent();
-            folders.insert(folder);
-        }
-    }
-    folders.into_iter().collect()
-}
-
-/// Runs `sync` on every item, on enough threads for the disk to join their syncs. The results are
-/// in no order.
-async fn sync_all<T: Send + 'static, R: Send + 'static>(
-    items: Vec<T>,
-    sync: impl Fn(T) -> R + Clone + Send + 'static,
-) -> Result<Vec<R>, Refusal> {
-    let threads = items.len().min(SYNCS_AT_ONCE);
-    let items = Arc::new(Mutex::new(items.into_iter()));
-    let work = (0..threads).map(|_| {
-        let (items, sync) = (items.clone(), sync.clone());
-        spawn_blocking(move || std::iter::from_fn(|| items.lock().next()).map(sync).collect())
-    });
-    let done: Vec<Vec<R>> = try_join_all(work).await.map_err(interrupted)?;
-    Ok(done.into_iter().flatten().collect())
-}
-
 /// Runs of files that are worth waking a thread for.
 fn batches(files: Files) -> impl Iterator<Item = Files> {
     let mut files = files.into_iter();
@@ -395,29 +333,4 @@ fn batches(files: Files) -> impl Iterator<Item = Files> {
         }
         (blocks > 0).then_some(batch)
     })
-}
-
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
-) -> Result<T, Refusal> {
-    spawn_blocking(work).await.map_err(interrupted)?
-}
-
-/// Says what a failure at the local `path` means to the user.
-fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
-    use io::ErrorKind::*;
-    let path = path.to_string_lossy();
-    let path = escape(&path);
-    match error.kind() {
-        StorageFull | QuotaExceeded => Refusal::LocalFault(format!(
-            "the disk is full at `{path}`; free some space and run the download again to resume"
-        )),
-        PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
-        | NotFound | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(
-            "`{path}` cannot be written: {error}; choose another destination"
-        )),
-        _ => Refusal::LocalFault(format!(
-            "`{path}` cannot be written: {error}; check the disk, then try again"
-        )),
-    }
 }

@@ -10,9 +10,10 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::Existing;
 use super::attributes::{timestamps, where_possible};
 use super::destination::{Destination, Found, LastFolder, taken};
-use super::{Existing, Files, Wanted};
+use super::wanted::{Files, Wanted};
 
 /// The first name of each file that has several.
 #[derive(Default)]

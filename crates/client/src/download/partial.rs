@@ -23,9 +23,10 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use super::Wanted;
 use super::attributes::{is_sparse, set_attributes, write_sparsely};
-use super::destination::{Destination, Found, LastFolder, changed_meanwhile, open_in};
+use super::destination::{Destination, Found, LastFolder, changed_meanwhile};
+use super::wanted::Wanted;
+use super::working::open_in;
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";

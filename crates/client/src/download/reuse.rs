@@ -9,8 +9,9 @@ use rustix::fs::{AtFlags, OFlags, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::attributes::{is_sparse, set_attributes};
-use super::destination::{Destination, LastFolder, open_in};
-use super::sync_all;
+use super::destination::{Destination, LastFolder};
+use super::disk::sync_all;
+use super::working::open_in;
 
 /// Bytes that were at `from` in an earlier version, and are wanted at `to`.
 pub(super) struct LocalCopy {

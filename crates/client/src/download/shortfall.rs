@@ -6,7 +6,6 @@ use std::io;
 use countdown_model::{Frames, Refusal, Scope, SharePath, escape};
 
 use super::destination::Destination;
-use super::folders_of;
 use super::guard::{is_folder, look};
 use crate::Inventory;
 
@@ -162,4 +161,17 @@ impl Destination {
         inventory.folders.retain(is_free);
         Ok(())
     }
+}
+
+/// Every folder that holds a name from `inventory`, or lies on the way to one.
+pub(crate) fn folders_of(inventory: &Inventory) -> Vec<SharePath> {
+    let mut folders = BTreeSet::from([SharePath::root()]);
+    for path in inventory.paths() {
+        let mut above = path.parent();
+        while let Some(folder) = above.filter(|folder| !folders.contains(folder)) {
+            above = folder.parent();
+            folders.insert(folder);
+        }
+    }
+    folders.into_iter().collect()
 }

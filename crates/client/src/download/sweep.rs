@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::TryLockError;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -11,12 +10,12 @@ use std::sync::Arc;
 
 use countdown_content::Entry;
 use countdown_model::{Refusal, Scope, SharePath};
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, statat, unlinkat};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, Dir, statat};
 
-use super::destination::{Destination, WORKING_PREFIX, open_in};
+use super::destination::Destination;
 use super::guard::{Guard, child_of};
 use super::shortfall::Scopes;
+use super::working::{is_in_use, remove, working_stem};
 use crate::listing::find;
 
 pub(super) struct Sweep {
@@ -100,35 +99,4 @@ fn by_lower_case(wanted: &[Entry]) -> HashMap<String, &str> {
 fn is_one_file(folder: &OwnedFd, name: &OsStr, other: &str) -> bool {
     let inode = |name: &OsStr| statat(folder, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| it.st_ino);
     inode(name) == inode(other.as_ref())
-}
-
-/// What the working files of one download have in common, if `name` is one of them.
-pub(super) fn working_stem(name: &str) -> Option<&str> {
-    let (stem, kind) = name.rsplit_once('.')?;
-    (stem.starts_with(WORKING_PREFIX) && matches!(kind, "part" | "blocks")).then_some(stem)
-}
-
-pub(super) fn is_in_use(folder: &OwnedFd, stem: &str) -> bool {
-    let file = open_in(folder, format!("{stem}.part"), OFlags::RDWR);
-    file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
-}
-
-/// It follows no link, and fails at a mount point before it has deleted anything on that disk.
-pub(super) fn remove(folder: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    let removed = match unlinkat(folder, name, AtFlags::empty()) {
-        Err(Errno::ISDIR) => unlinkat(folder, name, AtFlags::REMOVEDIR),
-        removed => removed,
-    };
-    match removed {
-        Ok(()) | Err(Errno::NOENT) => Ok(()),
-        Err(Errno::NOTEMPTY | Errno::EXIST) => {
-            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let inner = openat(folder, name, flags, Mode::empty())?;
-            let names = Dir::read_from(&inner)?.collect::<Result<Vec<_>, _>>()?;
-            let names = names.iter().map(|entry| OsStr::from_bytes(entry.file_name().to_bytes()));
-            names.filter(|it| *it != "." && *it != "..").try_for_each(|it| remove(&inner, it))?;
-            Ok(unlinkat(folder, name, AtFlags::REMOVEDIR)?)
-        }
-        Err(error) => Err(error.into()),
-    }
 }

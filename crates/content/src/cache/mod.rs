@@ -27,7 +27,7 @@ use record::{Key, Kind, Place, Record};
 use segments::Segments;
 
 use crate::codec::Reader;
-use crate::source::Fault;
+use crate::fault::Fault;
 use crate::{BadProof, FileEntry, Listing, Unserved, Wait, verify_page};
 
 /// The most that waits in memory for the disk.

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use countdown_model::{Hash, SharePath};
 
 use crate::codec::Reader;
+use crate::fault::Fault;
 use crate::range::{Blocks, climb, require_hash};
 use crate::sectors::{SECTOR_BYTES, Sectors};
 use crate::shape::{Span, Value};
-use crate::source::Fault;
 use crate::{BadProof, FileEntry};
 
 /// Every piece but a file's last has this size.

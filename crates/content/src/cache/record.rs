@@ -8,8 +8,8 @@ use countdown_model::{Hash, ShareId, SharePath};
 use parking_lot::Mutex;
 
 use crate::codec::{Reader, Truncated};
+use crate::fault::Fault;
 use crate::library::disk::OpenFile;
-use crate::source::Fault;
 use crate::{FileEntry, Unserved, Wait};
 
 /// A key and a length, which go before each record on disk.

@@ -8,8 +8,8 @@ use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
+use crate::fault::Fault;
 use crate::folder::Totals;
-use crate::source::Fault;
 use crate::tree::{At, Node};
 use crate::{Kind, Measure, Wait, survey};
 

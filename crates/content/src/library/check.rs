@@ -12,8 +12,8 @@ use super::layout::TREES;
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, on_own_threads, problems};
+use crate::fault::Fault;
 use crate::range::Blocks;
-use crate::source::Fault;
 
 const READ_BYTES: u32 = 1 << 20;
 /// The part of a file that one thread takes. It bounds the memory for checked hashes.

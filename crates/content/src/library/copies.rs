@@ -17,8 +17,9 @@ use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, recent};
 use crate::Wait;
+use crate::fault::Fault;
 use crate::range::Blocks;
-use crate::source::{Fault, Wanted};
+use crate::source::Wanted;
 
 /// [`Library::problems`] stops checking once it has confirmed this many, to bound its work.
 const MAX_CONFIRMED: usize = 64;

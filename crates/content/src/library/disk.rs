@@ -10,7 +10,7 @@ use countdown_model::Refusal;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::source::Fault;
+use crate::fault::Fault;
 use crate::{Attributes, Modified, Unserved, Wait};
 
 /// A shared folder. The kernel keeps every lookup inside it, so there is no check to race with.

@@ -7,8 +7,9 @@ use std::path::Path;
 use countdown_model::{Refusal, SharePath};
 use rustix::fs::{Mode, OFlags};
 
+use super::LibraryError;
+use super::error::shown;
 use super::patterns::Patterns;
-use super::{LibraryError, shown};
 
 const FILE_BYTES: u64 = 32 << 20;
 const FILE_LINES: usize = 1_000_000;

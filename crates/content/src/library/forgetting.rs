@@ -20,7 +20,7 @@ use super::stored_folder::StoredFolder;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems, recent};
 use crate::codec::Format;
-use crate::source::Fault;
+use crate::fault::Fault;
 
 /// The smallest hole on most file systems.
 const PAGE_BYTES: u64 = 4096;

@@ -8,8 +8,8 @@ use countdown_model::{Hash, Scope, ShareId, SharePath};
 use super::stored_folder::{Address, Held};
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
+use crate::fault::Fault;
 use crate::manifest::Subtree;
-use crate::source::Fault;
 use crate::{Earlier, Manifest};
 
 /// Which folders of a version to load.

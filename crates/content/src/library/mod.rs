@@ -8,6 +8,7 @@ mod contents;
 mod copies;
 mod copy;
 pub(crate) mod disk;
+mod error;
 mod excludes;
 mod finished;
 mod forgetting;
@@ -30,27 +31,26 @@ mod stored_folder;
 mod stored_version;
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{fmt, io};
 
 use countdown_model::command::Version;
-use countdown_model::{Hash, Name, Refusal, ShareId, SharePath, escape};
+use countdown_model::{Hash, Name, ShareId, SharePath};
 use parking_lot::Mutex;
 
 pub use self::adopting::Adoption;
 pub use self::catalog::Catalog;
 pub use self::check::Pass;
 use self::contents::Contents;
+pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
 pub use self::finished::Watched;
 use self::layout::Layout;
 pub use self::problems::Problem;
+pub use self::scan::LeftOut;
 pub use self::sharing::ShareOptions;
-pub use self::shrink::Loss;
 use crate::FileEntry;
-use crate::source::Fault;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
 ///
@@ -92,22 +92,6 @@ pub struct Shared {
     pub hashed_bytes: u64,
 }
 
-/// Something in a shared folder that no share can hold.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LeftOut {
-    pub path: SharePath,
-    /// Such as "a named pipe".
-    pub what: &'static str,
-}
-
-/// Something in a shared folder that its owner has to mend or leave out.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Unshareable {
-    pub path: PathBuf,
-    /// Safe to print.
-    pub why: String,
-}
-
 /// The result of [`Library::adopt`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Adopted {
@@ -127,25 +111,6 @@ enum Origin {
     Unknown,
     /// A download, which names only files that are on disk.
     Download,
-}
-
-/// Why a folder could not be shared or the library could not be used. Safe to print.
-#[derive(Debug, thiserror::Error)]
-pub enum LibraryError {
-    #[error("cannot read `{}`: {cause}", shown(.path))]
-    Unreadable { path: PathBuf, cause: io::Error },
-    #[error("cannot share {}", listed(.0))]
-    Unshareable(Vec<Unshareable>),
-    #[error("the folder has lost so much that a disk may be missing")]
-    Shrunk(Loss),
-    #[error("this device cannot build on the share's newest version; share the whole folder once")]
-    NoBase,
-    #[error("`{}` holds this device's own data, which must stay private; choose another folder", shown(.0))]
-    HoldsLibrary(PathBuf),
-    #[error("cannot use `{}` in the library: {cause}", shown(.path))]
-    Store { path: PathBuf, cause: io::Error },
-    #[error(transparent)]
-    Refused(#[from] Refusal),
 }
 
 impl Library {
@@ -170,49 +135,6 @@ impl Library {
     }
 }
 
-impl Unshareable {
-    fn new(path: PathBuf, why: impl Into<String>) -> Self {
-        Self { path, why: why.into() }
-    }
-
-    fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
-        Self::new(path, format!("it cannot be read: {cause}"))
-    }
-}
-
-impl fmt::Display for Unshareable {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "`{}`: {}", shown(&self.path), self.why)
-    }
-}
-
-impl LibraryError {
-    fn unusable(path: &Path, fault: Fault) -> Self {
-        Self::store(path)(io::Error::other(fault))
-    }
-
-    fn store<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
-        move |cause| Self::Store { path: path.into(), cause: cause.into() }
-    }
-
-    fn unreadable<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
-        move |cause| Self::Unreadable { path: path.into(), cause: cause.into() }
-    }
-}
-
-impl From<LibraryError> for Refusal {
-    fn from(error: LibraryError) -> Self {
-        match error {
-            LibraryError::Refused(refusal) => refusal,
-            LibraryError::Store { .. } => Self::LocalFault(error.to_string()),
-            LibraryError::Unreadable { ref cause, .. } if !disk::blames_the_path(cause) => {
-                Self::LocalFault(error.to_string())
-            }
-            _ => Self::BadInput(error.to_string()),
-        }
-    }
-}
-
 /// Runs parallel `work` outside the process's common threads, which finish one job before they
 /// take the next. A peer works on several shares at once. 0 stands for a thread a core.
 fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
@@ -220,13 +142,4 @@ fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T
         Ok(pool) => pool.install(work),
         Err(_) => work(),
     }
-}
-
-fn shown(path: &Path) -> String {
-    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
-    chunks.map(|it| format!("{}{}", escape(it.valid()), it.invalid().escape_ascii())).collect()
-}
-
-fn listed(all: &[Unshareable]) -> String {
-    all.iter().map(Unshareable::to_string).collect::<Vec<_>>().join("; ")
 }

@@ -10,7 +10,7 @@ use countdown_model::{Hash, Name, SharePath};
 use super::LibraryError;
 use super::layout::{self, ShareDir};
 use crate::codec::{Format, Reader};
-use crate::source::Fault;
+use crate::fault::Fault;
 
 const FORMAT: Format = Format { magic: *b"CNTDNBAD", version: 2 };
 /// Has no range, so the file's first byte stands for it.

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use super::copy::{FileCopy, is_gone};
 use super::disk::{Status, Tree, blames_the_path};
 use super::excludes::Choice;
-use super::{Excludes, LeftOut, LibraryError, Unshareable};
+use super::{Excludes, LibraryError, Unshareable};
 use crate::row::canonical;
 use crate::{Link, Modified};
 
@@ -243,4 +243,12 @@ fn same_name(folder: &Path, twins: &mut [Seen]) -> Seen {
 
 fn is_folder(dir: &File, name: &CStr) -> bool {
     Status::within(dir, name).is_ok_and(|status| status.kind == FileType::Directory)
+}
+
+/// Something in a shared folder that no share can hold.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LeftOut {
+    pub path: SharePath,
+    /// Such as "a named pipe".
+    pub what: &'static str,
 }

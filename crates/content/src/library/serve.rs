@@ -13,8 +13,9 @@ use rustix::process::{Resource, getrlimit};
 use super::served_file::{MAX_TREE_MEMORY, ServedFile};
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
+use crate::fault::Fault;
 use crate::range::Blocks;
-use crate::source::{self, Admitted, Fault, Wanted};
+use crate::source::{self, Admitted, Wanted};
 use crate::verified_tree::VerifiedTree;
 use crate::{Source, Unserved, Wait};
 

@@ -10,9 +10,10 @@ use countdown_model::SharePath;
 use super::copy::FileCopy;
 use super::disk::OpenFile;
 use super::stored_version::StoredVersion;
+use crate::fault::Fault;
+use crate::file_tree::ReadAt;
 use crate::range::Blocks;
-use crate::source::Fault;
-use crate::verified_tree::{ReadAt, VerifiedTree};
+use crate::verified_tree::VerifiedTree;
 use crate::{FileEntry, Unserved, Wait};
 
 /// Past this, all files are closed, and checked afresh. It covers 5 to 24 GiB of them.

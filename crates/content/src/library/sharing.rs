@@ -17,9 +17,10 @@ use super::scan::{Item, Scan, ScannedFolder};
 use super::stored_folder::{Address, Below, FolderWriter, Held, StoredFolder};
 use super::stored_version::StoredVersion;
 use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, shrink};
-use crate::folder::{Folder, FolderRef, Totals};
+use crate::fault::Fault;
+use crate::folder::{Folder, Totals};
+use crate::folder_ref::FolderRef;
 use crate::row::{Row, Target};
-use crate::source::Fault;
 use crate::tree::Node;
 use crate::{Wait, survey};
 

@@ -3,31 +3,17 @@
 use countdown_model::command::Version;
 use countdown_model::{Scope, SharePath};
 
+use super::error::Loss;
 use super::layout::{self, ShareDir};
 use super::peaks::is_under_half;
 use super::scan::Scan;
 use super::stored_version::StoredVersion;
 use super::{LibraryError, peaks};
 use crate::codec::{Format, Reader};
+use crate::fault::Fault;
 use crate::folder::Totals;
-use crate::source::Fault;
 
 const MOUNTS: Format = Format { magic: *b"CNTDNMNT", version: 1 };
-
-/// What a folder has lost since the newest version, or since a larger one of the last week.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Loss {
-    Files {
-        before: u64,
-        now: u64,
-    },
-    Bytes {
-        before: u64,
-        now: u64,
-    },
-    /// A folder that was a disk of its own, and is one no more.
-    Disk(SharePath),
-}
 
 /// The first sign that `scan` lacks a disk. Files that were renamed or moved are no loss.
 ///

@@ -26,9 +26,10 @@ use super::LibraryError;
 use super::copy::{FileCopy, Site, Spot};
 use super::layout::{self, FOLDERS, ShareDir};
 use crate::codec::{Format, Reader, Truncated, write_text};
-use crate::folder::{Folder, FolderKey, Totals, read_time, write_time};
+use crate::fault::Fault;
+use crate::folder::{Folder, FolderKey, Totals};
+use crate::folder_ref::{read_time, write_time};
 use crate::row::{Row, Target};
-use crate::source::Fault;
 
 // What follows a file's row.
 const NO_COPY: u8 = 0;

@@ -18,9 +18,10 @@ use super::format1::{self, Image};
 use super::layout::{self, ShareDir, TREES};
 use super::stored_folder::{Address, Below, Held, StoredFolder};
 use crate::codec::{Format, Reader};
-use crate::folder::{Folder, FolderRef, Totals};
+use crate::fault::Fault;
+use crate::folder::{Folder, Totals};
+use crate::folder_ref::FolderRef;
 use crate::row::Target;
-use crate::source::Fault;
 use crate::tree::{At, Node};
 use crate::{FileEntry, Unserved, Wait};
 

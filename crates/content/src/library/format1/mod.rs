@@ -25,10 +25,11 @@ use super::copy::{Site, Spot};
 use super::stored_folder::{Address, Below, Held, StoredFolder};
 use crate::FileEntry;
 use crate::codec::{Format, Reader};
-use crate::folder::{Folder, FolderKey, FolderRef, NO_ROWS, Totals};
+use crate::fault::Fault;
+use crate::folder::{Folder, FolderKey, NO_ROWS, Totals};
+use crate::folder_ref::FolderRef;
 use crate::row::{Row, Target};
 use crate::shape::{Span, VALUE_BYTES};
-use crate::source::Fault;
 
 pub(super) const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 1 };
 const MANIFEST: Format = Format { magic: *b"CNTDNMAN", version: 1 };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 
 use crate::codec::{Format, Truncated};
-use crate::source::Fault;
+use crate::fault::Fault;
 
 const PAGE_BYTES: usize = 16 << 10;
 const STORED_PAGE_BYTES: u64 = (PAGE_BYTES + blake3::OUT_LEN) as u64;

@@ -1,0 +1,56 @@
+//! Runs work on the disk away from the tasks that read.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use countdown_model::{Refusal, escape};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::cache::interrupted;
+
+/// A disk whose syncs take 5 ms can then take 12,800 files a second.
+const SYNCS_AT_ONCE: usize = 64;
+
+/// Runs `sync` on every item, on enough threads for the disk to join their syncs. The results are
+/// in no order.
+pub(crate) async fn sync_all<T: Send + 'static, R: Send + 'static>(
+    items: Vec<T>,
+    sync: impl Fn(T) -> R + Clone + Send + 'static,
+) -> Result<Vec<R>, Refusal> {
+    let threads = items.len().min(SYNCS_AT_ONCE);
+    let items = Arc::new(Mutex::new(items.into_iter()));
+    let work = (0..threads).map(|_| {
+        let (items, sync) = (items.clone(), sync.clone());
+        spawn_blocking(move || std::iter::from_fn(|| items.lock().next()).map(sync).collect())
+    });
+    let done: Vec<Vec<R>> = try_join_all(work).await.map_err(interrupted)?;
+    Ok(done.into_iter().flatten().collect())
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    spawn_blocking(work).await.map_err(interrupted)?
+}
+
+/// Says what a failure at the local `path` means to the user.
+pub(crate) fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
+    use io::ErrorKind::*;
+    let path = path.to_string_lossy();
+    let path = escape(&path);
+    match error.kind() {
+        StorageFull | QuotaExceeded => Refusal::LocalFault(format!(
+            "the disk is full at `{path}`; free some space and run the download again to resume"
+        )),
+        PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
+        | NotFound | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(
+            "`{path}` cannot be written: {error}; choose another destination"
+        )),
+        _ => Refusal::LocalFault(format!(
+            "`{path}` cannot be written: {error}; check the disk, then try again"
+        )),
+    }
+}

@@ -1,0 +1,84 @@
+//! Why a request was not served.
+
+use std::fmt::Display;
+use std::pin::Pin;
+
+use countdown_model::read::Operation;
+use countdown_model::{Refusal, SharePath};
+
+use crate::BadProof;
+use crate::codec::Truncated;
+
+/// Ends once what a read lacks has come from other peers, or will not.
+pub type Fetching = Pin<Box<dyn Future<Output = Result<(), Refusal>> + Send>>;
+
+/// Why there is no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unserved {
+    /// Only after [`Wait::No`](crate::Wait::No). Ask again with [`Wait::Yes`](crate::Wait::Yes), on a thread that may block.
+    #[error("the answer would have to wait for a disk")]
+    WouldBlock,
+    /// Only after [`Wait::No`]. The bytes were not in the page cache, and may be on their way. Ask
+    /// again soon, or as after [`Self::WouldBlock`].
+    #[error("the answer is being read from a disk")]
+    Loading,
+    /// The source lacks it, and can [fetch](Source::fetch) it.
+    #[error("the answer must be fetched from another peer")]
+    Missing,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+/// [`Unserved`], or a problem that its source has yet to record.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error(transparent)]
+    Unserved(#[from] Unserved),
+    #[error("{0}")]
+    Damaged(String),
+    #[error("it cannot be read: {0}")]
+    Unreadable(std::io::Error),
+}
+
+impl Fault {
+    pub fn damaged(reason: impl Display) -> Self {
+        Self::Damaged(reason.to_string())
+    }
+
+    /// Fails if bytes that were checked before no longer match.
+    pub fn unless_unchanged(matches: bool) -> Result<(), Self> {
+        if matches { Ok(()) } else { Err(Self::damaged("its bytes have changed")) }
+    }
+
+    /// What the holder who asked for `operation` is told.
+    pub fn told(self, operation: &Operation) -> Unserved {
+        self.refusal(operation.path().unwrap_or(&SharePath::root()))
+    }
+
+    /// What the holder who asked for `path` is told.
+    pub fn refusal(self, path: &SharePath) -> Unserved {
+        match self {
+            Self::Unserved(unserved) => unserved,
+            Self::Damaged(_) => Refusal::Corrupt(path.clone()).into(),
+            Self::Unreadable(_) => Refusal::Unreadable(path.clone()).into(),
+        }
+    }
+}
+
+impl From<Refusal> for Fault {
+    fn from(refusal: Refusal) -> Self {
+        Self::Unserved(refusal.into())
+    }
+}
+
+impl From<Truncated> for Fault {
+    fn from(_: Truncated) -> Self {
+        Self::damaged("it is cut short")
+    }
+}
+
+impl From<BadProof> for Fault {
+    fn from(fault: BadProof) -> Self {
+        Self::damaged(fault.0)
+    }
+}

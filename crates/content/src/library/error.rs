@@ -1,0 +1,103 @@
+//! Why a folder could not be shared, or the library not be used.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use countdown_model::{Refusal, SharePath, escape};
+
+use super::disk;
+use crate::fault::Fault;
+
+/// Something in a shared folder that its owner has to mend or leave out.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unshareable {
+    pub path: PathBuf,
+    /// Safe to print.
+    pub why: String,
+}
+
+/// Why a folder could not be shared or the library could not be used. Safe to print.
+#[derive(Debug, thiserror::Error)]
+pub enum LibraryError {
+    #[error("cannot read `{}`: {cause}", shown(.path))]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("cannot share {}", listed(.0))]
+    Unshareable(Vec<Unshareable>),
+    #[error("the folder has lost so much that a disk may be missing")]
+    Shrunk(Loss),
+    #[error("this device cannot build on the share's newest version; share the whole folder once")]
+    NoBase,
+    #[error("`{}` holds this device's own data, which must stay private; choose another folder", shown(.0))]
+    HoldsLibrary(PathBuf),
+    #[error("cannot use `{}` in the library: {cause}", shown(.path))]
+    Store { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Unshareable {
+    pub(crate) fn new(path: PathBuf, why: impl Into<String>) -> Self {
+        Self { path, why: why.into() }
+    }
+
+    pub(crate) fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
+        Self::new(path, format!("it cannot be read: {cause}"))
+    }
+}
+
+impl fmt::Display for Unshareable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`{}`: {}", shown(&self.path), self.why)
+    }
+}
+
+impl LibraryError {
+    pub(crate) fn unusable(path: &Path, fault: Fault) -> Self {
+        Self::store(path)(io::Error::other(fault))
+    }
+
+    pub(crate) fn store<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+        move |cause| Self::Store { path: path.into(), cause: cause.into() }
+    }
+
+    pub(crate) fn unreadable<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+        move |cause| Self::Unreadable { path: path.into(), cause: cause.into() }
+    }
+}
+
+impl From<LibraryError> for Refusal {
+    fn from(error: LibraryError) -> Self {
+        match error {
+            LibraryError::Refused(refusal) => refusal,
+            LibraryError::Store { .. } => Self::LocalFault(error.to_string()),
+            LibraryError::Unreadable { ref cause, .. } if !disk::blames_the_path(cause) => {
+                Self::LocalFault(error.to_string())
+            }
+            _ => Self::BadInput(error.to_string()),
+        }
+    }
+}
+
+pub(crate) fn shown(path: &Path) -> String {
+    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
+    chunks.map(|it| format!("{}{}", escape(it.valid()), it.invalid().escape_ascii())).collect()
+}
+
+pub(crate) fn listed(all: &[Unshareable]) -> String {
+    all.iter().map(Unshareable::to_string).collect::<Vec<_>>().join("; ")
+}
+
+/// What a folder has lost since the newest version, or since a larger one of the last week.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Files {
+        before: u64,
+        now: u64,
+    },
+    Bytes {
+        before: u64,
+        now: u64,
+    },
+    /// A folder that was a disk of its own, and is one no more.
+    Disk(SharePath),
+}

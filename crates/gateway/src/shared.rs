@@ -1,0 +1,20 @@
+//! What all requests to one gateway use.
+
+use std::sync::Arc;
+
+use countdown_client::BlockReader;
+use tokio::sync::Semaphore;
+
+use crate::frames::Probes;
+use crate::opened::Opened;
+use crate::resuming::Sent;
+
+pub(crate) struct Shared {
+    pub(crate) blocks: BlockReader,
+    /// The first part of every path.
+    pub(crate) secret: String,
+    pub(crate) responses: Arc<Semaphore>,
+    pub(crate) probes: Probes,
+    pub(crate) opened: Opened,
+    pub(crate) sent: Sent,
+}

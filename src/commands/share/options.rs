@@ -1,0 +1,55 @@
+//! The options of `share`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use countdown_model::Name;
+
+#[derive(clap::Args)]
+pub struct Share {
+    /// The folder. It is read in place and never changed
+    pub(super) folder: PathBuf,
+    /// What to call the share
+    #[arg(long, value_name = "SHARE")]
+    pub(super) name: Name,
+    /// Return only when every mirror has checked that it holds this version
+    #[arg(long)]
+    pub(super) wait: bool,
+    /// Publish even if the folder has lost a disk, or over half of its files or bytes
+    #[arg(long)]
+    pub(super) allow_shrink: bool,
+    /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. It is added to
+    /// the share's excludes, which hold for every owner
+    #[arg(long = "exclude", value_name = "GLOB", value_parser = pattern)]
+    pub(super) excludes: Vec<String>,
+    /// End one of the share's excludes, and publish what it left out. May be repeated
+    #[arg(long = "unexclude", value_name = "GLOB")]
+    pub(super) unexcludes: Vec<String>,
+    /// Publish what `.countdownignore` used to leave out, and no longer does
+    #[arg(long)]
+    pub(super) allow_exposure: bool,
+    /// Publish even if that undoes changes that another owner published
+    #[arg(long)]
+    pub(super) allow_revert: bool,
+    /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
+    #[arg(long = "path", value_name = "P")]
+    pub(super) paths: Vec<String>,
+    /// Name and leave out what cannot be shared, rather than refuse
+    #[arg(long)]
+    pub(super) skip_unshareable: bool,
+    /// Keep running, and publish changes as files settle
+    #[arg(long, conflicts_with = "wait")]
+    pub(super) watch: bool,
+}
+
+/// Checks the value of `--exclude`.
+pub(super) fn pattern(text: &str) -> Result<String, &'static str> {
+    match text {
+        _ if text.trim().is_empty() => Err("it is empty; to end an exclude, use --unexclude GLOB"),
+        _ if text.contains(['\r', '\n']) => {
+            Err("it has several lines; give each its own --exclude")
+        }
+        _ if text.starts_with('#') => Err(r"that is a comment; write `\#` for a name's first `#`"),
+        _ => Ok(text.into()),
+    }
+}
