@@ -1,6 +1,6 @@
 # Window policy: how many units a peer keeps
 
-**Partly replaced.** A peer still keeps spare units only while its reader stays. The pacing and the sizes of grants changed with [advances](advances.md).
+**Partly replaced.** A peer still keeps spare units only while its reader stays. The pacing and the sizes of grants changed with [advances](advances.md), and again with [resting units](resting-units.md).
 
 ## The problem
 

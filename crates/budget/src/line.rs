@@ -153,14 +153,14 @@ impl<W> Line<W> {
         Some(refusal)
     }
 
-    /// A recall takes half of a large stock, so that a burst at another peer does not make the reads
-    /// here wait too. The answer to that report recalls more if need be, and no earlier word does.
+    /// A recall takes half of a large stock that is in use, so that a burst at another peer does not
+    /// make the reads here wait too. The answer to that report recalls more if need be, and no earlier word does.
     fn on_recall(&mut self, exchange: &Exchange) {
         self.recalled = true;
         if self.yielded_in > exchange.answered() {
             return;
         }
-        if self.account.free() < MIN_REPORT {
+        if self.account.free() < MIN_REPORT || !self.demand.is_reading() {
             return self.demand.end_stay();
         }
         self.account.keep_only(self.account.free() / 2);
@@ -261,7 +261,7 @@ impl<W> Line<W> {
     pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
         let Some(overdue) = self.overdue_at(pacer) else {
             let forget = Some(self.forget_at()).filter(|at| *at > now);
-            return self.demand.changes_at(pacer.path()).or(forget).unwrap_or(now + WAIT_LIMIT);
+            return self.demand.changes_at().or(forget).unwrap_or(now + WAIT_LIMIT);
         };
         let retry = self.refused.as_ref().map(|(_, until)| *until).filter(|until| *until > now);
         retry.map_or(overdue, |retry| retry.min(overdue))

@@ -13,8 +13,10 @@ use crate::Time;
 
 /// The spare units that each read of a stay earns, after the first.
 const EARNED_BY_READ: u64 = 8;
-/// A reader has paused after this long, plus two refills.
-const PAUSE: Duration = Duration::from_millis(50);
+/// A reader has paused after this long. Its line then reports, so that its count is never staler.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Phases change only at multiples of this, so that many lines share one wake-up and one batch.
+const TICK_MS: u64 = 250;
 /// A stay ends after this long without a read.
 const QUIET: Duration = Duration::from_secs(10);
 /// A mirror's leaf for fetching has no other peer to go to. So a few units rest on after its stay,
@@ -86,7 +88,7 @@ impl Demand {
 
     /// Brings the figures up to `now`. A reader whose reads wait has not paused.
     pub fn pass_time(&mut self, now: Time, path: Path, reads_wait: bool) {
-        while !reads_wait && self.changes_at(path).is_some_and(|at| at <= now) {
+        while !reads_wait && self.changes_at().is_some_and(|at| at <= now) {
             match self.phase {
                 Phase::Reading if self.fetches => {
                     (self.phase, self.reads_in_stay) = (Phase::Quiet, 0)
@@ -113,14 +115,15 @@ impl Demand {
 
     /// When the next phase begins if nothing more happens. A mirror fetches seldom from each source,
     /// so its pauses count for nothing, and cost the leader no report.
-    pub fn changes_at(&self, path: Path) -> Option<Time> {
+    pub fn changes_at(&self) -> Option<Time> {
         let after = match self.phase {
-            Phase::Reading if !self.fetches => PAUSE + 2 * path.refill,
+            Phase::Reading if !self.fetches => PAUSE,
             Phase::Reading | Phase::Paused => QUIET,
             Phase::Quiet => FETCH_QUIET,
             Phase::Gone => return None,
         };
-        Some(self.latest + after)
+        let due = (self.latest + after).as_millis() as u64;
+        Some(Time::from_millis(due.next_multiple_of(TICK_MS)))
     }
 
     /// The free units that the line should have. A lone read earns none.

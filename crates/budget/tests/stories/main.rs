@@ -13,7 +13,7 @@ mod world;
 use countdown_budget::Leaf;
 use countdown_model::command::{Command, Done};
 use countdown_model::{CapId, DeviceId, Refusal};
-use world::{IDLE, MS, QUIET, World};
+use world::{IDLE, MS, PAUSED, QUIET, World};
 
 fn nearby(peers: u8, count: u64) -> World {
     World::new(peers, count, 2 * MS)
@@ -73,9 +73,9 @@ fn an_idle_line_gives_everything_back() {
     let mut world = nearby(1, 1_000);
     world.stream(0, 800, 100);
     assert!(world.on_peers() > 0);
-    world.pass(100 * MS);
+    world.pass(PAUSED);
     assert_eq!((world.on_peers(), world.units().served), (48, 100));
-    world.pass(QUIET);
+    world.pass(QUIET - PAUSED);
     assert_eq!(world.units().outstanding, 0);
     // A peer asks for word of that commit only when it needs to know.
     world.peers[0].budget.close(world.now, Refusal::Superseded);

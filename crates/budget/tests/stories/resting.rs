@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::nearby;
-use crate::world::{IDLE, MS, QUIET, World};
+use crate::world::{IDLE, MS, PAUSED, QUIET, World};
 
 const COUNT: u64 = 100_000;
 
@@ -29,7 +29,7 @@ fn waited(world: &World) -> usize {
 fn a_reader_that_stays_waits_only_at_first_and_has_no_credit() {
     let mut world = world();
     bursts(&mut world, 0, 5 * MS, 1_000);
-    world.pass(100 * MS);
+    world.pass(PAUSED);
     assert_eq!(waited(&world), 8);
     assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
     let stats = world.peers[0].budget.stats();
@@ -37,10 +37,12 @@ fn a_reader_that_stays_waits_only_at_first_and_has_no_credit() {
 }
 
 #[test]
-fn a_light_reader_waits_for_its_first_burst_alone_and_its_count_is_never_stale() {
+fn a_light_reader_waits_for_its_first_burst_alone_and_reports_when_it_pauses() {
     let mut world = world();
-    for burst in 1..=20 {
-        bursts(&mut world, 0, 1_000 * MS, 1);
+    bursts(&mut world, 0, 500 * MS, 30);
+    assert!(world.peers[0].budget.stats().batches <= 120 / 12 + 4);
+    for burst in 31..=40 {
+        bursts(&mut world, 0, PAUSED, 1);
         assert_eq!(world.units().served, 4 * burst);
     }
     assert_eq!(waited(&world), 4);
@@ -71,7 +73,7 @@ fn a_stray_read_brings_no_credit_and_a_leaf_that_stops_hopping_loses_its_credit(
     assert_eq!([0, 1, 0].map(|peer| visit(&mut world, peer)), [0; 3]);
     assert!([1, 0].map(|peer| visit(&mut world, peer)).iter().all(|credit| *credit > 0));
     bursts(&mut world, 0, IDLE / 90, 100);
-    world.pass(100 * MS);
+    world.pass(PAUSED);
     assert_eq!((world.on_peers(), world.units().outstanding), (48, 48));
 }
 
@@ -117,6 +119,6 @@ fn a_few_units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
     let batches = world.peers[0].budget.stats().batches;
     world.pass(4 * QUIET);
     assert_eq!(world.peers[0].budget.stats().batches, batches);
-    bursts(&mut world, 0, 6 * QUIET + 100 * MS, 1);
+    bursts(&mut world, 0, 6 * QUIET, 1);
     assert_eq!((waited(&world), world.units().outstanding), (4, 0));
 }

@@ -14,8 +14,9 @@ use crate::grantor::Grantor;
 pub const MS: Duration = Duration::from_millis(1);
 /// The leader has given back an idle leaf's credit after this long.
 pub const IDLE: Duration = Duration::from_secs(2);
-/// An idle line has given back its units after this long.
-pub const QUIET: Duration = Duration::from_secs(10);
+/// An idle line has reported after the first of these, and given back its units after the second.
+pub const PAUSED: Duration = Duration::from_millis(1_270);
+pub const QUIET: Duration = Duration::from_millis(10_270);
 const TICK: Duration = Duration::from_micros(250);
 
 pub struct World {
