@@ -72,7 +72,7 @@ So a source holds up to 48 units while it is in use, and 8 once it is quiet.
 Replies behind a blocked socket kept their units, up to 48, and the leaf's other reads waited for them or were refused after 8 s. Now a round of replies may wait 50 ms for the socket. Then each that has not begun is taken out of the
 buffer, and its unit is put back. A unit is still spent at the reply's first byte. `tests/cli/slow_link.rs` has a holder that stops reading with 600 requests open (`065fa46`).
 
-Putting units back whenever the socket blocks would need no timer. But every long reply blocks it for a moment, and each would then be read and hashed twice. That was not built.
+Putting units back whenever the socket blocks would need no timer. But a burst often blocks it for a moment, and the replies behind would then be read twice. That was not built.
 
 The rule for distant peers stays. It limits free units too, which a recall takes over 100 ms to reach. Reads that wait for a slow disk still keep their units.
 

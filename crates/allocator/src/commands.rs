@@ -105,6 +105,7 @@ impl Allocator {
     }
 
     /// Credit is only a cache, so it must not be the reason that a count has too little to pass on.
+    /// Units that rest on peers are recalled too, though only a repeat of the command can have them.
     fn make_room_for(&mut self, command: &Command) {
         let caps = self.draft.ledger.caps();
         let (count, units) = match command {
@@ -125,6 +126,7 @@ impl Allocator {
             count.filter(helps).map(|count| self.draft.ledger.pool(count)).unwrap_or_default()
         {
             self.draft.return_credit(leaf);
+            self.recall(leaf);
         }
     }
 }

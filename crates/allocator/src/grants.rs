@@ -183,7 +183,7 @@ impl Allocator {
         }
     }
 
-    fn recall(&mut self, leaf: Slot) {
+    pub(crate) fn recall(&mut self, leaf: Slot) {
         let (cap, id) = (&self.draft.ledger.caps()[leaf], self.draft.ledger.caps().id(leaf));
         // A revoked leaf's lines have already been told to give everything back.
         for open in cap.lines().iter().filter(|_| !self.draft.ledger.caps().is_revoked(leaf)) {

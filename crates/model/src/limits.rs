@@ -81,7 +81,7 @@ pub const RUNS_HOLDING: usize = 256;
 pub const LINES_HELD: usize = 1 << 21;
 
 /// The most units that one failure can waste in a job of `reads`. That is the leaf's window. A small
-/// job never fills it: a peer has units for the reads in flight, and fewer spare ones than it served.
+/// job never fills it: a peer has units for the reads in flight, and spare ones up to half the count.
 pub fn most_forfeited(reads: u64) -> u64 {
     reads.saturating_sub(1).clamp(1, WINDOW)
 }

@@ -11,7 +11,7 @@ use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Ver
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{Answer, Query, Units};
 use countdown_model::refill::{Batch, LineTotals, Notice, Report};
-use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope};
+use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Refusal, RunId, Scope};
 
 const OWNER: DeviceId = DeviceId([255; 32]);
 /// How often a leader looks for idle credit.
@@ -101,9 +101,17 @@ impl Grantor {
         self.command(OWNER, command)
     }
 
+    /// Whether all that is left of `parent` could be delegated.
+    pub fn delegate_rest(&mut self, parent: CapId) -> bool {
+        let Units { free, outstanding, .. } = self.units(parent);
+        let issue =
+            Issue { to: vec![name("owner")], reads: free + outstanding, scope: None, leaves: None };
+        self.decide(OWNER, Command::Delegate { parent, issue, pooled: false }).is_ok()
+    }
+
     /// The leader applies a top-up, which has yet to commit.
     pub fn begin_top_up(&mut self, cap: CapId, reads: u64) {
-        self.decide(OWNER, Command::TopUp { cap, reads });
+        self.decide(OWNER, Command::TopUp { cap, reads }).unwrap();
     }
 
     /// The leader decides on a batch and answers it. Nothing commits.
@@ -203,17 +211,17 @@ impl Grantor {
 
     /// Commits the command, and so all that was decided before it.
     fn command(&mut self, by: DeviceId, command: Command) -> Done {
-        let done = self.decide(by, command);
+        let done = self.decide(by, command).unwrap();
         self.commit();
         done
     }
 
-    fn decide(&mut self, by: DeviceId, command: Command) -> Done {
+    fn decide(&mut self, by: DeviceId, command: Command) -> Result<Done, Refusal> {
         self.position += 1;
         let (position, id) =
             (self.position, RequestId { floor: self.position, nonce: self.position });
         let request = Request { position, at_unix_ms: 0, by, id, command };
-        self.leader.command(request, &mut self.notices).1.unwrap()
+        self.leader.command(request, &mut self.notices).1
     }
 }
 

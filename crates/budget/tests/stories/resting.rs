@@ -97,6 +97,16 @@ fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
 }
 
 #[test]
+fn a_delegation_that_lacks_the_resting_units_has_them_when_it_is_repeated() {
+    let mut world = world();
+    bursts(&mut world, 0, 5 * MS, 20);
+    world.pass(PAUSED);
+    assert!(!world.delegate_rest());
+    world.pass(20 * MS);
+    assert!(world.delegate_rest());
+}
+
+#[test]
 fn a_read_that_takes_its_unit_again_earns_no_spare_ones() {
     let mut world = world();
     let (leaf, now) = (world.leaf, world.now);

@@ -97,6 +97,10 @@ impl World {
         self.leaf = self.grantor.grant_fetches(peer);
     }
 
+    pub fn delegate_rest(&mut self) -> bool {
+        self.grantor.delegate_rest(self.leaf.cap)
+    }
+
     /// The reader leaves every peer.
     pub fn leave(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.budget.release(self.now, self.leaf));
