@@ -76,3 +76,16 @@ Putting units back whenever the socket blocks would need no timer. But a burst o
 
 The rule for distant peers stays. It limits free units too, which a recall takes over 100 ms to reach. Reads that wait for a slow disk still keep their units.
 
+## Light readers, and the refill thread
+
+`bench serve --rate 2300` has 256 leaves, each with about two bursts a second. At first a line still reported 50 ms after its reader paused, so that `show` stayed current. That was a batch for each burst.
+It now reports after a second's pause, at a multiple of 250 ms, so that lines share a batch and a wake-up. These are medians of three real runs each, taken in turn on two cores of a very busy machine.
+
+| | Refill thread: µs a read; sleeps a burst | Whole peer: µs a read; sleeps a burst |
+|---|---|---|
+| Before units rested (`dd0629c`) | 41; 2.1 | 125; 4.6 |
+| They rest, and a pause is 50 ms | 26; 1.4 | 99; 2.6 |
+| **A pause is a second** | 3.2; 0.15 | 75; 1.4 |
+
+The builds also differ in other work on the read path, so only the first column is these changes' own. The bare server was not run beside them. With so little left on the refill thread, moving refills to the threads of the reads
+has nothing to gain. The price is that `show` can lag by about a second while a reader stays connected.
