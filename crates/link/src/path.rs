@@ -69,6 +69,11 @@ impl Path {
         (self.in_majority, self.in_step, self.excused_until) = (true, true, now);
     }
 
+    /// Whether the link awaits an answer here, for as long as its work waits.
+    pub fn owes(&self, current: Option<DeviceId>) -> bool {
+        Some(self.device) == current || self.probe == Probe::Sent
+    }
+
     /// Whether the grantor takes itself for the leader.
     pub fn leads(&self) -> bool {
         self.leader.is_some_and(|leader| leader.device == self.device)

@@ -122,6 +122,21 @@ fn an_overdue_answer_probes_another_path_and_the_first_to_answer_gets_the_work()
 }
 
 #[test]
+fn pings_thin_out_on_a_probed_path_too() {
+    let mut device = Device::asking();
+    device.wait(100);
+    device.welcome(2);
+    let mut pings = 0;
+    for _ in 0..2_500 {
+        if device.wait(1).iter().any(|(_, step)| *step == Step::Ping(2)) {
+            device.pong(2);
+            pings += 1;
+        }
+    }
+    assert!((1..10).contains(&pings), "{pings}");
+}
+
+#[test]
 fn a_ping_that_sat_out_a_cut_does_not_hide_the_next_failure() {
     let first_ping = |quick_answers: u32| {
         let mut device = Device::asking();

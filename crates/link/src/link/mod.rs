@@ -225,8 +225,8 @@ impl<C> Link<C> {
         let Some(path) = &mut grantor.path else { return };
         match message {
             FromGrantor::Pong { in_majority, in_step, leader } => {
-                let waited = self.owed_since.filter(|_| is_current).map(|since| now - since);
-                path.on_pong(now, waited.unwrap_or_default(), in_majority, in_step);
+                let since = self.owed_since.filter(|_| path.owes(self.current));
+                path.on_pong(now, now - since.unwrap_or(now), in_majority, in_step);
                 self.grantors.on_leader(device, leader);
                 if is_current && self.refilling {
                     self.on_pong_while_refilling(now);

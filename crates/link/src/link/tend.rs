@@ -87,8 +87,8 @@ impl<C> Link<C> {
             let is_spared = path.leads() && path.leader == spared;
             path.liveness.heartbeat =
                 if watches && !is_spared { WATCHERS_HEARTBEAT } else { HEARTBEAT };
-            let owes = Some(path.device) == self.current || path.probe == Probe::Sent;
-            let since = waiting.filter(|_| owes).map(|since| since.max(path.excused_until));
+            let since = waiting.filter(|_| path.owes(self.current));
+            let since = since.map(|since| since.max(path.excused_until));
             let due = loop {
                 match path.liveness.poll(now, since) {
                     Step::WaitUntil(due) => break Some(due),
