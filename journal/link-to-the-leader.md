@@ -1,6 +1,6 @@
 # A device's link: go to the leader, over standing connections
 
-Devices that are no serving peers now [keep to followers](off-the-leader.md), and a peer bears longer with a silent leader.
+**Partly replaced.** Devices that are no serving peers now [keep to followers](off-the-leader.md), and [one rule](one-rule-for-the-link.md) has replaced these detectors.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Keeping devices off the leader
 
+**Partly replaced.** [One rule for the link](one-rule-for-the-link.md) has the present probes and dials.
+
 ## The problem
 
 On 884 machines a cold start missed 97% of reads, and [most of the leader's packets were not refills](ladder.md). Nobody knew what the agents kept asking for.
