@@ -44,7 +44,7 @@ In the last three rows the device used to dial the leader, and now does not. The
 Stalls under faults are level, and all stay under 250 ms. A command at a follower that is cut off waits 145 ms, for 159. After all grantors restart, work resumes in up to 200 ms, for 150:
 a dial that work waits for now doubles its rest from 20 ms and not from 4.
 
-**Lines did not fall.** The link had 1,989 lines without its tests, and has LINES. The rules shrank, but the interface between core and sockets and four new bounds on load cost more.
+**Lines did not fall.** The link had 1,989 lines without its tests, and has 2,195. The rules shrank, but the interface between core and sockets and four new bounds on load cost more.
 Its named durations went from 14 to 12.
 
 ## What each rule gains
@@ -88,7 +88,11 @@ Waits and packets are from `crowd.rs`, with 56 peers and 40,000 reads a second.
 | A waiting read adds a second batch in flight | Reads wait 2.4 ms for 2.0 at the mean, with 6% fewer packets | Kept |
 | Routine reports wait four round trips | 21% more packets | Kept, and now tested |
 | A member has up to 8 batches in flight | No change here. [The forecast](forecast.md#two-batches-in-flight-were-too-few), where a merger answers in 4 to 6 ms, has a p99 of 13.6 ms for 10.8 | Kept, and now tested |
-PACER
+| **The rest of the pacer**, by `cargo test -p countdown-budget` alone | | |
+| A long path has more batches in flight | A steady reader 40 ms from the grantors never stops waiting | Kept |
+| A run judges its distance again | A laptop that moves away on one connection still counts as near | Kept |
+| A run renounces when the leader is silent | A peer that cannot hear keeps its window | Kept |
+| It sends one more batch when an answer is overdue | A lost batch or grant is never made up for | Kept |
 
 ## A burst of answers deposes the leader
 
