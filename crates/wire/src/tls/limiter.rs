@@ -4,6 +4,7 @@
 //! so it opens no more than a place in a bounded queue.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +37,8 @@ const PLACE_LIMIT: Duration = Duration::from_millis(50);
 const CROWD: usize = 256;
 /// Several times what the members of a group open.
 const MAX_GRANTOR_HANDSHAKES: usize = 128;
-/// Callers that have not spoken yet, beyond those in the queues.
-const MAX_UNHEARD: usize = 2_048;
+/// Those in the queues, and those that have not spoken yet.
+const MAX_CALLERS: usize = 2 * MAX_QUEUED + 2_048;
 /// Several times our own ClientHello.
 const HELLO_BYTES: usize = 4 << 10;
 /// The fatal alert `user_canceled`, which is for reasons that are no fault in the protocol.
@@ -45,8 +46,8 @@ const BUSY: &[u8] = b"\x15\x03\x03\x00\x02\x02\x5a";
 
 /// One listener's queues.
 pub struct HandshakeLimiter {
-    /// The places in each.
-    room: usize,
+    /// With this many files open, the process keeps the rest for its disk and for callers of rank.
+    many_files: u64,
     members: Semaphore,
     /// For serving peers, and for commands, any of which may be a revocation.
     urgent: Queue,
@@ -74,7 +75,7 @@ impl HandshakeLimiter {
                     Some(outcome) = callers.join_next() => if let Ok(Ok(connection)) = outcome {
                         return Some((connection, (limiter, listener, handshake, callers)));
                     },
-                    tcp = next_socket(&listener), if callers.len() < 2 * limiter.room + MAX_UNHEARD => {
+                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS => {
                         let (limiter, handshake) = (limiter.clone(), handshake.clone());
                         let admit = async move { limiter.admit(tcp, handshake).await };
                         callers.spawn(admit);
@@ -85,16 +86,14 @@ impl HandshakeLimiter {
     }
 
     fn new() -> Arc<Self> {
-        // A crowd must leave the process files for its connections and its disk.
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let room = (files / 4).clamp(2 * CROWD as u64, MAX_QUEUED as u64) as usize;
         let queue = || Queue {
-            places: Semaphore::new(room),
+            places: Semaphore::new(MAX_QUEUED),
             handshakes: Semaphore::new(MAX_HANDSHAKES),
             throttle: Throttle::default(),
         };
         Arc::new(Self {
-            room,
+            many_files: files - files / 8,
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
             urgent: queue(),
             devices: queue(),
@@ -114,8 +113,11 @@ impl HandshakeLimiter {
             return timeout(HANDSHAKE_LIMIT, handshake(tcp, rank)).await?;
         }
         let queue = if rank <= Rank::Command { &self.urgent } else { &self.devices };
-        let crowded = rank == Rank::Spare && self.room - queue.places.available_permits() >= CROWD;
-        let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded) else {
+        let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
+        // The kernel gives a socket the lowest number that is free.
+        let lacks_files = rank > Rank::Command && tcp.as_raw_fd() as u64 >= self.many_files;
+        let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded && !lacks_files)
+        else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
             tcp.try_read(&mut [0; HELLO_BYTES])?;
             timeout(HANDSHAKE_LIMIT, tcp.writable()).await??;
@@ -208,8 +210,9 @@ mod tests {
     use crate::{Identity, Network, Tls};
 
     /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
-    async fn let_in(queued: usize, ranks: [Rank; 5]) -> Vec<bool> {
-        let (limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+    async fn let_in(queued: usize, many_files: u64, ranks: [Rank; 5]) -> Vec<bool> {
+        let (mut limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+        Arc::get_mut(&mut limiter).unwrap().many_files = many_files;
         let _crowd = limiter.devices.places.acquire_many(queued as u32).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -261,11 +264,9 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_of_devices_keeps_out_no_member_peer_or_command() {
         let ranks = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Device, Rank::Spare];
-        assert_eq!(let_in(CROWD - 1, ranks).await, [true; 5]);
-        assert_eq!(let_in(CROWD, ranks).await, [true, true, true, true, false]);
-        assert_eq!(
-            let_in(HandshakeLimiter::new().room, ranks).await,
-            [true, true, true, false, false]
-        );
+        assert_eq!(let_in(CROWD - 1, u64::MAX, ranks).await, [true; 5]);
+        assert_eq!(let_in(CROWD, u64::MAX, ranks).await, [true, true, true, true, false]);
+        assert_eq!(let_in(MAX_QUEUED, u64::MAX, ranks).await, [true, true, true, false, false]);
+        assert_eq!(let_in(0, 1, ranks).await, [true, true, true, false, false]);
     }
 }
