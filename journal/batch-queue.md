@@ -1,5 +1,7 @@
 # The leader's queue of batches, and its cost with mergers
 
+**Partly replaced.** The respite for mergers [was deleted](one-interval.md).
+
 Mergers took packets off the leader, which still decides on every report under one lock. This entry continues
 [what a refill costs the leader](leader-cost.md). **The peak still misses its target of 3 M a second by far.**
 

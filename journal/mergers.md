@@ -1,5 +1,7 @@
 # The gap and mergers
 
+**Partly replaced.** The rules that steered the gap became [one interval](one-interval.md).
+
 With advances the leader took a packet for every batch. In the model (`scripts/many-hosts.py group-sixth.toml --packets 75000`), `097e837` missed 11% of reads at half of the
 target and about 90% at all of it. This entry has the design that ended that collapse, and what it did not reach. **The model's p99 still misses its 7 ms.** [The forecast](forecast.md) later ended its other collapses, and [dispensers](dispensers.md) were built and taken out.
 [The timings](timing-mergers.md) compare old and new, [the check](checking-mergers.md) has the faults, and [the ladder](ladder.md) the separate machines.
