@@ -19,7 +19,7 @@ use countdown_content::{Fetching, PieceCache, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::Held;
-use countdown_model::{CapId, Refusal, ShareId};
+use countdown_model::{CapId, Outcome, Refusal, ShareId};
 use fetches::{Fetches, Sources, Subject};
 use readers::{Reader, Readers};
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ pub struct CacheStats {
     pub answered: u64,
     /// Reads that had to wait for a fetch.
     pub misses: u64,
-    /// Those of them that were sent on to a full copy.
+    /// Those of them that were sent on to a full copy because the fetch failed.
     pub refused: u64,
     /// Requests to other peers, those that read ahead too, and the bytes that came.
     pub fetches: u64,
@@ -215,7 +215,10 @@ impl Source for OnDemand {
                 .with_activity(terms.share, |it| it.fetched_for.fetch_add(count, Relaxed));
             fetched.map_err(|refusal| {
                 tracing::debug!(?operation, %refusal, "a read is left to a full copy");
-                inner.refused.fetch_add(1, Relaxed);
+                // A folder or a missing name is no fault of the mirror or its sources.
+                let is_about_the_name =
+                    matches!(refusal.outcome(), Outcome::NotFound | Outcome::BadInput);
+                inner.refused.fetch_add(u64::from(!is_about_the_name), Relaxed);
                 Refusal::NotHere
             })
         })

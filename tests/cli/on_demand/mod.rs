@@ -3,6 +3,7 @@
 mod commands;
 mod faults;
 mod offers;
+mod thin_link;
 
 use std::fs;
 
