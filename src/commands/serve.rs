@@ -85,7 +85,17 @@ impl Serve {
         let peer = tokio::select! {
             biased;
             () = &mut stopped => return Ok(()),
-            peer = Peer::start_on(config, refills.handle()) => peer?,
+            peer = Peer::start_on(config, refills.handle()) => peer,
+        };
+        let ended = async |refusal: Refusal| -> Result<()> {
+            if refusal == Refusal::Removed {
+                on_demand.on_removed().await;
+            }
+            Err(refusal.into())
+        };
+        let peer = match peer {
+            Ok(peer) => peer,
+            Err(refusal) => return ended(refusal).await,
         };
 
         let serving = async {
@@ -116,7 +126,7 @@ impl Serve {
             tokio::select! {
                 biased;
                 () = &mut stopped => Ok(()),
-                refusal = peer.ended() => bail!(refusal),
+                refusal = peer.ended() => ended(refusal).await,
                 failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
                 () = replicator.run(nudged) => Ok(()),
                 () = on_demand.run() => Ok(()),

@@ -132,6 +132,12 @@ impl Appointments {
         Ok(true)
     }
 
+    /// For a device that the grantors no longer answer, as it was removed.
+    pub async fn end_all(&self, fetches: &Arc<Fetches>) {
+        self.take(&[]);
+        self.tidy(fetches).await.expect("with no share it asks nothing");
+    }
+
     /// A share whose paths have changed gets new leaves, as the group has revoked the old ones.
     fn take(&self, all: &[Fetchable]) {
         let mut shares = self.shares.write();

@@ -92,6 +92,11 @@ impl OnDemand {
         self.0.appointments.refresh(&self.0.fetches).await.map(drop)
     }
 
+    /// The device was removed from its group. Returns once it has deleted all that it holds.
+    pub async fn on_removed(&self) {
+        self.0.appointments.end_all(&self.0.fetches).await;
+    }
+
     /// Figures for the owners of `share`.
     pub fn held(&self, share: ShareId) -> Held {
         let counts = |it: &Activity| (it.answered.load(Relaxed), it.fetched_for.load(Relaxed));

@@ -100,3 +100,30 @@ pub async fn appoint_all(holders: Arc<Holders>) -> Checked {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::Hash;
+
+    use super::*;
+    use crate::checker::Cap;
+
+    const LEAF: CapId = CapId([1; 8]);
+
+    #[test]
+    fn a_fetch_past_the_receipt_or_in_an_unnamed_version_is_caught() {
+        let (mut checker, mirror) = (Checker::default(), DeviceId([1; 32]));
+        checker.published.roots = vec![Hash([1; 32]), Hash([2; 32])];
+        let names = checker.names_of_new(false, 2, None);
+        checker.on_issued(CapId([2; 8]), Cap { names, ..Cap::default() });
+        let opens = |root| checker.check_fetch(LEAF, Some(number(Hash([root; 32])))).is_ok();
+        assert_eq!([1, 2, 3].map(opens), [false, true, false]);
+
+        checker.dismissed.insert(mirror, 2);
+        let passes = [(); 3].map(|()| {
+            checker.on_fetch_left(LEAF, mirror);
+            checker.verdict().is_ok()
+        });
+        assert_eq!(passes, [true, true, false]);
+    }
+}

@@ -107,3 +107,19 @@ fn prune_and_unshare_return_once_the_mirror_has_deleted_what_they_end() {
     cluster.admin().ok("unshare reel --revoke");
     assert_eq!(bytes_held(&cluster), 0);
 }
+
+#[test]
+fn a_removed_device_deletes_its_cache_whether_or_not_it_was_running() {
+    for is_running in [true, false] {
+        let (cluster, cap) = behind_a_mirror();
+        fill(&cluster, &cap);
+        if !is_running {
+            cluster.stop("peer-1");
+        }
+        cluster.admin().ok("remove peer-1");
+        if !is_running {
+            cluster.device("peer-1").refused(4, "serve");
+        }
+        eventually("it has deleted all", || (bytes_held(&cluster) == 0).then_some(()));
+    }
+}

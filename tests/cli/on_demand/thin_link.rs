@@ -1,4 +1,4 @@
-//! A farm follows a laptop whose uplink is thin, through one mirror at the studio.
+//! A farm follows a laptop whose uplink is thin, through mirrors at the studio.
 
 use std::fs;
 use std::thread::sleep;
@@ -17,6 +17,7 @@ const KINDS: [&str; 2] = [" --on-demand", ""];
 #[derive(Clone, Copy, Debug)]
 struct Delivery {
     mbit_s: u32,
+    mirrors: usize,
     nodes: usize,
     files: usize,
     file_bytes: usize,
@@ -37,8 +38,9 @@ struct Sent {
 impl Delivery {
     /// Publishes it, and has every node read all of it through a mount.
     fn follow(self, mirror_options: &str) -> Sent {
-        let (internet, Self { mbit_s, nodes, files, file_bytes, .. }) = (Internet::new(), self);
-        let options = format!("--peers 1 --agents {nodes} --relays 0 --ip {STUDIO}");
+        let (internet, Self { mbit_s, mirrors, nodes, files, file_bytes, .. }) =
+            (Internet::new(), self);
+        let options = format!("--peers {mirrors} --agents {nodes} --relays 0 --ip {STUDIO}");
         let cluster = Cluster::inside(&internet.studio, &options);
         let mirror = Counted::restart(&cluster, "peer-1");
         let (host, _site) = internet.host(Router::Public);
@@ -50,7 +52,9 @@ impl Delivery {
         let publisher = Counted::start(laptop(), " --listen 198.19.0.2:7000");
         write(cluster.path("reel/notes"), "before");
         laptop().ok("share reel --name reel");
-        laptop().ok(&format!("mirror add reel --to peer-1{mirror_options}"));
+        for peer in 1..=mirrors {
+            laptop().ok(&format!("mirror add reel --to peer-{peer}{mirror_options}"));
+        }
         let mount = |node| {
             let cap = laptop().ok(&format!("grant reel --to agent-{node} --reads 10k --follow"));
             let line = format!("--home homes/agent-{node} mount {cap} mnt-{node} --foreground");
@@ -108,6 +112,7 @@ fn a_slow_laptop_sends_a_version_once_and_no_mount_fails() {
     // It takes longer to arrive than a read may wait without progress.
     let delivery = Delivery {
         mbit_s: 10,
+        mirrors: 1,
         nodes: 6,
         files: 6,
         file_bytes: 2 * MIB,
@@ -129,9 +134,13 @@ fn a_slow_laptop_sends_a_version_once_and_no_mount_fails() {
 #[ignore = "it measures; see docs/performance.md"]
 fn time_twenty_nodes() {
     let measure = |mbit_s, kind| {
-        for (is_scattered, stall_ms) in [(false, 0), (true, 0), (false, 300)] {
+        let many = (kind == KINDS[0]).then_some((6, true, 0));
+        for (mirrors, is_scattered, stall_ms) in
+            [(1, false, 0), (1, true, 0), (1, false, 300)].into_iter().chain(many)
+        {
             let (files, file_bytes, stall) = (24, 2 * MIB, Duration::from_millis(stall_ms));
-            let delivery = Delivery { mbit_s, nodes: 20, files, file_bytes, is_scattered, stall };
+            let delivery =
+                Delivery { mbit_s, mirrors, nodes: 20, files, file_bytes, is_scattered, stall };
             let Sent { took, in_all, .. } = delivery.follow(kind);
             println!("{delivery:?}, mirror{kind}: {took:.1?}, sent {in_all:.2} times");
         }
