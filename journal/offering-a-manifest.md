@@ -1,0 +1,25 @@
+# A version whose publisher is off
+
+A proof leads from a file to one root, so a mirror can serve a version only with that version's manifest. Mirrors fetched it from the publisher after the publication. If the laptop's
+lid closed first, or `serve` was not running there, followers moved to a version that nobody could prove. Even the files that had not changed were refused.
+
+| Option | Verdict |
+|---|---|
+| Serve unchanged files from the last version that a mirror has | Unsound. Without the new manifest nobody knows which are unchanged, so a reader could get a stale file |
+| Followers move only once a mirror has the version | They would silently stay behind, and a pinned grant is not helped |
+| Put the changed folders in the ledger | They have no bound, and grantors would see every name |
+| `share` waits after publishing until a mirror has fetched it | The gap only shrinks, and it needs `serve` |
+| **`share` hands the changed folders to a mirror before it publishes** | Chosen. No gap, and it needs no `serve` |
+
+Only the last was built. `share` dials up to four full mirrors, and the first to answer asks for the pieces that it lacks, on that connection. It uses the same code as its own copy of a manifest, so
+each folder is checked against the root, and unchanged folders are skipped. It stores the version as one that is not its newest, with the files that it already has. Promise 5 is untouched: a peer still
+serves only a root that a capability names, and the holder still verifies.
+
+The mirror asks the grantors whether the caller owns the share, so that no other member can fill its disk. `mirror list` and the commands that make a mirror delete use the same way in.
+
+What is left:
+
+- If no full mirror answers within 2 s, or none has completed an earlier version, `share` publishes anyway. All of that version then waits for the publisher.
+- On-demand mirrors keep no manifest. They may hold an unchanged file's pieces, but can serve them in the new version only with a proof from a full copy.
+- If the one mirror that took the offer is lost before another has copied from it, so is the manifest.
+- A version that is offered and never published stays on that mirror until the next `prune`. It holds no file of its own.
