@@ -14,17 +14,19 @@ import tempfile
 from pathlib import Path
 from random import Random
 
+import mirror_faults  # noqa: F401
 from cluster import FILE_BYTES, Cluster, Stalled
 from doctored import check_the_judge
-from faults import ROUNDS, Round
-from judge import CHECKS, Record, figures
+from faults import ROUNDS
+from judge import Record
 from load import Load
 from publisher import Publisher
+from verdict import CHECKS, figures
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
 BUILD = "cargo build -q -p countdown -p countdown-client --bin countdown"
-BUILD += " --example record-reads --example lying-merger"
+BUILD += " --example record-reads --example liar"
 NAMESPACES = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 LIMIT_S = 1800
 
@@ -34,21 +36,26 @@ def play(options):
     binary = (options.binary or BUILT / "countdown").resolve()
     cluster = Cluster(options.inside, binary, BUILT / "examples")
     load, publisher = Load(cluster, random), Publisher(cluster)
-    kinds = [kind for kind in ROUNDS if options.only in kind.__name__] * options.repeat
+    kinds = [kind for kind in ROUNDS if options.only in kind[0]] * options.repeat
     random.shuffle(kinds)
     try:
         cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
         publisher.begin()
         load.begin()
-        for kind in kinds:
-            print(f"  {kind.__name__}", file=sys.stderr)
-            cluster.note("round", name=kind.__name__)
+        for name, Round, strike in kinds:
+            print(f"  {name}", file=sys.stderr)
+            cluster.note("round", name=name)
             faults = Round(cluster, load, random)
             load.begin_round()
-            kind(faults)
+            publisher.leave_out_more()
+            strike(faults)
             cluster.heal()
+            load.list_the_show()
             load.end_round()
         load.finish()
+    except Stalled as what:
+        cluster.note("stalled", what=str(what))
+    try:
         publisher.end()
     except Stalled as what:
         cluster.note("stalled", what=str(what))

@@ -8,8 +8,12 @@ import subprocess
 import time
 from http.client import HTTPConnection, HTTPException
 from itertools import count, product
+from pathlib import Path
 
-PEERS = 4
+COPIES = 4
+# The others are on-demand mirrors. The file does not fit their caches, so they never stop missing.
+PEERS = COPIES + 2
+CACHE_BYTES = 1 << 20
 AGENTS = ["agent-1", "agent-2"]
 FILE_BYTES = 4 << 20
 PATIENCE_S = 90
@@ -47,7 +51,7 @@ class Node:
         self.cluster, self.name, self.ip = cluster, name, cluster.new_ip()
         self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
         self.process, self.role, self.log = None, [], cluster.folder / f"{name}.log"
-        self.lies = self.is_hidden = False
+        self.lies, self.is_hidden = "", False
         self.key = self.must("id")["key"]
 
     @property
@@ -94,9 +98,7 @@ class Node:
         self.cluster.note("start", node=self.name)
         with open(self.log, "a") as log:
             if self.lies:
-                command = [self.cluster.examples / "lying-merger", self.home, f"{self.ip}:7400"]
-                with open(self.cluster.folder / f"liar-{self.name}.jsonl", "a") as record:
-                    self.process = self.launch(command, stdout=record, stderr=log)
+                self.process = self.lie(self.lies, f"{self.ip}:7400", CACHE_BYTES)
                 return
             words = [*self.role, "--listen", f"{self.ip}:7400"]
             if self.is_hidden:
@@ -104,6 +106,16 @@ class Node:
                 words[-1:] = ["0.0.0.0:0", "--advertise", f"{self.ip}:1"]
             words += ["--metrics", f"{self.ip}:{METRICS_PORT}"]
             self.process = self.spawn(words, self.ip, stdout=log, stderr=log)
+
+    def lie(self, how: str, *words: object) -> subprocess.Popen:
+        """Starts the `liar` program with this device's key."""
+        command = [self.cluster.examples / "liar", how, self.home, *words]
+        path = self.cluster.folder / f"liar-{how}-{self.name}.jsonl"
+        with open(path, "a") as record, open(self.log, "a") as log:
+            return self.launch(command, stdout=record, stderr=log)
+
+    def cache_files(self) -> list[Path]:
+        return list(self.home.glob("fetched/*"))
 
     def pause(self):
         if self.process:
@@ -154,7 +166,7 @@ class Cluster:
         self.events = (folder / "events.jsonl").open("ab", buffering=0)
         self.numbers, self.console_ip = count(10), "127.0.0.2"
         self.grantors, self.peers, self.agents, self.readers = [], [], {}, {}
-        self.is_merging = False
+        self.copies, self.caches, self.root, self.is_merging = [], [], None, False
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         nft(FIREWALL)
         self.admin = Node(self, "admin")
@@ -179,18 +191,19 @@ class Cluster:
         return node
 
     def found(self, size, content):
-        """Starts a group, peers that all have one file, and a reader for each agent."""
+        """Starts a group, peers that all serve one file, and a reader for each agent."""
         self.grantors = [self.new_grantor() for _ in range(size)]
         self.admin.must("grantor", "init", *[node.endpoint for node in self.grantors])
         self.peers = [self.admin] + [self.admit(f"peer-{n}") for n in range(1, PEERS)]
+        self.copies, self.caches = self.peers[:COPIES], self.peers[COPIES:]
         for peer in self.peers:
-            peer.role = ["serve"]
+            peer.role = ["serve", "--cache-size", CACHE_BYTES]
             peer.start()
         (self.folder / "reel").mkdir()
         (self.folder / "reel/plate").write_bytes(content)
-        self.admin.must("share", self.folder / "reel", "--name", "reel")
+        self.root = self.admin.must("share", self.folder / "reel", "--name", "reel")["version"]
         self.heal()
-        self.admin.must("mirror", "add", "reel", "--to", *[peer.name for peer in self.peers[1:]])
+        self.add_mirrors("reel")
         for name in AGENTS:
             agent = self.agents[name] = self.admit(name)
             words = [self.examples / "record-reads", agent.home, "plate"]
@@ -199,6 +212,15 @@ class Cluster:
                 self.readers[name] = subprocess.Popen(
                     words, stdin=subprocess.PIPE, stdout=record, bufsize=0
                 )
+
+    def add_mirrors(self, share: str) -> None:
+        self.admin.must("mirror", "add", share, "--to", *[peer.name for peer in self.copies[1:]])
+        for cache in self.caches:
+            self.appoint(cache, share)
+
+    def appoint(self, cache: Node, share: str) -> None:
+        self.note("appoint", node=cache.name, share=share)
+        self.admin.must("mirror", "add", share, "--on-demand", "--to", cache.name)
 
     def cut(self, *pairs_of_sides, both_ways=True):
         """For each pair of lists of addresses, drops what the first sends to the second."""
@@ -245,7 +267,8 @@ class Cluster:
             node.kill()
         self.heal()
 
-    def restart_peers(self, peers: list[Node], lies: bool = False, hidden: bool = False) -> None:
+    def restart_peers(self, peers: list[Node], lies: str = "", hidden: bool = False) -> None:
+        """`lies` is what the peers are to lie about: `frames` or `bytes`."""
         for peer in peers:
             peer.terminate()
             peer.lies, peer.is_hidden = lies, hidden

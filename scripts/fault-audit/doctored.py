@@ -3,7 +3,10 @@
 import zlib
 
 import judge
+import mirror_judge
+from verdict import CHECKS
 
+CACHE = judge.CACHES[0]
 CONTENT = b"a plate"
 CONTENTS = {None: CONTENT} | {root: root.encode() for root in ["old", "first", "last", "late"]}
 
@@ -17,12 +20,13 @@ def served(times, start, cap="a"):
 
 
 def read(outcome="Served", content=CONTENT, start=0, **fields):
-    whole = {"root": None, "offset": 0, "length": 7, "adler32": zlib.adler32(content)}
+    whole = {"peer": None, "root": None, "offset": 0, "length": 7, "adler32": zlib.adler32(content)}
     return line("read", start, outcome=outcome, **whole | fields)
 
 
 def issue(cap, parent=None, start=0, share="reel", pinned=False):
-    return line("issue", start, cap=cap, reads=100, parent=parent, share=share, pinned=pinned)
+    terms = {"reads": 100, "parent": parent, "share": share, "pinned": pinned}
+    return line("issue", start, cap=cap, holder="agent", **terms)
 
 
 def opened(root, start, cap="follower"):
@@ -39,6 +43,29 @@ def lying(cap="follower", batches=1):
 
 def revoke(start, revoked=0, outstanding=64):
     return line("revoke", start, receipt={"revoked": revoked, "outstanding": outstanding})
+
+
+def fetches(times: int, start: int = 70, cap: str = "leaf") -> list[dict]:
+    return [line("fetch", start, cap=cap, node="cache", share="reel", outcome="Served")] * times
+
+
+def dismiss(outstanding: int = 100, bytes_left: int = 0, start: int = 60) -> dict:
+    receipt = {"outstanding": outstanding, "bytes_left": bytes_left}
+    return line("dismiss", start, node="cache", peer=CACHE, share="reel", **receipt)
+
+
+def mirror_fault(cap: str = "spared", start: int = 0) -> dict:
+    return line("mirror_fault", start, caps=[cap]) | {"at": start + 9}
+
+
+def at_mirror(start: int, fetched: bool = False, times: int = 1) -> list[dict]:
+    return [
+        line("reply", start, cap="spared", peer=CACHE, outcome="Served", fetched=fetched)
+    ] * times
+
+
+def wrong_bytes(start: int = 0) -> dict:
+    return line("wrong_bytes", start, peers=[CACHE]) | {"at": start + 9}
 
 
 def tree(state="revoked", served=64, returned=36, kind="tree", **fields):
@@ -63,12 +90,32 @@ SOUND = [
     read("Replaced", start=7, cap="pin", root="first"),
     line("ask_to_revoke", 10),
     revoke(10, revoked=2),
-    line("no_majority", 20, peers=[0]) | {"end": 40},
+    line("no_majority", 20, peers=range(judge.PEERS)) | {"end": 40},
     *served(64, 30),
     line("merger_fault"),
     line("merged", batches=1),
     read(),
     read("Revoked", start=50),
+    issue("spared"),
+    mirror_fault(),
+    *at_mirror(5),
+    *at_mirror(5, fetched=True),
+    read("NotHere", start=5, cap="spared", peer=CACHE),
+    wrong_bytes(),
+    read("Corrupt", start=5, cap="spared", peer=CACHE),
+    *[line("wrong_reply", 5, lie=lie, to=to) for lie, to in mirror_judge.WRONG_REPLIES],
+    *fetches(1, 50),
+    dismiss(),
+    *fetches(64),
+    *fetches(36, cap="other"),
+    *at_mirror(70, times=64),
+    line("appoint", 80, node="cache", share="reel"),
+    *fetches(1, 85),
+    issue("mover"),
+    *served(100, 0, "mover"),
+    line("moved", cap="mover"),
+    line("listing", names=["plate"]),
+    line("last_copy", command="unshare", published="bytes", read="bytes"),
 ]
 LIES = [line("lie", 5, lie=lie, to=to) for lie, to in judge.LIES]
 APPOINTED = line("appointed")
@@ -91,6 +138,9 @@ SPOILED = [
     (judge.versions_were_named, [opened("late", 30)]),
     (judge.versions_were_named, [opened("last", 30, "pin")]),
     (judge.versions_were_named, [probe("old")]),
+    (judge.versions_were_named, [issue("second", share="show"), opened("old", 4)]),
+    (judge.versions_were_named, [issue("second", share="show"), probe("late")]),
+    (judge.versions_were_named, [issue("second", share="show"), read(cap="follower", root="late")]),
     (judge.versions_were_named, [tree(id="follower", version="late")]),
     (judge.versions_never_go_back, [opened("first", 9)]),
     (judge.refusals_are_true, [read("Replaced")]),
@@ -107,13 +157,32 @@ SPOILED = [
     (judge.lies_cost_only_time, [lying("a"), tree(served=65)]),
     (judge.lies_cost_only_time, [lying("a"), tree(forfeited=1)]),
     (judge.lies_cost_only_time, [lying("a"), tree(outstanding=1)]),
+    (judge.lies_cost_only_time, [lying(), read("NotHere", cap="follower", peer=0)]),
+    (judge.leaks_are_bounded, [line("reply", 50, peer=CACHE, outcome="Served", fetched=True)]),
+    (judge.versions_never_go_back, [issue("second", share="show"), opened("first", 9, "second")]),
+    (judge.resting_units_are_not_lost, [line("moved")]),
+    (judge.resting_units_are_not_lost, [read("Unavailable", cap="mover")]),
+    (judge.excluded_names_stay_out, [line("listing", names=["plate", "secret"])]),
+    (judge.last_copies_stay, [line("last_copy", command="prune", published="bytes", read=None)]),
+    (mirror_judge.removed_mirrors_are_bounded, fetches(1, cap="other")),
+    (mirror_judge.removed_mirrors_are_bounded, [dismiss(200, start=90), *fetches(65, 95)]),
+    (mirror_judge.removed_mirrors_are_bounded, [dismiss(64 * judge.PEERS)]),
+    (mirror_judge.removed_mirrors_are_bounded, at_mirror(70)),
+    (mirror_judge.removed_mirrors_keep_nothing, [dismiss(bytes_left=1)]),
+    (mirror_judge.honest_mirrors_send_no_bad_bytes, [read("Corrupt", start=20, peer=CACHE)]),
+    (mirror_judge.honest_mirrors_send_no_bad_bytes, [read("Corrupt", start=5, peer=CACHE + 1)]),
+    (mirror_judge.mirrors_cost_only_time, [read("NoPeer", start=5, cap="spared")]),
+    (mirror_judge.mirrors_cost_only_time, [read("Corrupt", start=5, cap="spared")]),
+    (mirror_judge.mirrors_were_at_work, [mirror_fault(start=65)]),
+    (mirror_judge.mirrors_were_at_work, [wrong_bytes(20)]),
+    (mirror_judge.mirrors_were_at_work, [dismiss(start=82)]),
 ]
 
 
 def check_the_judge():
     sound = judge.Record(CONTENTS, [*SOUND, tree(), lying("a"), *LIES, APPOINTED])
-    for check in judge.CHECKS:
+    for check in CHECKS:
         assert not any(check(sound)), check.__name__
     for check, lines in SPOILED:
         assert any(check(judge.Record(CONTENTS, SOUND + lines))), (check.__name__, lines[0])
-    assert {check for check, _ in SPOILED} == set(judge.CHECKS)
+    assert {check for check, _ in SPOILED} == set(CHECKS)

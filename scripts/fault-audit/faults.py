@@ -12,9 +12,14 @@ from load import RUSH
 ROUNDS = []
 
 
-def kind(method):
-    ROUNDS.append(method)
-    return method
+class kind:
+    """Marks a method as a kind of round."""
+
+    def __init__(self, method: Callable) -> None:
+        self.method = method
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        ROUNDS.append((name, owner, self.method))
 
 
 def ips(nodes):
@@ -403,7 +408,7 @@ class Round:
     def mergers_lie(self) -> None:
         """Of any two mergers, one lies. Members soon give up on seats, so leaders take turns."""
         liars, untold, deadline = self.peers[1:], set(LIES), time.monotonic() + PATIENCE_S
-        self.cluster.restart_peers(liars, lies=True)
+        self.cluster.restart_peers(liars, lies="frames")
         while untold and time.monotonic() < deadline:
             self.cluster.restart_grantors(merging=True)
             self.find_leader()
@@ -457,7 +462,7 @@ class Round:
 
     @kind
     def peers_fail_and_a_copy_rots(self):
-        mirror = self.random.choice(self.cluster.peers[1:])
+        mirror = self.random.choice(self.cluster.copies[1:])
         copies = [path for path in (mirror.home / "mirrors/reel").rglob("*") if path.is_file()]
         for path in (path for path in copies if path.stat().st_size == FILE_BYTES):
             with open(path, "r+b") as copy:

@@ -12,7 +12,10 @@ from itertools import product
 from math import inf
 from pathlib import Path
 
+from cluster import COPIES, PEERS
+
 WINDOW = 64
+CACHES = range(COPIES, PEERS)
 LIES = set(
     product(["Drop", "Repeat", "Reorder", "Delay", "Alter", "Misroute"], ["leader", "member"])
 )
@@ -39,6 +42,9 @@ class Record:
         self.acknowledged = {}
         for line in sorted(self.lines["revoke"], key=lambda line: line["end"]):
             self.acknowledged.setdefault(line["cap"], line["end"])
+        self.asked = {}
+        for line in self.lines["ask_to_revoke"]:
+            self.asked.setdefault(line["cap"], line["at"])
         self.served = [line for line in self.lines["reply"] if line["outcome"] == "Served"]
         self.under = defaultdict(list)
         for reply in self.served:
@@ -51,6 +57,9 @@ class Record:
     def revoked_by(self, cap: str) -> float:
         """When its revocation, or an ancestor's, was first acknowledged."""
         return min(self.acknowledged.get(above, inf) for above in self.lineage(cap))
+
+    def asked_to_revoke(self, cap: str) -> float:
+        return min(self.asked.get(above, inf) for above in self.lineage(cap))
 
     def overwritten_at(self, root: str | None, edge: str) -> float:
         """The `start` or `end` of the publication that followed that of `root`."""
@@ -160,7 +169,7 @@ def refused_without_majority(record):
         for cap, reads in record.served_during(outage).items():
             if reads > WINDOW:
                 yield f"{cap} was served {reads} times without a majority"
-        if len(outage["peers"]) > max(reply["peer"] for reply in record.served):
+        if len(outage["peers"]) == PEERS:
             for line in record.lines["revoke"]:
                 if outage["start"] < line["start"] and line["end"] < outage["end"]:
                     yield f"revoking {line['cap']} was acknowledged without a majority"
@@ -177,9 +186,23 @@ def bytes_match(record):
 
 
 def versions_were_named(record: Record) -> Iterator[str]:
-    """Promise 5 for followers: nothing from before the issue, or after a revocation or a pin."""
+    """Promise 5 for followers: nothing from before the issue, or after a revocation or a pin.
+
+    A device's followers move together. So one that has yet to hear of its revocation may open a
+    root that another has named, but it must get no byte of it.
+    """
+
+    def is_siblings(cap: str, root: str) -> bool:
+        issue = record.issues[cap]
+        if issue["pinned"] or record.overwritten_at(root, "end") <= issue["start"]:
+            return False
+        held = (it for it in record.lines["issue"] if it["holder"] == issue["holder"])
+        return any(it["share"] == "show" and record.may_name(it["cap"], root) for it in held)
+
     by_head = {content[:16].hex(): root for root, content in record.contents.items()}
-    opened = [(line["cap"], line["root"]) for line in record.lines["open"]]
+    opened = {(line["cap"], line["root"]) for line in record.lines["open"]}
+    opened = [it for it in opened if not is_siblings(*it)]
+    opened += [(it["cap"], it["root"]) for it in record.lines["read"] if it["outcome"] == "Served"]
     probed = [(it["cap"], by_head.get(it["head"])) for it in record.served if "head" in it]
     shown = [(view["id"], view["version"]) for _, view in record.views(["tree", "look"])]
     roots = defaultdict(set)
@@ -193,26 +216,29 @@ def versions_were_named(record: Record) -> Iterator[str]:
 
 
 def versions_never_go_back(record: Record) -> Iterator[str]:
-    """A file is opened in a version at least as new as any that was opened before."""
+    """A file is opened in a version at least as new as any that was opened before.
+
+    That holds for each capability, and across those of one device for as long as they follow.
+    """
     edges = [(line[edge], edge, line) for line in record.lines["open"] for edge in ("start", "end")]
     newest = Counter()
     for _, edge, line in sorted(edges, key=lambda it: it[0]):
         cap, place = line["cap"], record.places.get(line["root"], -1)
-        if edge == "end":
-            newest[cap] = max(newest[cap], place)
-        elif place < newest[cap]:
-            yield f"{cap} went back from version {newest[cap]} to {place}"
+        issue = record.issues[cap]
+        follows = not issue["pinned"] and line["end"] < record.asked_to_revoke(cap)
+        for who in [cap] + [issue["holder"]] * follows:
+            if edge == "end":
+                newest[who] = max(newest[who], place)
+            elif place < newest[who]:
+                yield f"{who} went back from version {newest[who]} to {place}, under {cap}"
 
 
 def refusals_are_true(record):
     """No fault may make a capability look revoked, used up or unknown, or its file look missing."""
-    asked = {}
-    for line in record.lines["ask_to_revoke"]:
-        asked.setdefault(line["cap"], line["at"])
     for read in record.lines["read"]:
-        lineage, end = record.lineage(read["cap"]), read["end"]
+        end = read["end"]
         if read["outcome"] in ("UnknownCapability", "NotYours", "NoSuchPath", "Denied") or (
-            read["outcome"] == "Revoked" and all(asked.get(cap, end) >= end for cap in lineage)
+            read["outcome"] == "Revoked" and record.asked_to_revoke(read["cap"]) >= end
         ):
             yield f"{read['cap']} was refused as {read['outcome']}"
         if read["outcome"] == "Replaced" and record.overwritten_at(read["root"], "start") > end:
@@ -249,11 +275,16 @@ def mergers_lied(record: Record) -> Iterator[str]:
         yield f"these lies were never told: {sorted(LIES - told)}"
 
 
+def is_sent_on(read: dict) -> bool:
+    """The read asked only an on-demand mirror, which could not fetch in time and said so."""
+    return read["peer"] in CACHES and read["outcome"] in ("NotHere", "Fetching")
+
+
 def lies_cost_only_time(record: Record) -> Iterator[str]:
     """For capabilities that lived only among lies: no refusal, and no unit lost or stuck."""
     caps = {cap for line in record.lines["lying"] for cap in line["caps"]}
     for read in record.reads_among_lies():
-        if read["outcome"] not in ("Served", "Revoked"):
+        if read["outcome"] not in ("Served", "Revoked") and not is_sent_on(read):
             yield f"{read['cap']} was refused as {read['outcome']}"
     for _, view in record.views():
         units = view["served"], view["forfeited"], view["outstanding"]
@@ -261,54 +292,25 @@ def lies_cost_only_time(record: Record) -> Iterator[str]:
             yield f"{view['id']} had {replies} replies; served, forfeited and outstanding: {units}"
 
 
-CHECKS = [
-    revocations_stay,
-    leaks_are_bounded,
-    counts_hold,
-    spent_units_are_charged,
-    refused_without_majority,
-    bytes_match,
-    versions_were_named,
-    versions_never_go_back,
-    refusals_are_true,
-    nothing_crashes,
-    batches_were_merged,
-    mergers_lied,
-    lies_cost_only_time,
-]
+def resting_units_are_not_lost(record: Record) -> Iterator[str]:
+    """With no fault, a reader that leaves units at one peer reads its whole count at another."""
+    for cap in (line["cap"] for line in record.lines["moved"]):
+        if len(record.under[cap]) != record.issues[cap]["reads"]:
+            yield f"{cap} was served {len(record.under[cap])} of {record.issues[cap]['reads']}"
+        for read in record.lines["read"]:
+            is_wrong = read["outcome"] not in ("Served", "Exhausted", "Revoked")
+            if read["cap"] == cap and is_wrong and read["end"] < record.asked_to_revoke(cap):
+                yield f"{cap} was refused as {read['outcome']}"
 
 
-def figures(record):
-    """What the run exercised, and its waits."""
-    lines = record.lines
-    leaks = [max(record.served_after(line).values(), default=0) for line in lines["revoke"]]
-    outages = [max(record.served_during(it).values(), default=0) for it in lines["no_majority"]]
-    met = [len(record.under[it["cap"]]) == record.count(it, float("inf")) for it in lines["issue"]]
-    waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
-    own_counts = [view for _, view in record.views() if not view["pooled"]]
-    faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
-    faults += ["add", "remove", "move", "rot", "terminate", "merger_fault", "relay_fault"]
-    followed = {it["root"] for it in lines["read"] if it["root"] and it["outcome"] == "Served"}
-    lied_waits = [it["end"] - it["start"] for it in record.reads_among_lies()]
-    return {
-        "served": len(record.served),
-        "refused": dict(
-            Counter(it["outcome"] for it in lines["read"] if it["outcome"] != "Served")
-        ),
-        "faults": {kind: len(lines[kind]) for kind in faults},
-        "merged_before_faults": sum(line["batches"] for line in lines["merged"]),
-        "liars_appointed": len(lines["appointed"]),
-        "lies": dict(Counter(line["lie"] for line in lines["lie"])),
-        "reads_among_lies_and_longest_ms": [len(lied_waits), max(lied_waits, default=0) // 10**6],
-        "versions_published_and_read": [len(record.places), len(followed)],
-        "probes": dict(Counter(it["outcome"] for it in lines["reply"] if "head" in it)),
-        "receipts": len(leaks),
-        "receipts_followed_by_reads": sum(map(bool, leaks)),
-        "worst_leak": max(leaks, default=0),
-        "worst_without_majority": max(outages, default=0),
-        "counts_met_exactly": sum(met),
-        "forfeited": sum(view["forfeited"] for view in own_counts),
-        "still_out": sum(view["outstanding"] for view in own_counts),
-        "read_ms_p50_p99_max": [round(waits[int((len(waits) - 1) * q)]) for q in (0.5, 0.99, 1)],
-        "longest_healing_s": round(max((it["seconds"] for it in lines["healed"]), default=0), 1),
-    }
+def excluded_names_stay_out(record: Record) -> Iterator[str]:
+    """Neither a later `--exclude` nor a fault of the group ends an earlier one."""
+    for line in record.lines["listing"]:
+        if line["names"] != ["plate"]:
+            yield f"a follower listed {line['names']}"
+
+
+def last_copies_stay(record: Record) -> Iterator[str]:
+    for line in record.lines["last_copy"]:
+        if line["read"] != line["published"]:
+            yield f"after `{line['command']}`, the last copy read as {line['read']}"

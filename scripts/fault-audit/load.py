@@ -40,7 +40,7 @@ class Load:
         terms |= {"parent": parent and parent.id, "start": time.monotonic_ns()}
         rows = issuer.must(*words, "--to", *to, "--reads", reads, *options)
         for row in rows:
-            self.cluster.note("issue", cap=row["id"], **terms)
+            self.cluster.note("issue", cap=row["id"], holder=row["holder"], **terms)
         caps = [Cap(row["id"], row["holder"], parent, share, reads) for row in rows]
         self.caps += caps
         return caps
@@ -48,16 +48,23 @@ class Load:
     def pace(self, cap, targets, pace):
         """Reads at these targets, and no others."""
         for target in TARGETS:
-            burst, gap = pace if target in targets else (0, 0)
-            file = f"{SHOW_BYTES} versions" if cap.share == "show" else FILE_BYTES
-            order = f"{cap.id} {target} {burst} {gap} {file}\n"
-            self.cluster.readers[cap.holder].stdin.write(order.encode())
+            self.order(cap, target, *pace if target in targets else (0, 0))
+
+    def order(self, cap: Cap, target: int | str, burst: int, gap_ms: int) -> None:
+        file = f"{SHOW_BYTES} versions" if cap.share == "show" else FILE_BYTES
+        order = f"{cap.id} {target} {burst} {gap_ms} {file}\n"
+        self.cluster.readers[cap.holder].stdin.write(order.encode())
 
     def begin(self) -> None:
         """Issues followers that are never revoked. Without any, the ledger forgets old versions."""
         for cap in self.issue(10**6, None, "--follow"):
             self.pace(cap, ["any"], (1, 45))
+        self.lister = self.caps[0]
         self.caps.clear()
+
+    def list_the_show(self) -> None:
+        rows = self.cluster.agents[self.lister.holder].must("ls", self.lister.id)
+        self.cluster.note("listing", names=[row["name"] for row in rows])
 
     def begin_round(self):
         """Issues counts that last, counts that run out, a family that shares one, and followers."""

@@ -131,7 +131,9 @@ impl Lane {
         let (outcome, sum) = (outcome(result.as_ref().err()), result.as_deref().map_or(0, adler32));
         let root = root.map_or("null".into(), |root| format!(r#""{root}""#));
         let range = format!(r#""root":{root},"offset":{offset},"length":{length},"adler32":{sum}"#);
-        println!(r#"{{"kind":"read","cap":"{cap}",{span},{range},"outcome":"{outcome}"}}"#);
+        let peer = self.peer.as_ref().map_or("null".into(), |(index, _)| index.to_string());
+        let found = format!(r#""peer":{peer},"outcome":"{outcome}""#);
+        println!(r#"{{"kind":"read","cap":"{cap}",{span},{range},{found}}}"#);
         result.is_ok()
     }
 }
@@ -163,7 +165,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let peer = known.iter().position(|peer| peer.device == reply.peer).expect("a known peer");
         let (cap, span) = (reply.cap, clock.span(reply.sent_at, reply.answered_at));
         let outcome = outcome(reply.result.err());
-        println!(r#"{{"kind":"reply","cap":"{cap}",{span},"peer":{peer},"outcome":"{outcome}"}}"#);
+        let found = format!(r#""peer":{peer},"outcome":"{outcome}","fetched":{}"#, reply.fetched);
+        println!(r#"{{"kind":"reply","cap":"{cap}",{span},{found}}}"#);
     };
     let options = Options { observer: Some(Arc::new(observer)), ..Options::default() };
     let network = Arc::new(Tls::new(&home.identity()?));

@@ -1,28 +1,20 @@
-//! The liar of `scripts/fault-audit`: `lying-merger HOME IP:PORT`. It is an ordinary serving peer,
-//! except that its network spoils some of the sealed frames that it passes on as a merger.
-//!
-//! It prints a JSON line for each appointment and each lie. Times are nanoseconds of
-//! `CLOCK_MONOTONIC`. It stops cleanly on SIGTERM.
+//! A network that spoils some of the sealed frames that its peer passes on as a merger.
 
-use std::error::Error;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use countdown_content::Library;
 use countdown_model::group::{Endpoint, Hello};
 use countdown_model::merge::FromMerger;
 use countdown_model::{DeviceId, RunId};
-use countdown_peer::{MachineLock, Peer, PeerConfig};
 use countdown_wire::{
-    Connection, FrameReader, FrameWriter, Home, Listener, Network, Rank, Tls, async_trait, decode,
+    Connection, FrameReader, FrameWriter, Listener, Network, Rank, Tls, async_trait, decode,
 };
-use rustix::time::{ClockId, clock_gettime};
-use serde_json::{Value, json};
-use tokio::signal::unix::{SignalKind, signal};
+use serde_json::json;
 use tokio::sync::broadcast;
+
+use crate::note;
 
 /// One frame in this many is spoiled. A seat is useless after most lies, so each first works a while.
 const ODDS: u32 = 30;
@@ -42,7 +34,7 @@ enum Lie {
 const LIES: [Lie; 5] = [Lie::Drop, Lie::Repeat, Lie::Reorder, Lie::Delay, Lie::Alter];
 
 #[derive(Clone)]
-struct Liar {
+pub struct Liar {
     tls: Arc<Tls>,
     /// The next of [`LIES`] toward a member, and toward the leader.
     turns: Arc<[AtomicUsize; 2]>,
@@ -87,6 +79,11 @@ impl Network for Liar {
 }
 
 impl Liar {
+    pub fn new(tls: Arc<Tls>) -> Self {
+        let turns = Arc::new([(); 2].map(|()| rand::random_range(0..LIES.len()).into()));
+        Self { tls, turns, strays: broadcast::channel(16).0 }
+    }
+
     fn intercept(&self, mut connection: Connection, is_to_leader: bool) -> Connection {
         let (near, far) = tokio::io::duplex(4 << 10);
         let writer = std::mem::replace(&mut connection.writer, FrameWriter::new(near));
@@ -200,34 +197,4 @@ impl Leg {
         let to = if self.is_to_leader { "leader" } else { "member" };
         note(json!({"kind": "lie", "lie": format!("{lie:?}"), "to": to}));
     }
-}
-
-fn note(mut line: Value) {
-    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("it is positive");
-    line["at"] = json!(now.as_nanos() as u64);
-    println!("{line}");
-}
-
-#[tokio::main(worker_threads = 2)]
-async fn main() -> Result<(), Box<dyn Error>> {
-    let words: Vec<String> = std::env::args().skip(1).collect();
-    let [home, listen] = &words[..] else {
-        return Err("usage: lying-merger HOME IP:PORT".into());
-    };
-    let (home, mut stop) = (Home::new(home), signal(SignalKind::terminate())?);
-    let tls = Tls::new(&home.identity()?).dialing_from(listen.parse::<SocketAddr>()?.ip());
-    let lock = MachineLock::acquire(tls.device())?;
-    let turns = Arc::new([(); 2].map(|()| rand::random_range(0..LIES.len()).into()));
-    let liar = Liar { tls: Arc::new(tls), turns, strays: broadcast::channel(16).0 };
-    let config = PeerConfig {
-        group: home.group(Arc::new(liar))?,
-        source: Arc::new(Library::open(home.library_dir())?),
-        listen: listen.clone(),
-        advertise: None,
-        location: lock.location(),
-    };
-    let peer = Peer::start(config).await?;
-    stop.recv().await;
-    peer.stop().await;
-    Ok(())
 }

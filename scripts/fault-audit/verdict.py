@@ -1,0 +1,80 @@
+"""Every check of a record, and its figures."""
+
+from collections import Counter
+
+import judge
+import mirror_judge
+
+CHECKS = [
+    judge.revocations_stay,
+    judge.leaks_are_bounded,
+    judge.counts_hold,
+    judge.spent_units_are_charged,
+    judge.refused_without_majority,
+    judge.bytes_match,
+    judge.versions_were_named,
+    judge.versions_never_go_back,
+    judge.refusals_are_true,
+    judge.nothing_crashes,
+    judge.batches_were_merged,
+    judge.mergers_lied,
+    judge.lies_cost_only_time,
+    judge.resting_units_are_not_lost,
+    judge.excluded_names_stay_out,
+    judge.last_copies_stay,
+    mirror_judge.removed_mirrors_are_bounded,
+    mirror_judge.removed_mirrors_keep_nothing,
+    mirror_judge.honest_mirrors_send_no_bad_bytes,
+    mirror_judge.mirrors_cost_only_time,
+    mirror_judge.mirrors_were_at_work,
+]
+
+
+def figures(record):
+    """What the run exercised, and its waits."""
+    lines = record.lines
+    leaks = [max(record.served_after(line).values(), default=0) for line in lines["revoke"]]
+    outages = [max(record.served_during(it).values(), default=0) for it in lines["no_majority"]]
+    met = [len(record.under[it["cap"]]) == record.count(it, float("inf")) for it in lines["issue"]]
+    waits = sorted((it["end"] - it["start"]) / 1e6 for it in lines["read"]) or [0]
+    own_counts = [view for _, view in record.views() if not view["pooled"]]
+    faults = ["kill", "pause", "power_off", "cut", "old_disk", "empty_disk"]
+    faults += ["add", "remove", "move", "rot", "terminate", "merger_fault", "relay_fault"]
+    faults += ["mirror_fault", "dismiss"]
+    followed = {it["root"] for it in lines["read"] if it["root"] and it["outcome"] == "Served"}
+    lied_waits = [it["end"] - it["start"] for it in record.reads_among_lies()]
+    spared = [(it["end"] - it["start"]) // 10**6 for it in mirror_judge.spared_reads(record)]
+    return {
+        "served": len(record.served),
+        "refused": dict(
+            Counter(it["outcome"] for it in lines["read"] if it["outcome"] != "Served")
+        ),
+        "faults": {kind: len(lines[kind]) for kind in faults},
+        "merged_before_faults": sum(line["batches"] for line in lines["merged"]),
+        "liars_appointed": len(lines["appointed"]),
+        "lies": dict(Counter(line["lie"] for line in lines["lie"])),
+        "reads_among_lies_and_longest_ms": [len(lied_waits), max(lied_waits, default=0) // 10**6],
+        "versions_published_and_read": [len(record.places), len(followed)],
+        "probes": dict(Counter(it["outcome"] for it in lines["reply"] if "head" in it)),
+        "mirror_hits_and_misses": mirror_judge.hits_and_misses(record.served),
+        "misses_served_after_receipts": sum(
+            it.get("fetched", False) and it["start"] > record.revoked_by(it["cap"])
+            for it in record.served
+        ),
+        "reads_among_failing_mirrors_and_longest_ms": [len(spared), max(spared, default=0)],
+        "wrong_replies": dict(Counter(line["lie"] for line in lines["wrong_reply"])),
+        "fetches_after_dismissals_and_receipts": [
+            [len(mirror_judge.after_dismissal(record, it, lines["fetch"])), it["outstanding"]]
+            for it in lines["dismiss"]
+        ],
+        "names_excluded": len(lines["exclude"]),
+        "receipts": len(leaks),
+        "receipts_followed_by_reads": sum(map(bool, leaks)),
+        "worst_leak": max(leaks, default=0),
+        "worst_without_majority": max(outages, default=0),
+        "counts_met_exactly": sum(met),
+        "forfeited": sum(view["forfeited"] for view in own_counts),
+        "still_out": sum(view["outstanding"] for view in own_counts),
+        "read_ms_p50_p99_max": [round(waits[int((len(waits) - 1) * q)]) for q in (0.5, 0.99, 1)],
+        "longest_healing_s": round(max((it["seconds"] for it in lines["healed"]), default=0), 1),
+    }
