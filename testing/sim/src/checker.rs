@@ -28,8 +28,6 @@ pub struct Checker {
     /// The keys of `caps`, oldest first.
     pub issued: Vec<CapId>,
     pub tally: Tally,
-    /// Whether a delegation to a few holders takes several entries.
-    pub slices: bool,
     /// Holders whose every capability may have been revoked, later ones included.
     pub suspects: BTreeSet<usize>,
     /// Acknowledged revocations, each with a position that the log had reached by then.
@@ -61,6 +59,8 @@ pub struct Cap {
     pub most: u64,
     /// Children that were asked for without an answer.
     pub unanswered_children: u64,
+    /// Children of delegations that took several entries. One that is given up half way revokes them.
+    pub sliced_children: u64,
     /// Someone has asked to revoke or renew it.
     pub doomed: bool,
     /// Once its revocation is acknowledged: how many more operations the receipt allows under it.
@@ -212,11 +212,10 @@ impl Checker {
             self.check_root(row.id, row.terms.root)?;
             ensure!(row.follows == cap.names.follows, "{row:?} was issued as {:?}", cap.names);
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
-            // A sliced delegation that is refused half way leaves such records.
             let is_void = |row: &CapView| row.state == CapState::Revoked && row.units.granted == 0;
-            let unknown = unknown.filter(|row| !(self.slices && is_void(row)));
+            let void = unknown.clone().filter(|row| is_void(row)).count() as u64;
             ensure!(
-                unknown.count() as u64 <= cap.unanswered_children,
+                unknown.count() as u64 <= cap.unanswered_children + void.min(cap.sliced_children),
                 "a child of {row:?} is extra"
             );
             ensure!(row.units.granted <= cap.most, "{row:?} has more than the {} given", cap.most);
@@ -318,7 +317,7 @@ fn check_sums(row: &CapView, rows: &[CapView]) -> Checked {
     Ok(())
 }
 
-fn children(rows: &[CapView], parent: CapId) -> impl Iterator<Item = &CapView> {
+fn children(rows: &[CapView], parent: CapId) -> impl Iterator<Item = &CapView> + Clone {
     rows.iter().filter(move |row| row.parent == Some(parent))
 }
 

@@ -103,7 +103,6 @@ impl Holders {
             try_join_all(cast.peers.iter().copied().chain(cast.liar).map(admit)).await?;
             let id = admin.publish(share(), MemorySource::new().add(0, all_files())?).await?;
             let roots = vec![cast.source.add(id, all_files())?.root];
-            checker.lock().slices = cast.slices;
             checker.lock().published = Published { roots, acknowledged: 1 };
             for &peer in &cast.peers {
                 crate::caches::appoint(&admin, peer, cast.caches.contains(&peer)).await?;
@@ -222,6 +221,9 @@ impl Holders {
 
     pub async fn delegate(&self, parent: CapId, to: &[usize], reads: u64, pooled: bool) {
         self.checker.lock().cap(parent).unanswered_children += to.len() as u64;
+        if self.cast.slices && to.len() > 1 {
+            self.checker.lock().cap(parent).sliced_children += to.len() as u64;
+        }
         let (by, issue) = (self.client_of(parent), self.issue(to, reads));
         let (pin, first) =
             (self.cast.publishes && self.dice.one_in(3), self.acknowledged_version());
