@@ -25,7 +25,7 @@ pub struct Row {
     pub units: u64,
     /// In the row of an issue, once the capability is collected: what was served under it.
     pub served: u64,
-    /// Likewise, whether it [`Cap::may_have_served`].
+    /// Likewise, whether reads were served under it, or may have been.
     pub used: bool,
 }
 

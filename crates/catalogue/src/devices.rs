@@ -16,7 +16,7 @@ use crate::lookalikes::Lookalikes;
 pub struct Owned {
     pub shares: u64,
     pub appointed_bytes: u64,
-    /// Those that are [`Cap::in_force`]. Any other record can be collected.
+    /// Those that are live, or have units out. Any other record can be collected.
     pub capabilities: u64,
 }
 

@@ -15,10 +15,10 @@ pub type Fetching = Pin<Box<dyn Future<Output = Result<(), Refusal>> + Send>>;
 /// Why there is no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unserved {
-    /// Only after [`Wait::No`](crate::Wait::No). Ask again with [`Wait::Yes`](crate::Wait::Yes), on a thread that may block.
+    /// Only after `Wait::No`. Ask again with `Wait::Yes`, on a thread that may block.
     #[error("the answer would have to wait for a disk")]
     WouldBlock,
-    /// Only after [`Wait::No`]. The bytes were not in the page cache, and may be on their way. Ask
+    /// Only after `Wait::No`. The bytes were not in the page cache, and may be on their way. Ask
     /// again soon, or as after [`Self::WouldBlock`].
     #[error("the answer is being read from a disk")]
     Loading,

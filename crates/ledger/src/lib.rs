@@ -1,10 +1,19 @@
 //! The ledger: who may read what, how often, and which peer holds how much of it.
 //!
 //! A deterministic state machine with no I/O and no clock. Every replica that applies the same
-//! [`Steps`] in the same order reaches the same state.
+//! [`Steps`] in the same order reaches the same state. The crate `counts` conserves units, and
+//! `catalogue` holds the other records. The leader's `allocator` decides the amounts.
 //!
-//! The module `counts` conserves units, and clamps whatever it is asked for. The leader's
-//! allocator decides the amounts, so its policy can break no promise and is not stored.
+//! No file calls one that calls it back. From the bottom up:
+//!
+//! | Files | Job |
+//! |---|---|
+//! | `state/`, `steps`, `call` | What is stored, what is logged, and the command in hand |
+//! | `rights`, `quotas`, `audit`, `appointments` | Who may do what, and what every command records |
+//! | `lines`, `credit`, `runs`, `receipt` | Units on peers |
+//! | `marking`, `records`, `sweep`, `revoke` | Making and revoking capabilities |
+//! | `issue`, `grants`, `shares`, `mirrors`, `removal` and others | One kind of command each |
+//! | `command`, `query`, `replay`, `epochs`, `snapshot` | The ways in |
 
 pub mod import;
 pub mod snapshot;

@@ -91,7 +91,7 @@ impl Ledger {
         }
     }
 
-    /// Whether [`Self::do_slice`] has work.
+    /// Whether a [`Step::Slice`] would have work.
     pub fn has_slice(&self) -> bool {
         self.sweeps() + self.added.bulk_issues.count() > 0
     }

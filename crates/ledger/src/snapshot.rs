@@ -4,7 +4,8 @@
 //!
 //! Snapshots and logs of formats 3 and 4 are read by this same code, so they must come out as they did.
 //!
-//! - **New state** is a field of [`Format5`], which follows the layout of format 4. No other
+//! - **New state** is a field of `Format5` in `state/added.rs`, which follows the layout of
+//!   format 4. Its type goes in the crate `catalogue`, unless it is about units. No other
 //!   stored struct may gain, lose or reorder a field. That includes `Command`, `Done` and
 //!   `Refusal`, with all that they hold. A stored enum may gain variants at its end.
 //! - **A changed rule** keeps its old branch under `if self.replays_format4()`. That holds only while

@@ -161,7 +161,7 @@ pub(crate) fn segment_number(name: &str) -> Option<u64> {
     (segment_name(number) == name).then_some(number)
 }
 
-/// Describes a snapshot. Send it along with the bytes, for [`Incoming::finish`].
+/// Describes a snapshot. Send it along with the bytes, for [`Incoming::finish`](crate::Incoming::finish).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotInfo {
     /// The index of the last entry that it covers.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::credit::Enrolment;
 
-/// A run that has not ended. Its [`RunId`] is its serial in the table of runs.
+/// A run that has not ended. Its `RunId` is its serial in the table of runs.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub device: DeviceRef,
