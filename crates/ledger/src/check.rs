@@ -8,7 +8,7 @@ use countdown_model::query::Units;
 use countdown_tables::{Slot, ensure};
 
 use crate::state::Ledger;
-use crate::state::credit::Index;
+use crate::state::credit::{AwaitedClaims, Index};
 
 impl Ledger {
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and
@@ -171,5 +171,22 @@ impl Ledger {
         }
         ensure!(self.scopes.holds().eq(holds), "a scope's holds are miscounted");
         Ok(())
+    }
+
+    /// Whether the indexes name only what exists, and each leaf waits for a run that can free it.
+    pub(crate) fn claims_add_up(&self) -> bool {
+        let AwaitedClaims { paths, awaited, lost, .. } = &self.added.claims;
+        let old_credit = |leaf| {
+            let cap = self.caps.get(leaf)?;
+            Some((cap.share, cap.credit().filter(|it| it.epoch < self.epoch())?.epoch))
+        };
+        let is_enrolled = |key| self.credits.enrolled.contains(&key);
+        paths.keys().copied().all(is_enrolled)
+            && lost.iter().all(|leaf| old_credit(*leaf).is_some())
+            && awaited.iter().all(|&(run, listed, leaf)| {
+                old_credit(leaf).is_some_and(|(share, epoch)| {
+                    share == listed && is_enrolled((share, epoch, run))
+                })
+            })
     }
 }

@@ -118,23 +118,6 @@ impl Ledger {
         }
     }
 
-    /// Whether the indexes name only what exists, and each leaf waits for a run that can free it.
-    pub(crate) fn claims_add_up(&self) -> bool {
-        let AwaitedClaims { paths, awaited, lost, .. } = &self.added.claims;
-        let old_credit = |leaf| {
-            let cap = self.caps.get(leaf)?;
-            Some((cap.share, cap.credit().filter(|it| it.epoch < self.epoch())?.epoch))
-        };
-        let is_enrolled = |key| self.credits.enrolled.contains(&key);
-        paths.keys().copied().all(is_enrolled)
-            && lost.iter().all(|leaf| old_credit(*leaf).is_some())
-            && awaited.iter().all(|&(run, listed, leaf)| {
-                old_credit(leaf).is_some_and(|(share, epoch)| {
-                    share == listed && is_enrolled((share, epoch, run))
-                })
-            })
-    }
-
     pub(crate) fn orphan_credit(&mut self, position: Epoch) {
         (self.credits.epoch, self.last_entry) = (position, 0);
         for (share, epoch) in BTreeSet::from_iter(self.credits.leaves.iter().map(|it| (it.0, it.1)))

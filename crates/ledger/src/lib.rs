@@ -65,6 +65,7 @@ mod stand_ins;
 mod state;
 mod steps;
 mod sweep;
+mod sweep_results;
 mod trail_query;
 mod versions;
 mod warming;

@@ -9,18 +9,15 @@
 //! [`Step::Slice`]: crate::steps::Step::Slice
 
 use countdown_counts::Selection;
-use countdown_model::command::{Done, RequestId};
+use countdown_model::command::Done;
 use countdown_model::query::AuditAction;
-use countdown_model::{DeviceId, Position, Refusal};
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::Slot;
 use triomphe::Arc;
 
-use crate::call::{Call, Effects, unfinished};
+use crate::call::{Call, Effects};
 use crate::state::Ledger;
 use crate::state::slices::Sweep;
 
-/// A slice counts this many records in place of revoking one.
-const COUNTED_PER_RECORD: usize = 8;
 /// An audit row takes as long as this many records.
 pub const RECORDS_PER_ROW: usize = 6;
 
@@ -78,37 +75,6 @@ impl Ledger {
         }
     }
 
-    /// Whether a revocation that was sent by `position` has yet to free something.
-    pub(crate) fn sweeps_up_to(&self, position: Position) -> bool {
-        self.added.sweeps.pending.iter().any(|sweep| sweep.position <= position)
-    }
-
-    /// For a command that has just started a sweep: keeps `done` back until that has completed it.
-    pub(crate) fn answer_when_known(&mut self, id: RequestId, done: Done) -> Result<Done, Refusal> {
-        let sweep = self.added.sweeps.pending.back_mut().expect("a sweep has started");
-        let waits = match done {
-            Done::Revoked(_) | Done::Removed { .. } => !sweep.counted,
-            _ => sweep.renews.is_some(),
-        };
-        if !waits {
-            return Ok(done);
-        }
-        sweep.owed = Some((id.nonce, done));
-        Err(unfinished())
-    }
-
-    /// Whether the command `id` of this device has begun, and has no result yet.
-    pub fn is_under_way(&self, key: DeviceId, id: RequestId) -> bool {
-        self.devices.by_key(key).is_some_and(|by| self.owes_answer(by, id))
-    }
-
-    /// Whether the result that is remembered for this request is not yet complete.
-    pub(crate) fn owes_answer(&self, by: DeviceRef, id: RequestId) -> bool {
-        let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
-        let owed = own.filter_map(|sweep| sweep.owed.as_ref()).map(|(nonce, _)| *nonce);
-        owed.chain(self.added.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
-    }
-
     /// Does one slice of the sweep whose turn it is.
     pub(crate) fn sweep(&mut self, effects: &mut Effects) {
         let Some(last) = self.sweeps().checked_sub(1) else { return };
@@ -144,16 +110,6 @@ impl Ledger {
         }
     }
 
-    /// The place of the sweep that gets this slice. Turns go from the newest to the oldest, so a stream
-    /// of new sweeps cannot keep a round from ending.
-    fn take_turn(&mut self, last: usize) -> usize {
-        let turn = self.format5.last_sweep_turn.checked_sub(1).unwrap_or(last).min(last);
-        self.format5.last_sweep_turn = turn;
-        // This one could otherwise mark records that an earlier one has yet to count.
-        let mut earlier = self.added.sweeps.pending.iter().take(turn);
-        earlier.position(|sweep| !sweep.counted).unwrap_or(turn)
-    }
-
     /// Replicas of format 4 may differ in these counts. Only a receipt needs them, and no program that
     /// waits for one can connect.
     pub(crate) fn forget_sweeps_counts(&mut self) {
@@ -165,50 +121,6 @@ impl Ledger {
     pub(crate) fn raise_fences(&mut self) {
         let pending = self.added.sweeps.pending.iter();
         self.caps.set_fences(pending.map(|sweep| sweep.selection.clone()).collect());
-    }
-
-    fn complete(
-        &mut self,
-        call: &mut Call,
-        mut done: Done,
-        count: u64,
-        renews: Option<Slot>,
-    ) -> Result<Done, Refusal> {
-        if let Done::Renewed { cap, .. } = &mut done {
-            let slot = renews.ok_or(Refusal::Revoked)?;
-            let renewed = self.live(*cap, |_| true).and_then(|_| {
-                self.require_room_for_capabilities(self.caps[slot].share, 1)?;
-                self.require_room_to_renew(slot)
-            });
-            let freed =
-                if self.caps.slot(*cap).is_ok() { self.mark_revoked(call, slot).1 } else { 0 };
-            // The old one is revoked in any case, and the state may hold no build's own wording.
-            renewed.map_err(|_| Refusal::Revoked)?;
-            *cap = self.issue_again(call, slot, freed);
-        }
-        if let Done::Revoked(receipt)
-        | Done::Removed { receipt, .. }
-        | Done::Renewed { receipt, .. } = &mut done
-        {
-            receipt.revoked = count;
-        }
-        Ok(done)
-    }
-
-    fn count_slice(&self, sweep: &mut Sweep) {
-        let (caps, selection) = (&self.caps, sweep.selection.clone());
-        // What an earlier revocation has fenced off is in that one's count.
-        let earlier = caps.fences().iter().take_while(|fence| !Arc::ptr_eq(fence, &selection));
-        let mut candidates = self.candidates(&selection, sweep.next);
-        for (source, slot) in candidates.by_ref().take(self.slice() * COUNTED_PER_RECORD) {
-            if selection.is_top(caps, source, slot)
-                && !earlier.clone().any(|it| it.covers(caps, slot))
-            {
-                sweep.count += caps[slot].subtree().live;
-            }
-        }
-        let next = candidates.next();
-        (sweep.counted, sweep.next) = (next.is_none(), next.unwrap_or_default());
     }
 
     /// Returns whether all is revoked, apart from a capability that is being renewed.
