@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use countdown_content::{FileEntry, Kind};
+use countdown_content::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ use crate::parts::{self, Allowance, LONG_BYTES, Parts};
 use crate::spill::{Slot, Spill};
 use crate::status::says_revoked;
 use crate::timing::STATUS_INTERVAL;
-use crate::{BLOCK_BYTES, Capability, OpenFile};
+use crate::{BLOCK_BYTES, Capability};
 
 /// A small block keeps the rest of its receive buffer alive.
 const MIN_WEIGHT: usize = 64 << 10;
@@ -162,50 +162,8 @@ impl BlockReader {
         self.0.revoked.subscribe().wait_for(|revoked| *revoked).await.ok();
     }
 
-    /// Opens a file that is about to be read from its start. See [`Self::open_at`].
-    pub async fn open(&self, path: &SharePath) -> Result<OpenFile, Refusal> {
-        self.open_at(path, 0).await
-    }
-
-    /// Opens a file that is about to be read at `offset`. If its entry is not cached, the block
-    /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
-    /// [`Capability::following`]. The file stays in the version that it was opened in.
-    pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
-        self.open_to_read(path, offset..u64::MAX).await
-    }
-
-    /// Like [`Self::open_at`], for a reader that wants only `range`, which may cost fewer bytes.
-    pub async fn open_to_read(
-        &self,
-        path: &SharePath,
-        range: Range<u64>,
-    ) -> Result<OpenFile, Refusal> {
-        self.check()?;
-        let range = &range;
-        let open = self.1.in_one_version(|fixed| async move {
-            self.over(fixed.into_owned()).open_in_version(path, range).await
-        });
-        open.await
-    }
-
-    async fn open_in_version(
-        &self,
-        path: &SharePath,
-        range: &Range<u64>,
-    ) -> Result<OpenFile, Refusal> {
-        let entry = match self.capability().cached_kind(path).transpose()? {
-            Some(Kind::File(entry)) => entry,
-            Some(Kind::Folder(modified)) => {
-                return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
-            }
-            Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
-            None => self.prove_entry(path, range).await?,
-        };
-        Ok(self.file(path.clone(), entry))
-    }
-
     /// Fetches the start of `range`, unless its block is cached.
-    async fn prove_entry(
+    pub(crate) async fn prove_entry(
         &self,
         path: &SharePath,
         range: &Range<u64>,
@@ -225,13 +183,6 @@ impl BlockReader {
             Some(flight) => Ok(flight.await?.entry),
             None => Ok(self.fetch_part(key, None, &range).await?.0),
         }
-    }
-
-    /// Opens a file whose `entry` came from this handle's listing, so a following capability's must
-    /// be fixed. Free.
-    pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
-        self.capability().remember_entry(&path, entry);
-        OpenFile::new(self.clone(), path, entry)
     }
 
     /// Whether the block that holds `offset` is in the cache.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Kind};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
@@ -149,5 +149,56 @@ impl Run {
     /// Grows with the run, so that a reader that stops wastes less than it used.
     fn earned(&self) -> u64 {
         (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD).min(MAX_BLOCKS_AHEAD)
+    }
+}
+
+impl BlockReader {
+    /// Opens a file that is about to be read from its start. See [`Self::open_at`].
+    pub async fn open(&self, path: &SharePath) -> Result<OpenFile, Refusal> {
+        self.open_at(path, 0).await
+    }
+
+    /// Opens a file that is about to be read at `offset`. If its entry is not cached, the block
+    /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
+    /// [`Capability::following`]. The file stays in the version that it was opened in.
+    pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
+        self.open_to_read(path, offset..u64::MAX).await
+    }
+
+    /// Like [`Self::open_at`], for a reader that wants only `range`, which may cost fewer bytes.
+    pub async fn open_to_read(
+        &self,
+        path: &SharePath,
+        range: Range<u64>,
+    ) -> Result<OpenFile, Refusal> {
+        self.check()?;
+        let range = &range;
+        let open = self.capability().in_one_version(|fixed| async move {
+            self.over(fixed.into_owned()).open_in_version(path, range).await
+        });
+        open.await
+    }
+
+    async fn open_in_version(
+        &self,
+        path: &SharePath,
+        range: &Range<u64>,
+    ) -> Result<OpenFile, Refusal> {
+        let entry = match self.capability().cached_kind(path).transpose()? {
+            Some(Kind::File(entry)) => entry,
+            Some(Kind::Folder(modified)) => {
+                return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
+            }
+            Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
+            None => self.prove_entry(path, range).await?,
+        };
+        Ok(self.file(path.clone(), entry))
+    }
+
+    /// Opens a file whose `entry` came from this handle's listing, so a following capability's must
+    /// be fixed. Free.
+    pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
+        self.capability().remember_entry(&path, entry);
+        OpenFile::new(self.clone(), path, entry)
     }
 }

@@ -11,9 +11,10 @@ use crate::fault::Fault;
 use crate::folder::{Folder, FolderKey, Totals};
 use crate::row::{Row, Target};
 use crate::tree::{At, Node};
-use crate::{Entry, FileEntry, Kind, ManifestCopy, Measure, Modified, manifest_copy, survey};
+use crate::{Entry, FileEntry, Kind, Measure, Modified, survey};
 
-const WHOLE: &str = "a manifest is checked when it is made, and asked only about what was loaded";
+pub(crate) const WHOLE: &str =
+    "a manifest is checked when it is made, and asked only about what was loaded";
 
 /// A version of a share. It holds the secrets that blind its entries, so it is for the owner and
 /// mirrors only. Cheap to clone.
@@ -66,18 +67,6 @@ impl Manifest {
             let target = Target::Folder(done.folder.reference().into());
             waiting.entry(above).or_default().push((row(&path, target), Some(done)));
         }
-    }
-
-    /// Reads what [`Self::encoded`] gave, and accepts it only if it is the version named `root`.
-    pub fn decode(root: Hash, encoded: &[u8]) -> Result<Self, Refusal> {
-        ManifestCopy::new(root, None).add(encoded)?.ok_or_else(|| refused("it is cut short"))
-    }
-
-    /// The form that mirrors copy.
-    pub fn encoded(&self) -> Vec<u8> {
-        let mut encoded = Vec::new();
-        manifest_copy::write(&*self.top, 0, usize::MAX, &mut encoded).expect(WHOLE);
-        encoded
     }
 
     /// The hash that capabilities name.

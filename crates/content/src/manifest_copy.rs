@@ -13,7 +13,7 @@ use crate::codec::Reader;
 use crate::fault::Fault;
 use crate::folder::Folder;
 use crate::folder_ref::FolderRef;
-use crate::manifest::{Subtree, refused};
+use crate::manifest::{Subtree, WHOLE, refused};
 use crate::row::Target;
 use crate::tree::Node;
 
@@ -153,4 +153,18 @@ pub(crate) fn write<'a>(
             .extend(rows.filter(|(_, row)| row.target.is_folder()).map(|(at, _)| Some((node, at))));
     }
     Ok(())
+}
+
+impl Manifest {
+    /// Reads what [`Self::encoded`] gave, and accepts it only if it is the version named `root`.
+    pub fn decode(root: Hash, encoded: &[u8]) -> Result<Self, Refusal> {
+        ManifestCopy::new(root, None).add(encoded)?.ok_or_else(|| refused("it is cut short"))
+    }
+
+    /// The form that mirrors copy.
+    pub fn encoded(&self) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        write(&*self.top, 0, usize::MAX, &mut encoded).expect(WHOLE);
+        encoded
+    }
 }

@@ -9,7 +9,7 @@ use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Hash, Scope, SharePath};
 
-use crate::{encode, take};
+use crate::input::{encode, take};
 
 const FILES: [(&str, usize); 6] = [
     ("empty", 0),

@@ -13,7 +13,7 @@ use countdown_model::query::Query;
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
 
-use crate::{encode, take};
+use crate::input::{encode, take};
 
 const GROUP: GroupId = GroupId([7; 16]);
 const OWNER: u8 = 0;

@@ -3,11 +3,9 @@
 
 mod content;
 mod group;
+mod input;
 mod merging;
 mod relaying;
-
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 /// One way in for bytes from outside.
 pub struct Target {
@@ -32,16 +30,3 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "page-proof", run: content::page_proof, seeds: content::page_proof_seeds },
     Target { name: "manifest", run: content::manifest, seeds: content::manifest_seeds },
 ];
-
-fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("a message encodes")
-}
-
-/// Takes one message off the front. Whatever is accepted must survive being sent on.
-fn take<T: Serialize + DeserializeOwned + PartialEq>(input: &mut &[u8]) -> Option<T> {
-    let (message, rest) = postcard::take_from_bytes::<T>(input).ok()?;
-    *input = rest;
-    let again = postcard::from_bytes::<T>(&encode(&message));
-    assert!(again.is_ok_and(|again| again == message), "a message changes when it is sent on");
-    Some(message)
-}

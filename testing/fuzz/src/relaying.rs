@@ -12,7 +12,7 @@ use countdown_model::ways::{MAX_ADDRESSES, OWN_RELAYS, Ways};
 use countdown_wire::FrameReader;
 use futures::FutureExt;
 
-use crate::{encode, take};
+use crate::input::{encode, take};
 
 const KEY: DeviceId = DeviceId([1; 32]);
 

@@ -16,6 +16,7 @@ mod format1;
 mod hashing;
 mod layout;
 mod manifests;
+mod open_versions;
 mod patterns;
 mod peaks;
 mod problems;

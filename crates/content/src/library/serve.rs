@@ -1,16 +1,13 @@
 //! Answers from the library's files, through two caches that all libraries in a process share.
 
-use std::collections::HashSet;
-use std::sync::{Arc, LazyLock, Once};
-use std::time::Duration;
+use std::sync::Arc;
 
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{Hash, Refusal, ShareId, SharePath};
-use quick_cache::sync::Cache;
-use rustix::process::{Resource, getrlimit};
+use countdown_model::{Refusal, SharePath};
 
-use super::served_file::{MAX_TREE_MEMORY, ServedFile};
+use super::open_versions::{FILES, Key, VERSIONS};
+use super::served_file::MAX_TREE_MEMORY;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
 use crate::fault::Fault;
@@ -18,33 +15,6 @@ use crate::range::Blocks;
 use crate::source::{self, Admitted, Wanted};
 use crate::verified_tree::VerifiedTree;
 use crate::{Source, Unserved, Wait};
-
-/// One version of one share in one library.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Key {
-    library: u64,
-    share: ShareId,
-    root: Hash,
-}
-
-/// Each holds one descriptor, and the folders of its manifest that have been touched.
-static VERSIONS: LazyLock<Cache<Key, Arc<StoredVersion>>> = LazyLock::new(|| bounded(16, 1024));
-/// By path. Each holds one descriptor, and shares a second with the other files of its pack.
-static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
-    LazyLock::new(|| bounded(6, 4096));
-
-/// Past this, all folders are dropped, to be loaded again as they are needed. It holds a whole
-/// version of a million files.
-const MAX_MANIFEST_MEMORY: usize = 320 << 20;
-/// The files of a version are closed once none of them was read for one to two times this long.
-/// Until then their disk cannot be unmounted, and a deleted one keeps its room.
-const IDLE: Duration = Duration::from_secs(2);
-
-/// A cache of at most `most` items, and at most one for every `divisor` descriptors allowed.
-fn bounded<K: Eq + std::hash::Hash, V: Clone>(divisor: u64, most: u64) -> Cache<K, V> {
-    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    Cache::new((allowed / divisor).clamp(1, most) as usize)
-}
 
 impl Source for Library {
     fn answer(
@@ -77,27 +47,6 @@ impl Source for Library {
 }
 
 impl Library {
-    /// With [`Wait::Yes`], notices that the version was stored or replaced by another process.
-    fn version(&self, key: Key, wait: Wait) -> Result<Arc<StoredVersion>, Fault> {
-        if wait == Wait::Yes
-            && StoredVersion::memory_used() > MAX_MANIFEST_MEMORY
-            && VERSIONS.iter().map(|(_, it)| it.memory()).sum::<usize>() > MAX_MANIFEST_MEMORY
-        {
-            VERSIONS.clear();
-        }
-        match VERSIONS.get(&key) {
-            Some(version) if wait == Wait::No || version.is_current() => return Ok(version),
-            _ if wait == Wait::No => return Err(Unserved::WouldBlock.into()),
-            _ => {}
-        }
-        let share_dir = self.layout.bound(key.share, key.root)?.ok_or(Refusal::NotHere)?;
-        let version = Arc::new(StoredVersion::open(share_dir, key.root)?);
-        VERSIONS.insert(key, version.clone());
-        static CLOSER: Once = Once::new();
-        CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
-        Ok(version)
-    }
-
     fn read(
         &self,
         key: Key,
@@ -124,16 +73,6 @@ impl Library {
         Ok(())
     }
 
-    /// The share's newest version, unless that is `version`.
-    pub(super) fn newest_after(
-        &self,
-        share: ShareId,
-        version: &StoredVersion,
-    ) -> Option<Arc<StoredVersion>> {
-        let root = self.layout.newest(share).ok()?.filter(|root| *root != version.root)?;
-        self.version(Key { library: self.serial, share, root }, Wait::Yes).ok()
-    }
-
     /// Damage to a shared file is dealt with in `read`, so any that is left is the library's own.
     fn note_damaged_record(&self, key: Key, fault: &Fault) {
         if !matches!(fault, Fault::Unserved(_))
@@ -141,22 +80,6 @@ impl Library {
             && problems::find(&share_dir, key.root, &SharePath::root()).is_none()
         {
             problems::withdraw(&share_dir, key.root, &SharePath::root(), (0, 0), fault);
-        }
-    }
-}
-
-/// A version that is being read keeps all its files, as opening one again means checking it afresh.
-fn close_idle_files() {
-    loop {
-        std::thread::sleep(IDLE);
-        let (read, unread): (Vec<_>, Vec<_>) = FILES.iter().partition(|(_, it)| it.take_was_read());
-        let in_use: HashSet<Key> = read.into_iter().map(|((key, _), _)| key).collect();
-        for (name, _) in unread.iter().filter(|((key, _), _)| !in_use.contains(key)) {
-            FILES.remove(name);
-        }
-        // A version that was pruned keeps its room for as long as it is open.
-        for (key, _) in VERSIONS.iter().filter(|(_, version)| !version.is_current()) {
-            VERSIONS.remove(&key);
         }
     }
 }

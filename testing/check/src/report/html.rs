@@ -1,8 +1,6 @@
 //! `report.html`: one file, with no script and nothing to fetch.
 
-use countdown_model::escape;
-
-use super::plot::{Line, Scale, plot};
+use super::plot::{Line, Scale, plot, text};
 use super::{Figures, Quantiles, Report, Verdict};
 
 /// Most rows in a table. `report.json` has them all.
@@ -236,9 +234,4 @@ fn table(class: &str, head: &[&str], rows: impl Iterator<Item = Vec<String>>) ->
 
 fn badge(verdict: Verdict) -> String {
     format!("<span class='{verdict}'>{verdict}</span>")
-}
-
-/// Users' text, safe between tags. It never goes into an attribute.
-pub(super) fn text(raw: &str) -> String {
-    escape(raw).replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

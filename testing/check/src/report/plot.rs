@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::html::text;
 use super::{Figures, Step};
+
+use countdown_model::escape;
 
 const WIDTH: f64 = 960.0;
 const LEFT: f64 = 56.0;
@@ -140,4 +141,9 @@ fn short(value: f64) -> String {
         _ => (value, ""),
     };
     format!("{}{unit}", (value * 100.0).round() / 100.0)
+}
+
+/// Users' text, safe between tags. It never goes into an attribute.
+pub(super) fn text(raw: &str) -> String {
+    escape(raw).replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

@@ -22,7 +22,7 @@ use countdown_wire::{Network, Tls};
 use rayon::prelude::*;
 use rustix::process::Signal;
 
-use self::reader::{Load, Reader, Sizes, Totals};
+use self::reader::{FILE_BYTES, Load, Reader, Sizes, Totals};
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span, Tally};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
@@ -33,7 +33,6 @@ const FILES: usize = 512;
 /// So many that most short reads are the first of their leaf, which the peer must hash.
 const COLD_FILES: usize = 2048;
 const COLD: &str = "cold";
-const FILE_BYTES: u32 = 2 << 20;
 /// How long the last answers may take.
 const DRAIN: Duration = Duration::from_secs(20);
 

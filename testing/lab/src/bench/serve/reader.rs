@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep_until;
 
-use super::{FILE_BYTES, eviction};
+use super::eviction;
 use crate::bench::{Span, Tally, typical_length};
 
 const ALIGNMENT: u32 = 4096;
@@ -253,3 +253,5 @@ impl Reader {
         Ok(())
     }
 }
+
+pub(crate) const FILE_BYTES: u32 = 2 << 20;
