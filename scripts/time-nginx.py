@@ -39,10 +39,11 @@ http {{
   }}
 }}"""
 CACHE = """proxy_cache_path cache levels=1:2 keys_zone=slices:32m max_size={mib}m
-    use_temp_path=off manager_files=100000 manager_sleep=1ms;
+    inactive={inactive} use_temp_path=off manager_files=100000 manager_sleep=1ms;
   upstream source {{ server 127.0.0.1:{port}; keepalive 512; keepalive_requests 100000000; }}"""
 PROXY = """location / {{
-      slice {slice}; proxy_cache slices; proxy_cache_key $uri$slice_range; proxy_cache_valid 206 1h;
+      slice {slice}; proxy_cache slices; proxy_cache_valid 206 1h;
+      proxy_cache_key $uri$slice_range{unique};
       proxy_pass https://source; proxy_ssl_protocols TLSv1.3; proxy_http_version 1.1;
       proxy_set_header Range $slice_range; proxy_set_header Connection ""; proxy_buffers 8 64k;
     }}"""
@@ -163,10 +164,14 @@ def time_mirror(options: argparse.Namespace) -> None:
     buffers, status = f"output_buffers 1 {options.buffer};", "location = /status { stub_status; }"
     shutil.rmtree("cache", ignore_errors=True)
     with nginx("source", options.cores, "worker_processes 4;", buffers, status) as (source, _):
-        http = buffers + CACHE.format(mib=options.cache_mib, port=source)
-        proxy = PROXY.format(slice=options.slice)
+        # nginx looks at its cache's size only every 10 s, in which it would take in all the files.
+        # So if they do not fit, no two reads share a key, and a slice is deleted after a second.
+        fits = options.cache_mib << 20 >= MIRRORED_FILES * FILE_BYTES
+        inactive, unique = ("1h", "") if fits else ("1s", "/$connection/$connection_requests")
+        http = buffers + CACHE.format(mib=options.cache_mib, inactive=inactive, port=source)
+        proxy = PROXY.format(slice=options.slice, unique=unique)
         with nginx("mirror", options.server_core, "", http, proxy) as (port, master):
-            for number in range(MIRRORED_FILES):
+            for number in range(MIRRORED_FILES if fits else 1):
                 assert get(port, str(number)) == Path("files", str(number)).read_bytes()
             subprocess.run(["sync", "-f", "files"], check=True)
             measure(options, port, master, source)
