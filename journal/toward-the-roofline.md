@@ -14,7 +14,7 @@ figure is one such pair. *Hits* is `countdown-lab bench serve --typical --cache-
 |---|---|---|
 | Blocks of 1 KiB, hashed 16 a pass (3b142d3) | Readers -5 to -19%, and 7% fewer bytes. Peers -13 to +5% | [Block size](block-size.md) has the runs |
 | A mirror writes its cache up to 2 MiB at a time (4a1525e) | Hits -11, -10%. Misses -12, -10% | See below |
-| A mirror keeps 32 MiB of the entries' proofs that it has checked (038a5d8) | Hits -9, -9% | A holder's first read of a file cost a `pread` and a dozen hashes. Half of this benchmark's reads are such, so a reader that stays in one file gains nothing |
+| A mirror keeps 32 MiB of the entries' proofs that it has checked (038a5d8) | Hits -9, -9% | A holder's first read of a file cost a `pread` and a dozen hashes. Most of this benchmark's reads are such, so a reader that stays in one file gains nothing |
 | A piece's siblings are found by its number (9166ace) | Not timed by itself. The search was about 1% of the profile | It also takes a fifth off their memory |
 
 The profile of hits had 6% in the kernel's search of the page cache, and the cache's own thread took 41% of a miss. Each piece was two unaligned writes, so the kernel
@@ -44,6 +44,18 @@ So the reader saves one copy, the peer pays one, and we would own the handshake'
 Try again when rustls opens and seals in place.
 
 **A wrong guess:** that a copy fewer would take a third off the reader's copying. It took a fifth. The last copy probably costs most, as its target is not in the processor's cache.
+
+## All of it, on a machine of its own
+
+727ece5 and 2239a1f ran in turn, three times. [Performance](../docs/performance.md#the-cost-of-a-read) has the figures. The later commit also has resting units, the readers' score and the new link to the leader.
+
+- **`hop --typical` gained nothing.** The client took 47, 51 and 49 µs against 48, 46 and 40, and the peers 52, 57 and 56 against 52, 48 and 42. At 1 KiB the peers took 20, 28 and 25 against 20, 19 and 20.
+  Side by side on the busy machine, 038a5d8 cost both ends 9 and 2% more than 3b142d3, between which the library's read path did not change. We did not trace that to a commit.
+- **The target of 2.5 times the floor was not shown.** Both commits were under it there, as the floor itself took 22 to 29 µs where a calm machine takes 8 to 10. The floor's program is not in the repository.
+- Reads of 64 KiB took 69, 76 and 68 µs at the peer against 61, 61 and 69. Side by side the two builds did not differ that way (-5 and 0%), so it may be noise.
+- **The first comparison of misses was wrong.** nginx made 2,300 to 4,100 reads a second against our 2,900 to 3,300, but it fetched only 0.5 to 0.7 slices for a read, where a miss needs 1.6.
+  It looks at its cache's size every 10 s, and had outgrown it. With every read a miss, on the busy machine, a read cost it 1,525, 767 and 564 µs on tmpfs against our 432, 368 and 387,
+  and 1,757, 2,279 and 4,130 on ext4 against 358, 406 and 427.
 
 ## Not built
 
