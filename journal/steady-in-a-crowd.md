@@ -1,5 +1,7 @@
 # Steady in a crowd
 
+**The elections are gone, but a crowd still fails commands and delays refills.** The runs below show by how much.
+
 ## The problem
 
 On separate machines, devices that joined while capabilities were made caused elections, and commands failed as "no majority". A first burst of 200 revocations
@@ -14,7 +16,7 @@ On 50 machines it had 2 elections, 2,997 failed commands, a refill p99 of 7.7 s,
 | Commands were limited by their bytes, but 2 MiB of small delegations are seconds of work. Every refill's entry waited behind that | Logged refills took 1.3 s at the median, and advances 3 ms | The leader times commands, and keeps one commit's worth uncommitted |
 | A follower passed every command on, until its link had no room for pings or revocations | By reading | At most 256 are with the leader. Those that end access do not count |
 | One client's 2,048 delegations then stood ahead of every join and every new job | The third row below | Connections take turns |
-| A dial that is not answered in 150 ms is made again elsewhere, and after 3 s anew. That is the crowd: about 95 packets for each device, where 15 do | The model below | Devices wait in one queue, and the listener greets 128 at a time |
+| A dial that is not answered in 150 ms is made again elsewhere, and after 3 s anew. That is the crowd: about 100 packets for each device, where 15 do | The model below | Devices wait in one queue, and the listener greets 128 at a time |
 | On one core, Raft shared a thread with handshakes, and gave way to all of them after each entry | Known | The threads exist on one core too |
 | A paused query earned nine times its pause as rest | Known | A rest is at most 40 ms |
 
@@ -32,8 +34,22 @@ and readers changed too between it and the rest. So only the large differences c
 | Beacons, timed commands and the narrow door, with a trial of patient devices | 0 | 0, but some joins never ended | 32; 1,147 | 11% | 31 |
 | The same, with devices as they were | 0 | 19,683 | 270; 2,163 | 26% | 49 |
 
-Most late reads of the second row were those of new jobs, which never got their capability. The leader's consensus thread was full while capabilities were made.
+Most late reads of the second row were probably those of new jobs, which never got their capability. The leader's consensus thread was full while capabilities were made.
 In both, the listener had room for only a quarter of its limit on open files, and sent the rest of the crowd away.
+
+## On 190 machines
+
+One run, also void, with turns for connections, joins that wait, and room for 16,384 callers. The farm had not finished its cold start when the crowd came: 72% of its reads were already late.
+
+| Elections | Failed joins; delegations | All have joined after | Logged refills: p50; p99 | Reads late in the crowd | The two bursts of revocations, median |
+|---|---|---|---|---|---|
+| 0 | 10,006; 4,067, the first of each as overloaded | 23 s | 72 ms; 2.3 s | 28% | 0.8 s and 0.3 s, both while capabilities were still being made |
+
+For three seconds of the crowd, the consensus thread of two grantors was 100 to 313 ms late. Each of those stalls would have cost a term before. In the longest, it ran for 180 ms, waited 556 times and was preempted 233 times.
+So it contends for some lock, or wakes many tasks. The suspects are the ledger's lock, which a stranger's connection reads at every turn, and the watch on the applied position. **Trace that next.**
+
+On one busy machine with a limit of 50,000 packets, 30,000 real joins had not ended after 20 s, and the listeners' backlogs overflowed. That machine lacked cores, so the run proves little.
+With no limit on packets, 20,000 joined in 7.9 and 21.7 s, against 7.8 and 6.4 at `727ece5`. The slow run was not traced.
 
 ## The door
 
@@ -76,4 +92,5 @@ No grantor logged a stall then. The first burst was acknowledged in 239 ms at th
 
 - A leader whose consensus thread alone is stuck is now replaced after 5 s, and not 70 ms. One that is paused, killed or cut off is replaced as before.
 - Lost packets can still cause an election. The model had three terms in one run with a door twenty times too wide. More patience while a crowd is at the door was not built, as real machines did not need it.
+- `faults/all-grantors-restart.toml` stalled for 0.9 to 1.1 s with old and new code alike, in runs side by side on an overloaded machine. Neither that, a leader that falls in a sweep, nor a new job's first read was traced.
 - Devices that return, and do not join, still dial a second grantor after 150 ms.
