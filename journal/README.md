@@ -13,7 +13,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [steady in a crowd](steady-in-a-crowd.md), [keeping devices off the leader](off-the-leader.md) †, [one rule for the link](one-rule-for-the-link.md), [restoring](restoring.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md) †, [serving](serving.md), [its speed](serving-speed.md), [the cost of a read](cost-of-a-read.md), [toward the roofline](toward-the-roofline.md), [threading](threading.md), [block size](block-size.md) |
 | The network | [Reaching laptops](reaching-laptops.md) |
-| Access | [Access that outlived its end](access-ends.md), [what is left out, and reverts](what-is-left-out.md) |
+| Access | [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md) |
 | Content | [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [finished files and the watch](finished-files.md), [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md), [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md) |
 | The client | [Leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md) |
 | Tools | [Gateway and ffmpeg](gateway-and-ffmpeg.md), [look-ups in the mount](mount-look-ups.md), [its read-ahead](mount-read-ahead.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) |

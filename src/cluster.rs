@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow};
 use countdown_client::Client;
 use countdown_model::Refusal;
+use countdown_model::consent::Consent;
 use countdown_model::group::Endpoint;
 use countdown_wire::Home;
 use futures::future::{join_all, try_join_all};
@@ -83,6 +84,7 @@ impl Cluster {
         if admin.home.roster()?.is_none() {
             let roster = countdown_grantor::found(admin.network()?, members, "admin".parse()?);
             admin.home.save_roster(&roster.await?)?;
+            allow_everyone(&admin.client()?, "admin").await?;
         }
         let inviter = admin.client()?;
         let servers = || names("peer", shape.peers).chain(names("cache", shape.caches));
@@ -156,6 +158,9 @@ impl Cluster {
                 false => inviter.invite(name.parse()?, false).await?,
             };
             Client::join(home.path(), &invitation).await?;
+            if !is_relay && !name.starts_with("agent") {
+                allow_everyone(inviter, &name).await?;
+            }
         }
         Ok(())
     }
@@ -205,6 +210,12 @@ impl Cluster {
         });
         try_join_all(ready).await.map(drop)
     }
+}
+
+/// All devices of a local cluster belong to one person.
+async fn allow_everyone(admin: &Client, peer: &str) -> Result<()> {
+    admin.set_consent(peer.parse()?, None, Consent::Allowed { bytes: None }).await?;
+    Ok(())
 }
 
 /// Reaps a node that dies, and ends one that is told to stop.

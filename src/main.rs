@@ -8,6 +8,7 @@ mod input;
 mod metrics;
 mod output;
 mod reach;
+mod read_log;
 mod sequences;
 mod watcher;
 

@@ -112,6 +112,7 @@ pub fn of_peer(
         "waited_for_log_total": stats.budget.waited_for_log,
         "refill_batches_total": stats.budget.batches,
         "refused_total": stats.refused,
+        "refused_ended_total": stats.refused_ended,
         "sent_bytes_total": stats.bytes_sent,
         "relayed_bytes_total": stats.bytes_relayed,
         "relays": relays,

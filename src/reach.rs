@@ -22,6 +22,7 @@ const SHORTCUT_LIMIT: Duration = Duration::from_millis(1_500);
 /// What a peer said to a ping.
 pub struct Pong {
     pub cut_off: bool,
+    pub release: countdown_model::Release,
     connection: Connection,
 }
 
@@ -64,7 +65,7 @@ pub async fn ping(group: &Group, device: DeviceId, ways: &Ways) -> Option<Pong> 
         let mut connection = group.network().dial(&endpoint).await.ok()?;
         connection.writer.send(&ToPeer::Ping).await.ok()?;
         match connection.reader.message().await.ok()? {
-            FromPeer::Pong { cut_off, .. } => Some(Pong { cut_off, connection }),
+            FromPeer::Pong { cut_off, release, .. } => Some(Pong { cut_off, release, connection }),
             _ => None,
         }
     };

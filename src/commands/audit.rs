@@ -77,6 +77,7 @@ fn described(record: &AuditRecord) -> Value {
         "by": author(record),
         "action": record.action,
         "device": record.device,
+        "peer": record.peer,
         "share": record.share,
         "id": record.cap,
         "parent": record.parent,
@@ -94,23 +95,27 @@ fn row(record: &AuditRecord) -> Vec<String> {
     let units = match record.action {
         Granted | Delegated | ToppedUp | Renewed => Some(counted(record.units, "read")),
         LeavesAdded => Some(counted(record.units, "leaf")),
+        LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
+        Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
         Revoked | Removed => Some(format!("{} outstanding", number(record.units))),
         _ => None,
     };
     let details = [
         record.revoked_with.map(|ancestor| format!("with {ancestor}")).or(units),
         record.cap.map(|_| reads(record.served, record.forfeited, record.outstanding)),
+        record.peer.as_ref().map(|peer| format!("on {peer}")),
         record.parent.map(|parent| format!("from {parent}")),
         record.share.as_ref().map(|share| match &record.scope {
             Some(scope) => format!("{share}: {}", brief(scope)),
             None => share.to_string(),
         }),
     ];
+    let nobody = if record.peer.is_some() { "(everyone)" } else { "-" };
     vec![
         time(record.at_unix_ms),
         author(record).into(),
         word(record.action),
-        record.device.as_ref().map_or("-".into(), Name::to_string),
+        record.device.as_ref().map_or(nobody.into(), Name::to_string),
         record.cap.map_or("-".into(), |cap| cap.to_string()),
         details.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]

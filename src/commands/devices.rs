@@ -86,7 +86,7 @@ impl Devices {
             };
             let address = escape(device.address.as_deref().unwrap_or("-"));
             let (name, key) = (device.name.to_string(), format!("{:.16}", device.id));
-            vec![name, key, role.into(), number(device.reads), address.into()]
+            vec![name, key, role.into(), device.reads.map_or("-".into(), number), address.into()]
         };
         let heading = ["NAME", "KEY", "ROLE", "READS", "SERVES AT"];
         context.out.lines(&devices, table(&heading, devices.iter().map(row)))

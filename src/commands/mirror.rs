@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{Replicator, Wanted, nudge, wait_for_copies};
+use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::upkeep::Held;
@@ -62,6 +63,16 @@ pub enum MirrorCommand {
     },
     /// On a peer: serve the files that FOLDER already has, rather than fetch them
     Adopt { share: Name, folder: PathBuf },
+    /// On a peer: let owners appoint it. At first only administrators may
+    Allow {
+        #[command(flatten)]
+        owners: super::consent::Owners,
+        /// The most disk for each owner's copies, such as 500GiB [default: no limit]
+        #[arg(long, value_name = "SIZE", value_parser = crate::input::size)]
+        bytes: Option<u64>,
+    },
+    /// On a peer: stop owners from appointing it, and end the appointments that they made
+    Deny(super::consent::Owners),
 }
 
 impl MirrorCommand {
@@ -77,6 +88,8 @@ impl MirrorCommand {
             Self::List { share } => list(context, share).await,
             Self::Verify { share, on } => verify(context, share, on).await,
             Self::Adopt { share, folder } => adopt(context, share, folder).await,
+            Self::Allow { owners, bytes } => owners.set(Consent::Allowed { bytes }, context).await,
+            Self::Deny(owners) => owners.set(Consent::Denied, context).await,
         }
     }
 }

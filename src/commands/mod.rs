@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod backup;
+mod consent;
 mod demo;
 mod devices;
 mod gateway;
@@ -10,6 +11,7 @@ mod get;
 mod grantor;
 mod inspect;
 mod issue;
+mod limit;
 mod locate;
 mod mirror;
 mod mount;
@@ -27,6 +29,7 @@ mod shares;
 mod status;
 mod top;
 mod up;
+mod usage;
 mod version;
 
 use std::io::{self, Write};
@@ -56,6 +59,8 @@ pub enum Command {
     Remove(revoke::Remove),
     /// List the group's devices
     Devices(devices::Devices),
+    /// Show a device's quotas, or as an administrator change them
+    Limit(limit::Limit),
     /// Run this device as a serving peer
     Serve(serve::Serve),
     /// Run this device as a relay, for devices that cannot be dialled
@@ -111,6 +116,8 @@ pub enum Command {
     Access(access::Access),
     /// List who granted, delegated and revoked what
     Audit(audit::Audit),
+    /// Export the reads of each device and share, to bill from
+    Usage(usage::Usage),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -162,6 +169,8 @@ impl Command {
             Self::Status(command) => command.run(context).await,
             Self::Top(command) => command.run(context).await,
             Self::Access(command) => command.run(context).await,
+            Self::Limit(command) => command.run(context).await,
+            Self::Usage(command) => command.run(context).await,
             Self::Audit(command) => command.run(context).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -17,6 +17,7 @@ use countdown_on_demand::OnDemand;
 use countdown_peer::{Caller, MachineLock, Peer, PeerConfig};
 use countdown_wire::Standby;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
@@ -25,6 +26,7 @@ use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
 use crate::metrics;
+use crate::read_log::ReadLog;
 
 const STATS_INTERVAL: Duration = Duration::from_millis(250);
 /// Anyone may call, and each call costs the grantors a question.
@@ -47,6 +49,11 @@ pub struct Serve {
     /// Append a JSON line of counters to FILE four times a second
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
+    /// Append JSON lines to FILE that say who read which file
+    // Off by default: it grows without limit, and every read then takes one more lock. It is for
+    // those who must account for each file. See journal/misbehaving-members.md.
+    #[arg(long, value_name = "FILE")]
+    read_log: Option<PathBuf>,
 }
 
 impl Serve {
@@ -74,9 +81,11 @@ impl Serve {
         let client = Client::new(group.clone());
         let cache = PieceCache::open(context.home.path().join("fetched"), self.cache_size)?;
         let on_demand = OnDemand::new(library.clone(), cache, client.clone());
+        let source: Arc<dyn countdown_content::Source> = Arc::new(on_demand.clone());
+        let read_log = self.read_log.map(|path| ReadLog::open(path, source.clone())).transpose()?;
         let config = PeerConfig {
             group: group.clone(),
-            source: Arc::new(on_demand.clone()),
+            source: read_log.clone().map_or(source, |log| log),
             listen: listening.as_ref().map_or(daemon::LOOPBACK, |at| &at.listen).into(),
             advertise: Some(ways.to_string()),
             location: lock.location(),
@@ -127,6 +136,7 @@ impl Serve {
                 biased;
                 () = &mut stopped => Ok(()),
                 refusal = peer.ended() => ended(refusal).await,
+                Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
                 () = replicator.run(nudged) => Ok(()),
                 () = on_demand.run() => Ok(()),
@@ -138,7 +148,7 @@ impl Serve {
         let result = serving.await;
         let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &on_demand, &mut file));
         peer.stop().await;
-        result.and(last)
+        result.and(last).and(read_log.map_or(Ok(()), |log| log.write()))
     }
 }
 

@@ -10,13 +10,13 @@ use countdown_model::query::DeviceView;
 use countdown_model::ways::Ways;
 use countdown_model::{DeviceId, GroupId, Name, Position, Refusal, escape};
 use countdown_wire::{Group, Tls};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 
 use super::shares::TroubledWatch;
 use crate::context::Context;
 use crate::output::{counted, number, table, word};
-use crate::reach::{self, OwnReach, Path};
+use crate::reach::{self, OwnReach, Path, Pong};
 
 /// Most peers that are probed. Those that hold the most units come first.
 const PROBES: usize = 256;
@@ -64,6 +64,7 @@ struct GrantorRow {
     state: String,
     term: Option<u64>,
     applied: Option<Position>,
+    version: Option<String>,
     trouble: Option<String>,
 }
 
@@ -73,6 +74,7 @@ struct PeerRow {
     address: Option<String>,
     state: PeerState,
     path: Option<Path>,
+    version: Option<String>,
     holding: u64,
 }
 
@@ -160,6 +162,7 @@ impl Report {
                 escape(&row.address).into(),
                 row.state.clone(),
                 row.applied.map_or("-".into(), number),
+                row.version.clone().unwrap_or("-".into()),
                 row.trouble.clone().unwrap_or_default(),
             ]
         });
@@ -167,19 +170,23 @@ impl Report {
         let peer_rows = peers.iter().map(|row| {
             let address = escape(row.address.as_deref().unwrap_or("-")).into();
             let path = row.path.map_or("-".into(), word);
-            vec![row.name.to_string(), address, word(row.state), number(row.holding), path]
+            let version = row.version.clone().unwrap_or("-".into());
+            vec![row.name.to_string(), address, word(row.state), number(row.holding), path, version]
         });
         let relay_rows = relays
             .iter()
             .map(|row| vec![row.name.to_string(), escape(&row.address).into(), row.state.into()]);
-        let mut lines = table(&["GRANTOR", "ADDRESS", "STATE", "APPLIED"], grantors);
+        let mut lines = table(&["GRANTOR", "ADDRESS", "STATE", "APPLIED", "VERSION"], grantors);
         if !relays.is_empty() {
             lines.push(String::new());
             lines.extend(table(&["RELAY", "ADDRESS", "STATE"], relay_rows));
         }
         if !peers.is_empty() {
             lines.push(String::new());
-            lines.extend(table(&["PEER", "ADDRESS", "STATE", "UNITS HELD", "PATH"], peer_rows));
+            lines.extend(table(
+                &["PEER", "ADDRESS", "STATE", "UNITS HELD", "PATH", "VERSION"],
+                peer_rows,
+            ));
         }
         lines.extend(this_device.iter().flat_map(|reach| [String::new(), reach.describe()]));
         if !self.withdrawn.is_empty() || !troubled_watches.is_empty() {
@@ -195,16 +202,17 @@ impl GrantorRow {
     fn new(member: Endpoint, answer: Result<ReplicaStatus, Refusal>, newest: Position) -> Self {
         let Endpoint { device: key, address } = member;
         match answer {
-            Ok(ReplicaStatus { role, term, applied, trouble, .. }) => {
+            Ok(ReplicaStatus { role, term, applied, trouble, release, .. }) => {
                 let behind = newest - applied;
                 let lag = format!("lagging by {}", counted(behind, "position"));
                 let trouble = trouble.or((behind > LAGGING_ENTRIES).then_some(lag));
                 let (term, applied) = (Some(term), Some(applied));
-                Self { key, address, state: word(role), term, applied, trouble }
+                let version = Some(release.to_string());
+                Self { key, address, state: word(role), term, applied, version, trouble }
             }
             Err(refusal) => {
                 let (state, trouble) = ("unreachable".into(), Some(refusal.to_string()));
-                Self { key, address, state, term: None, applied: None, trouble }
+                Self { key, address, state, term: None, applied: None, version: None, trouble }
             }
         }
     }
@@ -241,13 +249,15 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     peers.retain(|peer| !peer.removed || peer.holding > 0);
     peers.sort_by_key(|peer| (Reverse(peer.holding), peer.address.is_none()));
     let rows = peers.iter().enumerate().map(async |(rank, peer)| {
-        let (state, path) = match peer.address {
+        let (state, pong) = match peer.address {
             None if peer.holding == 0 => (PeerState::Stopped, None),
             _ if rank >= PROBES => (PeerState::NotProbed, None),
             _ => probe(group, peer).await,
         };
         let DeviceView { name, address, holding, .. } = peer.clone();
-        PeerRow { name, address, state, path, holding }
+        let version = pong.as_ref().map(|pong| pong.release.to_string());
+        let path = OptionFuture::from(pong.map(Pong::path)).await;
+        PeerRow { name, address, state, path, version, holding }
     });
     let relay_rows = relays.iter().map(async |relay| {
         let state = if reach::is_relaying(tls, relay).await { "relaying" } else { "unreachable" };
@@ -262,14 +272,14 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     Ok(Peers { peers, relays, this_device, troubled_watches })
 }
 
-async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Path>) {
+async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Pong>) {
     let ways = reach::outside_ways(group, peer);
     if peer.address.is_some() && ways == Ways::default() {
         return (PeerState::Unreachable, None);
     }
     match reach::ping(group, peer.id, &ways).await {
-        Some(pong) if pong.cut_off => (PeerState::CutOff, Some(pong.path().await)),
-        Some(pong) => (PeerState::Serving, Some(pong.path().await)),
+        Some(pong) if pong.cut_off => (PeerState::CutOff, Some(pong)),
+        Some(pong) => (PeerState::Serving, Some(pong)),
         None => (PeerState::Silent, None),
     }
 }

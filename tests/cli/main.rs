@@ -8,6 +8,7 @@ mod capabilities;
 mod damage;
 mod divergence;
 mod excludes;
+mod fairness;
 mod faults;
 mod folder_in_use;
 mod following;

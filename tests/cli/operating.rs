@@ -126,6 +126,25 @@ fn a_grantor_that_is_not_at_work_has_both_names_for_parked_requests() {
 }
 
 #[test]
+fn the_alert_rules_and_the_dashboard_name_only_metrics_that_exist() {
+    let cluster = Cluster::new();
+    let nodes = [("grantor-1", "grantor run"), ("admin", "serve"), ("relay-1", "relay")];
+    let nodes = nodes.map(|(node, line)| monitored(&cluster, node, line));
+    let shipped =
+        [include_str!("../../dist/alerts.yml"), include_str!("../../dist/dashboard.json")];
+    let words = shipped.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("countdown_")));
+    assert!(names.len() > 20);
+    eventually("the grantor has its ledger", || {
+        get(&nodes[0].1, "/metrics").contains("ledger_devices").then_some(())
+    });
+    let pages: String = nodes.iter().map(|(_, address)| get(address, "/metrics")).collect();
+    for name in names {
+        assert!(pages.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+    }
+}
+
+#[test]
 fn a_second_up_or_serve_on_the_same_folder_is_refused() {
     let cluster = Cluster::new();
     assert!(cluster.admin().refused(2, "up homes").contains("already"));

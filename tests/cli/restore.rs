@@ -62,6 +62,7 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
 
     group.restore("", &[&peer, &other]);
     let _serving = [admin.start("serve"), peer.start("serve")];
+    [&admin, &peer].into_iter().for_each(|device| drop(device.ok("mirror allow other")));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::open(&other.home).unwrap();
         let version = Version { root: root.parse().unwrap(), files: 1, bytes: 100 };
@@ -138,6 +139,7 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
     let serving = [nas.start("serve"), peer.start("serve")];
     write(sandbox.path("old/f"), "old");
     write(sandbox.path("later/f"), "later");
+    peer.ok("mirror allow nas");
     for share in ["lost", "taken"] {
         nas.ok(&format!("share old --name {share}"));
         nas.ok(&format!("owners {share} --add admin"));

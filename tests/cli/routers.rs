@@ -160,6 +160,8 @@ fn two_laptops_in_one_home_talk_over_its_lan_and_two_with_ipv6_over_that() {
     let (one, other, far) = (site.host(), site.host(), far_site.host());
     let artist = world.artist(1, &one);
     artist.await_relays(1);
+    // A member's `status` shows only the peers that it deals with.
+    artist.grant(2);
     assert_eq!(path_to("agent-1", &world.cluster.agent(2).inside(&other)), "direct");
     assert_eq!(path_to("agent-1", &world.cluster.agent(2).inside(&far)), "relayed");
 

@@ -121,7 +121,7 @@ impl Stage {
         let (admin, mut text) = (self.client("owner")?, String::new());
         let items = |scope: &countdown_model::Scope| scope.items().collect::<Vec<_>>();
         for d in admin.devices(false).await? {
-            let state = (d.admin, d.removed, d.run, d.address, d.holding, d.reads);
+            let state = (d.admin, d.removed, d.run, d.address, d.holding, d.reads.unwrap_or(0));
             writeln!(text, "device {} {} {state:?}", d.name, d.id)?;
         }
         for s in admin.shares().await? {

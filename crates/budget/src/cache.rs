@@ -12,6 +12,7 @@ use foldhash::fast::FixedState;
 use crate::account::Account;
 use crate::exchange::{Exchange, Heard};
 use crate::line::Line;
+use crate::memory::{LINE_BYTES, Memory, bytes_of};
 use crate::pacer::Urgency;
 use crate::stats::Via;
 use crate::{BudgetStats, Time};
@@ -52,6 +53,7 @@ pub struct Budget<W> {
     lines: HashMap<LineId, Line<W>, FixedState>,
     by_leaf: HashMap<Leaf, LineId, FixedState>,
     next_line: LineId,
+    memory: Memory,
     revoked: [HashSet<CapId, FixedState>; 2],
     /// Why no read is served any more.
     closed: Option<Refusal>,
@@ -81,6 +83,7 @@ impl<W> Budget<W> {
             lines: HashMap::default(),
             by_leaf: HashMap::default(),
             next_line: 0,
+            memory: Memory::default(),
             revoked: Default::default(),
             closed: None,
             last_batch: 0,
@@ -298,6 +301,8 @@ impl<W> Budget<W> {
                 )));
             }
             None => {
+                self.memory.require_room(leaf.reader)?;
+                self.memory.charge(leaf.reader, LINE_BYTES);
                 self.next_line += 1;
                 self.by_leaf.insert(leaf, self.next_line);
                 self.next_line
@@ -316,13 +321,24 @@ impl<W> Budget<W> {
         }
     }
 
-    fn take_update(&mut self, now: Time, update: Update) {
+    fn take_update(&mut self, now: Time, mut update: Update) {
         let (cap, id) = (update.cap, update.line);
         self.add_units(now, cap, id, Via::Log, |it| it.credit(update.granted));
         let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap) else {
             return;
         };
-        if let Some(refusal) = line.on_update(now, update, &self.exchange) {
+        let mut no_room = None;
+        if let Some(terms) = update.terms.as_ref().filter(|_| line.terms.is_none()) {
+            no_room = self.memory.require_room(line.leaf.reader).err();
+            match no_room {
+                None => self.memory.charge(line.leaf.reader, bytes_of(terms)),
+                Some(_) => update.terms = None,
+            }
+        }
+        let refused = line.on_update(now, update, &self.exchange);
+        // Its units are of no use without the terms.
+        no_room.iter().for_each(|_| line.bar());
+        if let Some(refusal) = refused.or(no_room) {
             self.review(now, id);
             self.refuse_waiters(id, &refusal);
             if refusal == Refusal::Revoked {
@@ -400,6 +416,8 @@ impl<W> Budget<W> {
             if line.is_disused(now) && !line.queued {
                 if self.ended || line.is_settled(self.exchange.logged()) {
                     self.by_leaf.remove(&line.leaf);
+                    let terms = line.terms.as_deref().map_or(0, bytes_of);
+                    self.memory.discharge(line.leaf.reader, LINE_BYTES + terms);
                     self.lines.remove(&id);
                 } else {
                     (self.urgency, self.confirm) = (self.urgency.max(Urgency::Soon), true);

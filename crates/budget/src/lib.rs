@@ -18,6 +18,7 @@ mod cache;
 mod claims;
 mod exchange;
 mod line;
+mod memory;
 mod pacer;
 mod stats;
 mod stock;

@@ -15,7 +15,7 @@ pub struct Row {
     pub by: DeviceRef,
     pub action: AuditAction,
     pub device: Option<DeviceRef>,
-    /// In place of `device`, for one that had not joined.
+    /// In place of `device`, for one that had not joined. In a row about consent it is the peer.
     pub invitee: Option<Name>,
     pub share: Option<ShareId>,
     pub scope: Option<ScopeRef>,

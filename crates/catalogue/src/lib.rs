@@ -4,6 +4,7 @@
 //! The ledger decides who may change them. Their layout is stored: see `ledger/src/snapshot.rs`.
 
 pub mod audit;
+pub mod consents;
 pub mod copies;
 pub mod devices;
 pub mod editions;
@@ -19,10 +20,12 @@ pub mod on_demand;
 pub mod pages;
 pub mod pruning;
 pub mod publications;
+pub mod quotas;
 pub mod relays;
 pub mod requests;
 pub mod scopes;
 pub mod shares;
 pub mod unconfirmed;
 pub mod unlogged;
+pub mod usage;
 pub mod watches;

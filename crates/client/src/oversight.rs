@@ -1,10 +1,11 @@
-//! Finding out who reads a share, and stopping them.
+//! Finding out who reads a share, stopping them, and limiting what a device may take.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use countdown_model::command::{Command, Holding, Receipt};
-use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Meter};
+use countdown_model::consent::Consent;
+use countdown_model::oversight::{Access, GRANTS_PER_CALL, Limits, Listing, Meter, Usage};
 use countdown_model::query::{Answer, Page, Query};
 use countdown_model::{Name, Refusal, Scope};
 
@@ -52,6 +53,38 @@ impl Client {
     /// more than once. An administrator also gets those of all devices.
     pub async fn meters(&self) -> Result<Vec<Meter>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Meters { cursor }, Meters)
+    }
+
+    /// What each device has read of each share. For administrators.
+    pub async fn usage(&self) -> Result<Vec<Usage>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::Usage { cursor }, Usage)
+    }
+
+    /// The quotas of `device`. For itself and administrators.
+    pub async fn limits(&self, device: Name) -> Result<Limits, Refusal> {
+        ask!(self.group(), Query::Limits(device), Limits)
+    }
+
+    /// Changes the quotas that are given. For administrators.
+    pub async fn set_limits(
+        &self,
+        device: Name,
+        capabilities: Option<u64>,
+        connections: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let command = Command::SetLimits { device, capabilities, connections };
+        self.group().command(command).await.map(drop)
+    }
+
+    /// Says whether `peer` will mirror for `owners`, or without them for everyone. The receipt is for
+    /// the appointments that this ends. For that peer and administrators.
+    pub async fn set_consent(
+        &self,
+        peer: Name,
+        owners: Option<Vec<Name>>,
+        consent: Consent,
+    ) -> Result<Receipt, Refusal> {
+        self.revoking(Command::SetConsent { peer, owners, consent }).await
     }
 
     /// `listing` is told how many are listed so far.

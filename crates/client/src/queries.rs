@@ -13,7 +13,7 @@ use countdown_model::query::{
 };
 use countdown_model::relay::RelayView;
 use countdown_model::upkeep::Authority;
-use countdown_model::{CapId, Name, Refusal, SharePath};
+use countdown_model::{CapId, Name, Refusal, ShareId, SharePath};
 use countdown_wire::Group;
 
 use crate::{Client, unexpected};
@@ -79,6 +79,11 @@ impl Client {
     /// The live capabilities that this device holds.
     pub async fn holdings(&self) -> Result<Vec<CapView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Holdings { cursor }, Capabilities)
+    }
+
+    /// The live capabilities that this device has for making its copy of `share`.
+    pub async fn copy_holdings(&self, share: ShareId) -> Result<Vec<CapView>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::CopyHoldings { share, cursor }, Capabilities)
     }
 
     /// A capability and all that derives from it, each parent before its children.
@@ -176,7 +181,7 @@ impl Client {
         ask!(self.group(), Query::Relays, Relays)
     }
 
-    /// The group's devices, or only its serving peers.
+    /// The devices that this one may see, or only the serving peers among them.
     pub async fn devices(&self, only_peers: bool) -> Result<Vec<DeviceView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Devices { only_peers, cursor }, Devices)
     }

@@ -162,6 +162,10 @@ impl Replica {
             return Ok(Answer::Roots(roots));
         }
         self.catch_up().await;
+        if query.reads_every_record() {
+            self.judge(by, Required::Member)?;
+            return self.queries.surveys.ask(&self.core.state, by, query.clone()).await;
+        }
         ask().await
     }
 

@@ -47,6 +47,7 @@ mod replica;
 mod state;
 mod stats;
 mod subscribers;
+mod surveys;
 mod tasks;
 
 use std::io;

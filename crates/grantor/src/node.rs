@@ -128,6 +128,7 @@ impl Node {
     pub fn status(&self) -> ReplicaStatus {
         let Phase { members, log, replica, trouble, outvoted } = self.phase.borrow().clone();
         let held_back = || ReplicaStatus {
+            release: countdown_model::Release::THIS,
             role: if members.is_some() { Role::Recovering } else { Role::Learner },
             term: log.and_then(|log| log.term().ok()).unwrap_or(0),
             applied: 0,

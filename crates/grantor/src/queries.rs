@@ -36,6 +36,7 @@ type Asked = (Query, Replier);
 pub struct Queries {
     waiting: Mutex<Waiting>,
     wake: Notify,
+    pub surveys: crate::surveys::Surveys,
 }
 
 /// Devices take turns, so one that asks much delays only itself.

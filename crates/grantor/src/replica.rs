@@ -184,6 +184,7 @@ impl Replica {
         let difference = self.core.digests.trouble();
         let stalled = role == Role::Leader && *self.stalled.lock() == Some(self.term());
         ReplicaStatus {
+            release: countdown_model::Release::THIS,
             role,
             term: self.term(),
             applied: *self.core.position.borrow(),

@@ -28,6 +28,8 @@ const BUSY_EVERY: usize = 500;
 fn main() {
     let case = std::env::args().nth(1).unwrap_or_default();
     let mut world = World { checked: false, ..World::new() };
+    let (device, capabilities) = (name("owner"), Some(4_000_000));
+    world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
     let roomy = Issue { leaves: Some(4_000_000), ..issue(&["ann"], 1 << 40) };
     let root = world.issued("owner", grant(roomy))[0];
     if case == "churn" {
@@ -108,22 +110,22 @@ fn time_holds(world: &mut World, by: &str, command: &Command) {
     );
 }
 
-/// Asks as `countdown access` does: it lists one page, and counts the rest.
+/// Asks as `countdown access` does: it lists one page, and counts the rest. A grantor holds its ledger
+/// only to copy it.
 fn time_access(world: &World, path: &str) {
+    let start = cpu_time();
     let (mut next, mut list, mut count, mut holds) = (Some(0), Listing::All, 0, Vec::new());
     while let Some(cursor) = next {
         let query = Query::Access { share: name("reel"), scope: scope(&[path]), list, cursor };
         let began = cpu_time();
-        let Ok(Answer::Access(page)) = world.query("owner", query) else { return };
+        let copy = world.ledger.clone();
         holds.push(cpu_time() - began);
+        let Ok(Answer::Access(page)) = copy.query(key("owner"), &query) else { return };
         (next, count) = (page.next, count + page.count);
         list = if count < 1_000 { Listing::All } else { Listing::None };
     }
-    let (all, longest) = (holds.iter().sum::<Duration>(), holds.iter().max());
-    println!(
-        "{path}: {count} found in {} holds, {all:.1?} in all, longest {longest:.1?}",
-        holds.len()
-    );
+    let (all, longest) = (cpu_time() - start, holds.iter().max().copied().unwrap_or_default());
+    println!("{path}: {count} found in {all:.1?}; {} holds, longest {longest:.1?}", holds.len());
 }
 
 /// 2,000 jobs at a time. Each is delegated, serves a read and is revoked.

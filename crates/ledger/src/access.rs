@@ -3,6 +3,8 @@
 //! A child's paths lie within its parent's. So whatever can read a path derives from a grant that
 //! can, and revoking those grants leaves nothing out.
 
+use std::hint::black_box;
+
 use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
@@ -13,8 +15,10 @@ use countdown_tables::{DeviceRef, ScopeRef, Slot};
 use crate::call::Call;
 use crate::state::Ledger;
 
-/// The work of one page, in records looked at.
-const PAGE_WORK: usize = 32_768;
+/// The work of one page, in records looked at. It is done on a copy of the ledger.
+const PAGE_WORK: usize = 1 << 24;
+/// Records whose scopes are brought into the processor's cache together.
+const WARMED: Slot = 64;
 /// Comparing two scopes takes about as long as looking at this many records, for each item.
 const WORK_PER_ITEM: usize = 2;
 
@@ -22,13 +26,36 @@ const WORK_PER_ITEM: usize = 2;
 struct Comparer<'a> {
     ledger: &'a Ledger,
     wanted: &'a Scope,
+    wants_all: bool,
     /// Records that were issued together share a scope, and are neighbours.
     last: Option<(ScopeRef, bool)>,
     work: usize,
 }
 
-impl Comparer<'_> {
+impl<'a> Comparer<'a> {
+    fn new(ledger: &'a Ledger, wanted: &'a Scope) -> Self {
+        Self { ledger, wanted, wants_all: *wanted == Scope::everything(), last: None, work: 0 }
+    }
+
+    /// Reaching a record's first path is a chain of five cache misses. Taking each link for many
+    /// records at once lets the misses overlap.
+    fn warm(&self, share: ShareId, first: Slot) {
+        let Ledger { caps, scopes, .. } = self.ledger;
+        let records = (first..first + WARMED).filter_map(|slot| caps.get(slot));
+        let live = Vec::from_iter(records.filter(|cap| cap.share == share && !cap.is_revoked()));
+        if !self.wants_all {
+            let scopes = Vec::from_iter(live.iter().filter_map(|cap| scopes.get(cap.scope)));
+            let lists = Vec::from_iter(scopes.iter().map(|scope| scope.paths()));
+            let paths = Vec::from_iter(lists.iter().filter_map(|it| Some(it.first()?.as_str())));
+            black_box(paths.iter().filter_map(|path| path.bytes().next()).fold(0, |a, b| a ^ b));
+        }
+        black_box(live);
+    }
+
     fn meets(&mut self, scope: ScopeRef) -> bool {
+        if self.wants_all {
+            return true;
+        }
         if let Some((_, meets)) = self.last.filter(|(last, _)| *last == scope) {
             return meets;
         }
@@ -58,12 +85,15 @@ impl Ledger {
         let share = self.overseen_share(by, name, "see who can read it")?;
         let mut page =
             if first == 0 { self.standing_access(share, wanted) } else { <_>::default() };
-        let mut comparer = Comparer { ledger: self, wanted, last: None, work: 0 };
+        let mut comparer = Comparer::new(self, wanted);
         for slot in first..self.caps.slots() {
             comparer.work += 1;
             if comparer.work > PAGE_WORK || page.capabilities.len() == PAGE_ROWS {
                 page.next = Some(slot.into());
                 break;
+            }
+            if slot % WARMED == 0 {
+                comparer.warm(share, slot);
             }
             let Some(cap) = self.caps.get(slot).filter(|cap| cap.share == share) else { continue };
             if listing == Listing::Grants && cap.parent.is_some() {
@@ -118,7 +148,7 @@ impl Ledger {
             cap.share == share && cap.parent.is_none() && self.caps.is_revoked(slot)
         };
         let mut leaves = self.busy_leaves(self.shares.grants_of(share, 0), is_chosen);
-        let mut comparer = Comparer { ledger: self, wanted, last: None, work: 0 };
+        let mut comparer = Comparer::new(self, wanted);
         leaves.retain(|leaf| {
             let grant = self.caps.lineage(*leaf).last().unwrap_or(*leaf);
             comparer.meets(self.caps[grant].scope)

@@ -5,7 +5,7 @@ use std::iter::successors;
 use countdown_catalogue::pages::page;
 use countdown_model::query::{CapView, Page, Reach};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Refusal, escape};
+use countdown_model::{CapId, Refusal, ShareId, escape};
 use countdown_tables::{DeviceRef, Found, Slot};
 
 use crate::state::Ledger;
@@ -26,6 +26,18 @@ impl Ledger {
         let mut page = page(live.map(|slot| (slot.into(), self.cap_view(slot))));
         page.next = page.next.or_else(|| held.next().map(u64::from));
         page
+    }
+
+    /// Nothing else that is granted to a mirror can make this long.
+    pub(crate) fn copy_holdings(
+        &self,
+        by: DeviceRef,
+        share: ShareId,
+        first: Slot,
+    ) -> Page<CapView> {
+        let held = self.held_for_mirroring(share, by).skip_while(|slot| *slot < first);
+        let live = held.filter(|slot| !self.caps[*slot].fetches() && !self.caps.is_revoked(*slot));
+        page(live.map(|slot| (slot.into(), self.cap_view(slot))))
     }
 
     pub(crate) fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {

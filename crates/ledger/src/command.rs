@@ -133,6 +133,12 @@ impl Ledger {
             Command::RevokeGrants { share, only } => {
                 self.revoke_grants(call, share, only.as_deref())
             }
+            Command::SetConsent { peer, owners, consent } => {
+                self.set_consent(call, peer, owners.as_deref(), *consent)
+            }
+            Command::SetLimits { device, capabilities, connections } => {
+                self.set_limits(call, device, *capabilities, *connections)
+            }
             Command::StartRun { previous, location, address } => {
                 self.start_run(call, *previous, *location, address)
             }

@@ -175,6 +175,7 @@ impl Ledger {
             endpoint: device.endpoint(&self.relays()),
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
+            sponsor: self.format5.consents.sponsor_view(&self.devices, peer, id),
             newest: share.newest,
             newest_in_use: is_in_use(&&share.newest) || self.caps.followed_since(id).is_some(),
             missed: missed_versions.to_vec(),

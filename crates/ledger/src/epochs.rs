@@ -52,6 +52,8 @@ impl Ledger {
         // No program that could ask for these results can connect.
         self.requests = Default::default();
         self.forget_sweeps_counts();
+        self.presume_consent();
+        self.keep_large_quotas();
     }
 
     /// Puts the rules of format 4 in force, if they are not yet.

@@ -11,6 +11,9 @@ use countdown_tables::DeviceRef;
 
 use crate::state::Ledger;
 
+/// Most capabilities, shares and appointments that are searched for the devices that one deals with.
+const DEALINGS: usize = 20_000;
+
 impl Ledger {
     /// An administrator sees every share.
     pub(crate) fn visible_shares(&self, by: DeviceRef, first: ShareId) -> Page<ShareView> {
@@ -59,11 +62,37 @@ impl Ledger {
         page(members.map(|key| (0, *key)))
     }
 
-    pub(crate) fn devices_page(&self, only_peers: bool, first: DeviceRef) -> Page<DeviceView> {
+    pub(crate) fn devices_page(
+        &self,
+        by: DeviceRef,
+        only_peers: bool,
+        first: DeviceRef,
+    ) -> Page<DeviceView> {
         let relays = self.relays();
-        let devices = (first..self.devices.count())
-            .filter(|device| !only_peers || self.devices[*device].latest_run.is_some());
-        page(devices.map(|device| (device.into(), self.device_view(device, &relays))))
+        // A relay must know every member's key.
+        let sees_all =
+            self.devices[by].admin || relays.iter().any(|it| it.device == self.devices[by].key);
+        let devices: Box<dyn Iterator<Item = DeviceRef>> = match sees_all {
+            true => Box::new(first..self.devices.count()),
+            false => Box::new(self.dealt_with(by).split_off(&first).into_iter()),
+        };
+        let devices = devices.filter(|it| !only_peers || self.devices[*it].latest_run.is_some());
+        page(devices.map(|device| (device.into(), self.device_view(by, device, &relays))))
+    }
+
+    /// `by`, and the owners and peers of the shares that it owns, serves or can read.
+    fn dealt_with(&self, by: DeviceRef) -> BTreeSet<DeviceRef> {
+        let on_demand = &self.format5.on_demand;
+        let held = self.caps.held_by(by, 0).take(DEALINGS).map(|slot| &self.caps[slot]);
+        let read = held.filter(|cap| cap.in_force()).map(|cap| cap.share);
+        let served = self.shares.served_by(by, 0).chain(on_demand.served_by(by, 0));
+        let own = self.shares.owned_by(by, 0).chain(served).take(DEALINGS);
+        let devices = BTreeSet::from_iter(own.chain(read)).into_iter().flat_map(|id| {
+            let (share, cached) = (&self.shares[id], on_demand.of(id).appointments);
+            let cached = cached.into_iter().map(|(peer, _)| peer);
+            share.owners.iter().chain(share.appointments.keys()).copied().chain(cached)
+        });
+        devices.take(DEALINGS).chain([by]).collect()
     }
 
     pub(crate) fn removed_keys(&self, first: u32) -> Page<DeviceId> {
@@ -72,7 +101,12 @@ impl Ledger {
         page((first as usize..removed.len()).map(key))
     }
 
-    pub(crate) fn device_view(&self, index: DeviceRef, relays: &[Endpoint]) -> DeviceView {
+    pub(crate) fn device_view(
+        &self,
+        by: DeviceRef,
+        index: DeviceRef,
+        relays: &[Endpoint],
+    ) -> DeviceView {
         let device = &self.devices[index];
         DeviceView {
             name: device.name.clone(),
@@ -84,7 +118,7 @@ impl Ledger {
             ways: device.endpoint(relays).map(|endpoint| endpoint.address),
             holding: device.runs.iter().map(|run| self.runs[*run].holding).sum::<u64>()
                 + self.stand_ins.reported_by(index),
-            reads: self.devices.reads[index],
+            reads: (by == index || self.devices[by].admin).then(|| self.devices.reads[index]),
         }
     }
 }

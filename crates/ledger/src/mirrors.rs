@@ -24,6 +24,7 @@ impl Ledger {
         self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
+        self.format5.consents.sponsors.insert((peer, share), call.by);
         self.on_reappointed(peer, share, call.effects);
         self.added.held.appointed(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
@@ -46,6 +47,7 @@ impl Ledger {
         self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
         self.set_on_demand(share, peer, Some(scope));
+        self.format5.consents.sponsors.insert((peer, share), call.by);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

@@ -69,10 +69,19 @@ impl Ledger {
                 Answer::Outstanding(self.outstanding_in(by, share, scope)?)
             }
             Query::Meters { cursor } => Answer::Meters(self.meters_page(by, *cursor)),
+            Query::Limits(device) => Answer::Limits(self.limits(by, device)?),
+            Query::Connections(keys) => Answer::Quotas(self.connection_quotas(keys)),
+            Query::CopyHoldings { share, cursor } => {
+                Answer::Capabilities(self.copy_holdings(by, *share, from(cursor)))
+            }
+            Query::Usage { cursor } => {
+                self.require_admin(by, "export everyone's use")?;
+                Answer::Usage(self.usage_page(*cursor))
+            }
             Query::Relays => Answer::Relays(self.relay_views().collect()),
-            Query::Myself => Answer::Device(self.device_view(by, &self.relays())),
+            Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),
             Query::Devices { only_peers, cursor } => {
-                Answer::Devices(self.devices_page(*only_peers, from(cursor)))
+                Answer::Devices(self.devices_page(by, *only_peers, from(cursor)))
             }
             Query::RemovedKeys { cursor } => Answer::Keys(self.removed_keys(from(cursor))),
             Query::NamedRoots(asked) => Answer::Roots(self.named_roots(by, asked)?),

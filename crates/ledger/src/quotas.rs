@@ -56,9 +56,8 @@ impl Ledger {
         let too_many = |what: &str, limit: usize| {
             format!("with this share, this device would pass the limit of {limit} {what}; end some")
         };
-        within(owned.capabilities, CAPABILITIES_OWNED, || {
-            too_many("capabilities", CAPABILITIES_OWNED)
-        })?;
+        let quota = self.capability_quota(to);
+        within(owned.capabilities, quota, || too_many("capabilities", quota))?;
         within(owned.appointed_bytes, APPOINTED_BYTES, || {
             too_many("MiB of paths in appointments", APPOINTED_BYTES >> 20)
         })?;
@@ -97,13 +96,23 @@ impl Ledger {
             return Err(Refusal::Unavailable(fault.into()));
         }
         let publisher = self.shares[share].publisher;
-        within(self.devices.owned[publisher].capabilities + more as u64, CAPABILITIES_OWNED, || {
-            format!(
-                "the shares of `{}` would pass the limit of {CAPABILITIES_OWNED} capabilities; \
-                 revoke unused ones",
-                self.devices[publisher].name
-            )
+        let (name, quota) = (&self.devices[publisher].name, self.capability_quota(publisher));
+        within(self.devices.owned[publisher].capabilities + more as u64, quota, || {
+            let mut fault = format!(
+                "the shares of `{name}` would pass the limit of {quota} capabilities; revoke unused ones"
+            );
+            if !self.replays_format4() {
+                fault += &format!(", or ask for a higher `countdown limit {name} --capabilities`");
+            }
+            fault
         })
+    }
+
+    fn capability_quota(&self, device: DeviceRef) -> usize {
+        if self.replays_format4() {
+            return CAPABILITIES_OWNED;
+        }
+        self.format5.quotas.capabilities_of(&self.devices, device).try_into().unwrap_or(usize::MAX)
     }
 
     /// What a mirror grants itself counts against the publisher too, so it may have only a few.

@@ -132,6 +132,9 @@ impl Ledger {
                 self.caps.revoked.push_back(slot);
                 continue;
             }
+            if !self.replays_format4() {
+                self.keep_usage(slot);
+            }
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.added.issuers.forget(slot);

@@ -60,6 +60,10 @@ impl Ledger {
         ledger.scopes.trim();
         ledger.leave_earlier_formats();
         ledger.format5 = self.format5.restored();
+        ledger.format5.past_usage = self.all_usage();
+        if self.replays_format4() {
+            ledger.presume_consent();
+        }
         ledger.added.unlogged = self.added.unlogged.clone();
         ledger.added.fates.copy_forfeits(&self.added.fates);
         ledger.added.held = self.added.held.clone();

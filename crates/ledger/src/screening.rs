@@ -45,6 +45,10 @@ impl Ledger {
             (Command::Publish { share, .. } | Command::PublishOn { share, .. }, _) => {
                 self.shares.lookalikes.require_distinct(share, "share", &ORDERS)
             }
+            (
+                Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. },
+                _,
+            ) => self.require_consent(by, share, peer),
             _ => Ok(()),
         }
     }
@@ -63,7 +67,7 @@ impl Ledger {
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
-            Command::RevokeGrants { .. } => sweeps(),
+            Command::RevokeGrants { .. } | Command::SetConsent { .. } => sweeps(),
             Grant { issue, .. }
             | Delegate { issue, .. }
             | Command::GrantVersion { issue, .. }

@@ -72,6 +72,7 @@ impl Ledger {
         if last != call.by {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
+            self.format5.consents.sponsors.remove(&(call.by, share));
             // It has every file now, and stays a full copy once another publishes.
             self.end_on_demand(call, share, call.by);
             let fetches = |slot: &Slot| self.caps[*slot].fetches();

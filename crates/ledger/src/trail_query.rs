@@ -114,13 +114,18 @@ impl Ledger {
             });
         let cap = row.cap.map(|(id, _)| id);
         let name = |device: DeviceRef| self.devices[device].name.clone();
+        let (invitee, peer) = match row.action {
+            AuditAction::Allowed | AuditAction::Denied => (None, row.invitee.clone()),
+            _ => (row.invitee.clone(), None),
+        };
         AuditRecord {
             number,
             position: row.position,
             at_unix_ms: row.at_unix_ms,
             by: self.author(number, row).map(name),
             action: row.action,
-            device: row.device.map(name).or_else(|| row.invitee.clone()),
+            device: row.device.map(name).or(invitee),
+            peer,
             share: row.share.map(|share| self.shares[share].name.clone()),
             cap,
             parent: row.parent,

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "4ce1a219313b7537e4256494b161993c329eb4b87f16a3aed324998da21b4411",
+        "8b5a15032d95f2aec2b93104cd7a9991b5855cf411fbdf4262798b334fb5da6c",
         "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -4,6 +4,7 @@
 use countdown_allocator::Allocator;
 use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Issue, RequestId, Version};
+use countdown_model::query::{Answer, Query};
 use countdown_model::{Hash, Name, Position};
 use serde::Deserialize;
 
@@ -113,4 +114,23 @@ fn replicas_whose_sweeps_counted_differently_agree_after_the_upgrade() {
         }
     }
     assert!(differed);
+}
+
+#[test]
+fn an_upgraded_mirror_keeps_its_appointments_with_no_limit_on_their_size() {
+    let mut kept = 0;
+    for recorded in histories().iter().flatten() {
+        let Recorded::Snapshot(bytes) = recorded else { continue };
+        let old = Ledger::read_from(&bytes[..]).unwrap();
+        let new = Ledger::read_from(&upgraded(old.clone())[..]).unwrap();
+        assert_eq!(new.member_rights(), old.member_rights());
+        for member in new.member_rights() {
+            let answer = new.query(member.key, &Query::Appointments { cursor: 0 });
+            let Ok(Answer::Appointments(page)) = answer else { panic!("{answer:?}") };
+            let mut sponsors = page.rows.iter().map(|it| &it.sponsor);
+            assert!(sponsors.all(|it| it.bytes.is_none() && it.key != member.key));
+            kept += page.rows.len();
+        }
+    }
+    assert!(kept > 0);
 }

@@ -5,6 +5,7 @@
 //! lacks, downloads as any holder would, and reports to the ledger how far it has come. An owner
 //! that needs the copies calls [`wait_for_copies`], which watches those reports.
 
+mod allowance;
 mod attempt;
 mod forget;
 mod later_work;

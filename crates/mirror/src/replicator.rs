@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_content::{Library, Progress};
-use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
 use serde::Serialize;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::allowance::Turns;
 use crate::attempt::Attempt;
 use crate::store::Store;
 use crate::tended::{Ended, FIRST_RETRY, ROUND, Start, Tended};
@@ -28,8 +28,6 @@ const MIN_PAUSE: Duration = Duration::from_millis(250);
 const DAMAGE_POLL: Duration = Duration::from_secs(2);
 /// Each read of a file that cannot be had again withdraws it anew, so repairs are spaced out.
 const REPAIR_SPACING: Duration = Duration::from_secs(60);
-/// Shares that are worked on side by side. Each holds a capability, and some hundred descriptors.
-const SHARES_AT_ONCE: usize = OPEN_COPIES / 4;
 
 /// Makes a device's library hold what the ledger says that it mirrors.
 #[derive(Clone)]
@@ -51,7 +49,7 @@ pub struct Holdings {
 /// What the tasks of all shares have in common.
 #[derive(Clone)]
 struct Common {
-    turns: Arc<Semaphore>,
+    turns: Turns,
     /// The appointments as they were last read.
     latest: watch::Receiver<Vec<Appointment>>,
 }
@@ -103,8 +101,7 @@ impl Replicator {
     /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.
     async fn follow(&self, latest: &watch::Sender<Vec<Appointment>>, nudged: impl AsyncFn()) {
         let (mut copies, mut tasks) = (BTreeMap::<Name, Tended>::new(), JoinSet::new());
-        let common =
-            Common { turns: Arc::new(Semaphore::new(SHARES_AT_ONCE)), latest: latest.subscribe() };
+        let common = Common { turns: Turns::new(), latest: latest.subscribe() };
         let (mut backoff, mut next_repair) = (Backoff::new(FIRST_RETRY, ROUND), Instant::now());
         loop {
             let pause = match self.client.appointments().await {
@@ -177,7 +174,7 @@ impl Replicator {
         start: Start,
         mut common: Common,
     ) -> (Name, Ended) {
-        let _turn = common.turns.acquire().await;
+        let _turn = common.turns.take(&appointment.sponsor).await;
         let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
         let (library, version) = (self.library.clone(), newest.root);
         let mut attempt = Attempt::new(&self, &appointment);

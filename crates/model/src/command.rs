@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::CopyReport;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
@@ -101,6 +102,11 @@ pub enum Command {
     RevokeGrants { share: Name, only: Option<Vec<CapId>> },
     /// `Ok`. Like `TopUp`, and adds to the limit on leaves. `reads` may be 0.
     AddLeaves { cap: CapId, leaves: u32, reads: u64 },
+    /// `Revoked`. A peer's word on up to [`crate::limits::OWNERS`] owners, or without them on everyone.
+    /// It ends the appointments that the peer no longer accepts. For that peer and administrators.
+    SetConsent { peer: Name, owners: Option<Vec<Name>>, consent: Consent },
+    /// `Ok`. Changes the quotas that are given. For administrators.
+    SetLimits { device: Name, capabilities: Option<u64>, connections: Option<u64> },
 }
 
 impl Command {
@@ -110,6 +116,7 @@ impl Command {
             self,
             Self::Revoke { .. }
                 | Self::RevokeHolder { .. }
+                | Self::SetConsent { consent: Consent::Denied, .. }
                 | Self::RevokeGrants { .. }
                 | Self::RemoveDevice { .. }
                 | Self::Dismiss { .. }

@@ -120,6 +120,7 @@ pub enum Reply {
 /// What one grantor says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    pub release: crate::Release,
     pub role: Role,
     pub term: u64,
     pub applied: Position,

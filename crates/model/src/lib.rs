@@ -4,6 +4,7 @@
 //! Within a format version, only append variants.
 
 pub mod command;
+pub mod consent;
 pub mod excludes;
 pub mod fetching;
 pub mod following;
@@ -26,6 +27,7 @@ mod load;
 mod notation;
 mod path;
 mod refusal;
+mod release;
 mod round_trip;
 mod scope;
 
@@ -35,5 +37,6 @@ pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, Sha
 pub use load::Load;
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
+pub use release::Release;
 pub use round_trip::{MIN_SILENCE, RoundTrip};
 pub use scope::{Frames, Scope};

@@ -45,7 +45,20 @@ pub const SHARES_OWNED: usize = 10_000;
 /// Most owners of one share.
 pub const OWNERS: usize = 64;
 
-/// Most capabilities for the shares of one publisher that are live or still have units out.
+/// Most connections of one device to one serving peer, unless an administrator sets another quota.
+pub const DEVICE_CONNECTIONS: u32 = 1_024;
+/// The lowest such quota. A peer looks up the quotas only of devices that have this many.
+pub const FEWEST_CONNECTIONS: u32 = 16;
+
+/// Most memory that a peer gives to the capabilities that one device has lately used there.
+pub const READER_TERMS_BYTES: usize = 64 << 20;
+/// Once all devices together take this much, each gets only a small reserve.
+pub const PEER_TERMS_BYTES: usize = 256 << 20;
+
+/// Most capabilities for the shares of one publisher that are live or still have units out, unless
+/// an administrator sets another quota.
+pub const MEMBER_CAPABILITIES: usize = 1_000_000;
+/// The same for a publisher that is an administrator.
 pub const CAPABILITIES_OWNED: usize = 4_000_000;
 
 /// Most bytes in the scopes of the appointments to the shares of one publisher.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::command::Version;
+use crate::consent::Sponsor;
 use crate::group::Endpoint;
 use crate::{Name, Scope, ShareId};
 
@@ -17,6 +18,7 @@ pub struct Appointment {
     /// The same for the device that serves the newest version in place.
     pub publisher: Option<Endpoint>,
     pub scope: Scope,
+    pub sponsor: Sponsor,
     pub newest: Version,
     /// Whether a holder's live capability names `newest`.
     pub newest_in_use: bool,

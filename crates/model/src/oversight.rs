@@ -1,9 +1,9 @@
-//! What an operator asks in order to find a reader and stop it.
+//! What an operator asks in order to find a reader, stop it, or bill it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::query::CapState;
-use crate::{CapId, Name};
+use crate::{CapId, DeviceId, Name};
 
 /// Most grants that one command names, which keeps its entry short.
 pub const GRANTS_PER_CALL: usize = 4_096;
@@ -52,4 +52,41 @@ pub struct Meter {
     /// The capability and its share. Without them the total is for all that the device ever held.
     pub cap: Option<(CapId, Name)>,
     pub served: u64,
+}
+
+/// A device's quotas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Most capabilities for the shares that it publishes.
+    pub capabilities: u64,
+    pub capabilities_in_use: u64,
+    /// Most connections to any one peer.
+    pub connections: u32,
+}
+
+/// What one device has read of one share since the group began to keep these totals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub device: Name,
+    pub key: DeviceId,
+    pub share: Name,
+    /// Under the capabilities that it holds or held.
+    pub own: Spent,
+    /// Under those and all that was derived from them.
+    pub subtree: Spent,
+}
+
+/// Units that are gone for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spent {
+    pub served: u64,
+    /// Lost with a peer. Each may have been served.
+    pub forfeited: u64,
+}
+
+impl std::ops::AddAssign for Spent {
+    fn add_assign(&mut self, more: Self) {
+        self.served += more.served;
+        self.forfeited += more.forfeited;
+    }
 }

@@ -8,7 +8,7 @@ use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::Appointment;
-use crate::oversight::{Access, Listing, Meter};
+use crate::oversight::{Access, Limits, Listing, Meter, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 use crate::upkeep::Authority;
@@ -59,7 +59,8 @@ pub enum Query {
     Appointments { cursor: u64 },
     /// `Device`: the caller.
     Myself,
-    /// `Devices`.
+    /// `Devices`: all for an administrator or a relay. Others see themselves, and the owners and peers
+    /// of the shares that they own, serve or can read.
     Devices { only_peers: bool, cursor: u64 },
     /// `Keys`: the removed devices, in the order of removal. The cursor is how many to skip.
     RemovedKeys { cursor: u64 },
@@ -88,6 +89,21 @@ pub enum Query {
     /// `Meters`: the capabilities that may be reading and that the caller may revoke, and for an
     /// administrator every device.
     Meters { cursor: u64 },
+    /// `Limits`. For that device and administrators.
+    Limits(Name),
+    /// `Quotas`: how many connections to one peer each of these keys may have, up to a page.
+    Connections(Vec<DeviceId>),
+    /// `Capabilities`: the caller's live ones for copying this share.
+    CopyHoldings { share: ShareId, cursor: u64 },
+    /// `Usage`, for administrators. Each page [reads every record](Query::reads_every_record).
+    Usage { cursor: u64 },
+}
+
+impl Query {
+    /// Whether it takes so long that a grantor must answer it from a copy of the ledger.
+    pub fn reads_every_record(&self) -> bool {
+        matches!(self, Self::Access { .. } | Self::Usage { .. })
+    }
 }
 
 /// The reply to a [`Query`].
@@ -119,6 +135,9 @@ pub enum Answer {
     Authority(Authority),
     Access(Access),
     Meters(Page<Meter>),
+    Limits(Limits),
+    Quotas(Vec<u32>),
+    Usage(Page<Usage>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -338,8 +357,9 @@ pub struct DeviceView {
     pub ways: Option<String>,
     /// Units that its runs hold.
     pub holding: u64,
-    /// Operations reported served under capabilities that it holds or held.
-    pub reads: u64,
+    /// Operations reported served under capabilities that it holds or held. Only the device itself
+    /// and administrators are told.
+    pub reads: Option<u64>,
 }
 
 /// One change of permissions.
@@ -356,6 +376,8 @@ pub struct AuditRecord {
     /// The holder, or the device that was admitted, removed, appointed, dismissed, or made or
     /// unmade an owner.
     pub device: Option<Name>,
+    /// The peer that allowed or denied `device`.
+    pub peer: Option<Name>,
     pub share: Option<Name>,
     pub cap: Option<CapId>,
     pub parent: Option<CapId>,
@@ -399,6 +421,12 @@ pub enum AuditAction {
     GrantedFetches,
     /// The limit on leaves rose by `units`.
     LeavesAdded,
+    /// `peer` will mirror for `device`, or without one for everyone. `units` are its limit in bytes, or 0.
+    Allowed,
+    Denied,
+    /// The device's quota is now `units`.
+    LimitedCapabilities,
+    LimitedConnections,
 }
 
 /// Why a peer is not told the root of a version.

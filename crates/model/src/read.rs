@@ -70,6 +70,7 @@ pub enum FromPeer {
         cut_off: bool,
         /// Its recent [`Load`](crate::Load), from all readers.
         load: u32,
+        release: crate::Release,
     },
     /// The peer is about to close this connection.
     Closing(Refusal),

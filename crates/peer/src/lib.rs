@@ -3,6 +3,8 @@
 mod disk;
 mod followers;
 mod lock;
+mod occupants;
+mod refusals;
 mod removals;
 mod session;
 mod shared_budget;
@@ -20,11 +22,13 @@ use countdown_model::command::{Command, Done, RunLocation};
 use countdown_model::query::{Answer, Query};
 use countdown_model::read::FromPeer;
 use countdown_model::ways::Ways;
-use countdown_model::{Load, Outcome, Refusal, RunId, escape, limits};
+use countdown_model::{Load, Outcome, Refusal, RunId, escape};
 use countdown_wire::{Connection, Group, Listener, Rank};
 use followers::Followers;
 pub use lock::MachineLock;
+use occupants::Occupants;
 use parking_lot::Mutex;
+use refusals::Refusals;
 use removals::Removals;
 use serde::{Deserialize, Serialize};
 use session::Session;
@@ -32,7 +36,7 @@ use shared_budget::SharedBudget;
 use strangers::{Newcomer, Strangers};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a stopping peer tries to give its units back. What it keeps is forfeited.
@@ -80,6 +84,9 @@ pub struct PeerStats {
     #[serde(default)]
     pub bytes_relayed: u64,
     pub refused: u64,
+    /// Those of them whose capability was revoked or exhausted.
+    #[serde(default)]
+    pub refused_ended: u64,
     pub connections: u64,
     /// Units in this run's hands now.
     pub holding: u64,
@@ -95,6 +102,8 @@ struct Shared {
     callers: mpsc::Sender<Caller>,
     removals: Removals,
     strangers: Strangers,
+    occupants: Occupants,
+    refusals: Refusals,
     followers: Followers,
     served: AtomicU64,
     bytes_sent: AtomicU64,
@@ -143,6 +152,8 @@ impl Peer {
             nudge: Notify::new(),
             removals: Removals::default(),
             strangers: Strangers::default(),
+            occupants: Occupants::new(),
+            refusals: Refusals::default(),
             followers: Followers::new(),
             served: 0.into(),
             bytes_sent: 0.into(),
@@ -161,6 +172,9 @@ impl Peer {
         serving.spawn(async move { asking.followers.ask(&asking.group).await });
         let guarded = shared.clone();
         serving.spawn(async move { guarded.strangers.drop_all(&guarded.group).await });
+        let (limited, logged) = (shared.clone(), shared.clone());
+        serving.spawn(async move { limited.occupants.follow_quotas(&limited.group).await });
+        serving.spawn(async move { logged.refusals.log().await });
         let (entrance, entering) = mpsc::channel(1);
         serving.spawn(accept(listener, entering, shared.clone()));
         let callers = Mutex::new(Some(callers));
@@ -198,6 +212,7 @@ impl Peer {
             bytes_sent: self.shared.bytes_sent.load(Ordering::Relaxed),
             bytes_relayed: self.shared.bytes_relayed.load(Ordering::Relaxed),
             refused: self.shared.refused.load(Ordering::Relaxed),
+            refused_ended: self.shared.refusals.total(),
             connections: self.shared.connections.load(Ordering::Relaxed),
         }
     }
@@ -272,19 +287,19 @@ async fn accept(
     mut entering: mpsc::Receiver<Connection>,
     shared: Arc<Shared>,
 ) {
-    let (mut sessions, mut holders) = (JoinSet::new(), BTreeMap::new());
+    let (mut sessions, mut places) = (JoinSet::new(), BTreeMap::new());
     let mut removed = shared.removals.keys();
     loop {
         let mut connection = tokio::select! {
             biased;
             _ = removed.changed() => {
                 let removed = removed.borrow();
-                let gone = holders.values().filter(|(holder, _)| removed.contains(holder));
-                gone.for_each(|(_, session)| AbortHandle::abort(session));
+                shared.occupants.end_all(|holder| removed.contains(holder));
                 continue;
             }
             Some(ended) = sessions.join_next_with_id() => {
-                holders.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                let place = places.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                place.into_iter().for_each(|place| shared.occupants.leave(place));
                 continue;
             }
             Some(connection) = entering.recv() => connection,
@@ -296,15 +311,14 @@ async fn accept(
         let holder = connection.remote;
         let refusal = if removed.borrow().contains(&holder) {
             Refusal::Removed
-        } else if sessions.len() >= limits::CONNECTIONS {
-            let limit = limits::CONNECTIONS;
-            Refusal::Unavailable(format!("the peer has {limit} connections, its limit; try later"))
+        } else if let Err(refusal) = shared.occupants.make_room(holder) {
+            refusal
         } else {
             let was_served = Arc::<AtomicBool>::default();
             let session =
                 sessions.spawn(Session::serve(connection, shared.clone(), was_served.clone()));
             shared.strangers.watch(Newcomer { key: holder, was_served, session: session.clone() });
-            holders.insert(session.id(), (holder, session));
+            places.insert(session.id(), shared.occupants.enter(holder, session));
             continue;
         };
         // A new connection's buffer has room, so this does not wait.

@@ -230,6 +230,7 @@ impl Session {
                             || shared.group.is_cut_off()
                             || shared.followers.is_overdue(),
                         load: shared.load(now),
+                        release: countdown_model::Release::THIS,
                     })?,
                     ToPeer::Release { cap } => {
                         staying.remove(&cap);
@@ -268,7 +269,10 @@ impl Session {
         let id = request.id;
         let unit = match taken {
             Ok(unit) => unit,
-            Err(refusal) => return self.refuse(id, refusal),
+            Err(refusal) => {
+                self.shared.refusals.note(self.connection.remote, request.cap, &refusal);
+                return self.refuse(id, refusal);
+            }
         };
         let mut followed = None;
         if let Some(version) = request.version {
@@ -374,6 +378,8 @@ impl Session {
 
     fn refuse(&mut self, id: u64, refusal: Refusal) -> io::Result<()> {
         self.shared.refused.fetch_add(1, Relaxed);
+        let refusal =
+            if refusal == Refusal::NoMajority { self.shared.group.why_late() } else { refusal };
         self.connection.writer.push(&FromPeer::Refused { id, refusal })
     }
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod grantor;
 mod histories;
 mod losses;
+mod memory;
 mod resting;
 mod silence;
 mod world;

@@ -227,10 +227,14 @@ impl Driver<'_> {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), false, now),
                 (FromPeer::Fetched { id }, body) => self.answer(id, Ok(body), true, now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), false, now),
-                (FromPeer::Pong { cut_off, load }, _) => self.on_pong(cut_off, load, now)?,
+                (FromPeer::Pong { cut_off, load, .. }, _) => self.on_pong(cut_off, load, now)?,
                 (FromPeer::Closing(refusal), _) => {
+                    let refusal = escaped(refusal);
+                    if matches!(refusal, Refusal::Unavailable(_)) {
+                        self.link.refuse_all(&refusal);
+                    }
                     self.link.enter(Phase::Failed { at: now });
-                    return Err(io::Error::other(escaped(refusal)));
+                    return Err(io::Error::other(refusal));
                 }
             }
             next = self.connection.reader.buffered()?;

@@ -271,6 +271,12 @@ impl Link {
         }
     }
 
+    /// Answers every request with the reason for which the peer did not take the connection.
+    pub fn refuse_all(&self, refusal: &Refusal) {
+        let pending = std::mem::take(&mut self.state.lock().pending);
+        pending.into_values().for_each(|pending| pending.answer(Err(refusal.clone())));
+    }
+
     /// Hands over every frame that may be sent now.
     pub fn drain(&self, now: Instant, mut send: impl FnMut(&ToPeer)) {
         let state = &mut *self.state.lock();

@@ -250,9 +250,11 @@ impl World {
                 }
                 Some(ToPeer::Ping) => {
                     let cut_off = self.mood(peer) == Mood::Dark;
-                    connection
-                        .writer
-                        .push(&FromPeer::Pong { cut_off, load: self.state().peers[peer].load })?;
+                    connection.writer.push(&FromPeer::Pong {
+                        cut_off,
+                        load: self.state().peers[peer].load,
+                        release: countdown_model::Release::THIS,
+                    })?;
                 }
                 Some(ToPeer::Cancel { id }) => {
                     self.state().peers[peer].cancels += 1;

@@ -1,5 +1,6 @@
 //! The state that formats 4 and 5 add. See [`crate::snapshot`].
 
+use countdown_catalogue::consents::Consents;
 use countdown_catalogue::excludes::Excludes;
 use countdown_catalogue::fates::Fates;
 use countdown_catalogue::following::Following;
@@ -8,9 +9,11 @@ use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::on_demand::OnDemand;
 use countdown_catalogue::pruning::Pruning;
 use countdown_catalogue::publications::Publications;
+use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
+use countdown_catalogue::usage::PastUsage;
 use countdown_catalogue::watches::Watches;
 use countdown_model::ShareId;
 use countdown_tables::DeviceRef;
@@ -48,6 +51,9 @@ pub struct Format5 {
     pub excludes: Excludes,
     pub publications: Publications,
     pub watches: Watches,
+    pub consents: Consents,
+    pub quotas: Quotas,
+    pub past_usage: PastUsage,
     /// The place in the list of sweeps of the one whose turn it last was.
     pub last_sweep_turn: usize,
 }
@@ -59,6 +65,8 @@ impl Format5 {
             in_force: true,
             on_demand: self.on_demand.restored(),
             excludes: self.excludes.clone(),
+            consents: self.consents.clone(),
+            quotas: self.quotas.clone(),
             publications: self.publications.clone(),
             ..Self::default()
         }

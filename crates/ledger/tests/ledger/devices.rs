@@ -106,7 +106,9 @@ fn the_audit_trail_says_who_did_what_to_those_whom_it_concerns() {
     assert_eq!(trail("cy", Some(cap), None), []);
     assert_eq!(trail("admin", None, Some("bob"))[..2], [(Invited, 0, 0), (Joined, 0, 0)]);
     assert_eq!(trail("admin", None, Some("bob"))[2..], about_cap);
-    assert!(matches!(world.query("bob", Query::Myself), Ok(Answer::Device(me)) if me.reads == 4));
+    assert!(
+        matches!(world.query("bob", Query::Myself), Ok(Answer::Device(me)) if me.reads == Some(4))
+    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod capabilities;
 mod copies;
 mod devices;
 mod excludes;
+mod fairness;
 mod floods;
 mod following;
 mod histories;

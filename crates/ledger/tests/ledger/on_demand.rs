@@ -34,6 +34,7 @@ fn owners(add: &[&str], remove: &[&str]) -> Command {
 fn with_a_cache() -> (World, Vec<CapId>) {
     let mut world = World::new();
     world.admit("cache");
+    world.open_to_all("cache");
     world.start("cache", place(0, 0, 0)).unwrap();
     world.ok("owner", appoint("cache", Scope::everything()));
     let leaves = world.issued("cache", take_leaves(64));
@@ -162,6 +163,7 @@ fn appointments_count_against_the_publishers_quota() {
     let refused = (0..2 * APPOINTED_BYTES / 500_000).find_map(|number| {
         let peer = format!("cache-{number}");
         world.admit(&peer);
+        world.open_to_all(&peer);
         Some((world.ask("owner", appoint(&peer, large.clone())).err()?, peer))
     });
     let (Refusal::Denied(why), peer) = refused.expect("no limit was met") else { panic!() };

@@ -37,6 +37,7 @@ fn a_device_at_its_limit_of_shares_can_still_publish_new_versions() {
 #[test]
 fn appointments_past_the_limit_are_refused_until_one_is_dismissed() {
     let mut world = unchecked();
+    world.open_to_all("cy");
     let appoint = |world: &mut World, by, number: usize| {
         let share = format!("{by}{number}");
         world.ok(by, publish(&share));

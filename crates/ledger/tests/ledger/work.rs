@@ -145,6 +145,7 @@ fn a_new_publisher_taking_over_a_share() {
 #[test]
 fn appointing_and_dismissing_a_peer_that_holds_much() {
     is_bounded(|big| {
+        big.world.open_to_all("bob");
         let (share, peer, scope) = (name("reel"), name("bob"), Scope::everything());
         big.run("owner", Command::Appoint { share: share.clone(), peer: peer.clone(), scope });
         big.run("owner", Command::Dismiss { share, peer });

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use countdown_allocator::Allocator;
 use countdown_ledger::{Ledger, Request, Steps, unfinished};
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
+use countdown_model::consent::Consent;
 use countdown_model::query::{Answer, CapView, Query};
 use countdown_model::refill::{Batch, LineTotals, Notice, Report, Update, Verdict};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Position, Refusal, RunId, Scope};
@@ -157,8 +158,15 @@ impl World {
         self.ok(device, Command::Join { secret: key(device).0 });
     }
 
+    /// Has `peer` accept every owner.
+    pub fn open_to_all(&mut self, peer: &str) {
+        let consent = Consent::Allowed { bytes: None };
+        self.ok("admin", Command::SetConsent { peer: name(peer), owners: None, consent });
+    }
+
     pub fn add_peer(&mut self, peer: &str, scope: Scope) {
         self.admit(peer);
+        self.open_to_all(peer);
         self.ok("owner", Command::Appoint { share: name("reel"), peer: name(peer), scope });
         self.start(peer, place(0, 0, 0)).unwrap();
     }

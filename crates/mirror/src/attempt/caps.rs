@@ -23,9 +23,7 @@ impl Attempt<'_> {
     pub(super) async fn find_caps(&self) -> Result<(), Refusal> {
         let (client, Appointment { share_id, scope, .. }) =
             (&self.replicator.client, self.appointment);
-        let mut held = client.holdings().await?;
-        held.retain(|cap| cap.terms.for_mirror && cap.terms.share == *share_id);
-        held.retain(|cap| cap.terms.root != countdown_model::fetching::ANY_LIVE);
+        let held = client.copy_holdings(*share_id).await?;
         let is_usable = |cap: &CapView| {
             cap.state == CapState::Live && cap.terms.scope.first_outside(scope).is_none()
         };

@@ -278,6 +278,8 @@ impl<'a> Attempt<'a> {
         if files.is_empty() {
             return Ok(());
         }
+        let sizes = files.iter().map(|(_, entry)| entry.size);
+        crate::allowance::require_room(&self.replicator.home, self.appointment, sizes).await?;
         let fetched =
             self.fetch(&self.capability(root, version).await?, root, files, &folder).await;
         // Serve what did arrive, also if the rest did not.

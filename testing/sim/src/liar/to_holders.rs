@@ -36,7 +36,11 @@ impl Liar {
                 })??,
                 5..12 => writer.push(&FromPeer::Refused { id, refusal: self.excuse() })?,
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
-                13 => writer.push(&FromPeer::Pong { cut_off: dice.one_in(2), load: 0 })?,
+                13 => writer.push(&FromPeer::Pong {
+                    cut_off: dice.one_in(2),
+                    load: 0,
+                    release: countdown_model::Release::THIS,
+                })?,
                 14 => push_raw(writer, &noise)?,
                 _ => {}
             }

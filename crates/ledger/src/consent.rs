@@ -1,0 +1,109 @@
+//! A peer mirrors only for the owners that it accepts. See [`countdown_model::consent`].
+
+use std::collections::BTreeSet;
+
+use countdown_catalogue::audit::Row;
+use countdown_model::command::{Done, Receipt};
+use countdown_model::consent::Consent;
+use countdown_model::limits::OWNERS;
+use countdown_model::query::AuditAction;
+use countdown_model::{Name, Refusal};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::quotas::within;
+use crate::state::Ledger;
+
+/// Most owners that one peer has a word on, so that its words cannot fill the grantors' memory.
+const WORDS_PER_PEER: usize = 10_000;
+
+impl Ledger {
+    pub(crate) fn set_consent(
+        &mut self,
+        call: &mut Call,
+        name: &Name,
+        owners: Option<&[Name]>,
+        consent: Consent,
+    ) -> Result<Done, Refusal> {
+        let peer = self.devices.member(name)?;
+        if peer != call.by {
+            self.require_admin(call.by, "say whom another peer mirrors for")?;
+        }
+        let owners: BTreeSet<_> = match owners {
+            None => [None].into(),
+            Some(names) if names.len() > OWNERS => {
+                return Err(Refusal::over_limit("owners in one call", OWNERS));
+            }
+            Some(names) => {
+                names.iter().map(|it| self.devices.named(it).map(Some)).collect::<Result<_, _>>()?
+            }
+        };
+        let words = &self.format5.consents.words;
+        let known = words.range((peer, None)..(peer + 1, None)).count();
+        let new = owners.iter().filter(|owner| !words.contains_key(&(peer, **owner))).count();
+        within((known + new) as u64, WORDS_PER_PEER.max(known), || {
+            format!("a peer names at most {WORDS_PER_PEER} owners; use `--everyone`")
+        })?;
+        let (action, units) = match consent {
+            Consent::Allowed { bytes: Some(0) } => {
+                let fault = "a limit of 0 bytes allows nothing; use `countdown mirror deny`";
+                return Err(Refusal::BadInput(fault.into()));
+            }
+            Consent::Allowed { bytes } => (AuditAction::Allowed, bytes.unwrap_or(0)),
+            Consent::Denied => (AuditAction::Denied, 0),
+        };
+        for owner in owners {
+            self.format5.consents.words.insert((peer, owner), consent);
+            let invitee = Some(name.clone());
+            self.record(Row { device: owner, invitee, units, ..call.row(action) });
+        }
+        let is_denial = consent == Consent::Denied;
+        Ok(Done::Revoked(if is_denial { self.dismiss_denied(call, peer) } else { <_>::default() }))
+    }
+
+    /// Refuses an appointment that the peer does not accept. Any other fault is left for the command.
+    pub(crate) fn require_consent(
+        &self,
+        by: DeviceRef,
+        share: &Name,
+        name: &Name,
+    ) -> Result<(), Refusal> {
+        let (Ok(share), Ok(peer)) = (self.shares.named(share), self.devices.member(name)) else {
+            return Ok(());
+        };
+        let (share, owner) = (&self.shares[share], &self.devices[by].name);
+        let is_denied = self.format5.consents.of(&self.devices, peer, by) == Consent::Denied;
+        if is_denied && share.is_owner(by) && share.publisher != peer {
+            return Err(Refusal::Denied(format!(
+                "`{name}` does not mirror for `{owner}`; run `countdown mirror allow {owner}` there, \
+                 or ask an administrator to run it with `--on {name}`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Earlier formats asked no peer. Each goes on accepting the owners of the shares that it mirrors.
+    pub(crate) fn presume_consent(&mut self) {
+        let consents = &mut self.format5.consents;
+        for (id, share) in self.shares.all.iter() {
+            for &peer in share.appointments.keys().filter(|peer| **peer != share.publisher) {
+                consents.sponsors.insert((peer, id), share.publisher);
+                for &owner in share.owners.iter().chain([&share.publisher]) {
+                    consents.words.insert((peer, Some(owner)), Consent::Allowed { bytes: None });
+                }
+            }
+        }
+    }
+
+    /// Ends the appointments of `peer` whose sponsors it does not accept.
+    fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
+        let consents = &self.format5.consents;
+        let served = self.shares.mirrored_by(peer).chain(self.format5.on_demand.served_by(peer, 0));
+        let denied = BTreeSet::from_iter(served.filter(|share| {
+            consents.of(&self.devices, peer, consents.sponsor(peer, *share)) == Consent::Denied
+        }));
+        denied.iter().for_each(|share| self.end_appointments(call, *share, peer));
+        let held = denied.iter().flat_map(|share| self.held_for_mirroring(*share, peer));
+        self.revoke_all(call, held.collect())
+    }
+}

@@ -1,0 +1,103 @@
+//! `usage`: reads by device and share, to bill from.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Result, bail};
+use countdown_model::oversight::{self, Spent};
+use countdown_model::{Refusal, escape};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::input::shown;
+use crate::output::{number, table, time};
+
+const HEADING: [&str; 6] =
+    ["DEVICE", "SHARE", "SERVED", "FORFEITED", "SUBTREE SERVED", "SUBTREE FORFEITED"];
+
+#[derive(clap::Args)]
+pub struct Usage {
+    /// Count only what came after FILE, which holds an earlier `countdown usage --json`
+    #[arg(long, value_name = "FILE")]
+    since: Option<PathBuf>,
+    /// Print comma-separated values
+    #[arg(long)]
+    csv: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Export {
+    /// `None` if the figures are the totals so far.
+    from: Option<String>,
+    to: String,
+    rows: Vec<oversight::Usage>,
+}
+
+impl Usage {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let earlier = self.since.as_deref().map(Export::read).transpose()?;
+        let rows = context.client()?.usage().await?;
+        let to = time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
+        let mut export = Export { from: None, to, rows };
+        earlier.into_iter().try_for_each(|earlier| export.subtract(earlier))?;
+        let cells = |row: &oversight::Usage, show: fn(u64) -> String| {
+            let figures = [row.own, row.subtree].map(|it| [show(it.served), show(it.forfeited)]);
+            [vec![row.device.to_string(), row.share.to_string()], figures.concat()].concat()
+        };
+        let lines = if self.csv {
+            // No name has a comma or a quote.
+            let rows = export.rows.iter().map(|row| cells(row, |it| it.to_string()).join(","));
+            [HEADING.join(",").to_lowercase().replace(' ', "_")].into_iter().chain(rows).collect()
+        } else {
+            table(&HEADING, export.rows.iter().map(|row| cells(row, number)))
+        };
+        context.out.lines(&export, lines)
+    }
+}
+
+impl Export {
+    fn read(path: &Path) -> Result<Self> {
+        let bad = |why: String| {
+            Refusal::BadInput(format!(
+                "`{}` {why}; give a file that `countdown usage --json` wrote without --since",
+                shown(path)
+            ))
+        };
+        let text =
+            std::fs::read_to_string(path).map_err(|it| bad(format!("cannot be read ({it})")))?;
+        let export: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|it| bad(format!("is no export ({})", escape(&it.to_string()))))?;
+        if export.from.is_some() {
+            bail!(bad("covers only a period".into()));
+        }
+        Ok(export)
+    }
+
+    /// A device is known by its key, since a removed one may have been renamed.
+    fn subtract(&mut self, earlier: Self) -> Result<(), Refusal> {
+        let key = |row: &oversight::Usage| (row.key, row.share.clone());
+        let mut rows = BTreeMap::from_iter(self.rows.iter_mut().map(|row| (key(row), row)));
+        let less = |now: Spent, then: Spent| {
+            let served = now.served.checked_sub(then.served)?;
+            Some(Spent { served, forfeited: now.forfeited.checked_sub(then.forfeited)? })
+        };
+        for then in &earlier.rows {
+            let subtracted = rows.get_mut(&key(then)).and_then(|now| {
+                (now.own, now.subtree) =
+                    (less(now.own, then.own)?, less(now.subtree, then.subtree)?);
+                Some(())
+            });
+            subtracted.ok_or_else(|| {
+                Refusal::BadInput(format!(
+                    "the earlier export has more reads for `{}` than the group does; it is from \
+                     another group, or from after the backup that this one was restored from",
+                    then.device
+                ))
+            })?;
+        }
+        self.rows.retain(|row| row.subtree != Spent::default());
+        self.from = Some(earlier.to);
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! One member that takes too much, beside others that must not notice.
+
+use std::fs;
+
+use countdown_model::group::Endpoint;
+use countdown_model::limits::{DEVICE_CONNECTIONS, FEWEST_CONNECTIONS};
+use countdown_model::read::{FromPeer, ToPeer};
+use countdown_wire::{Connection, Home, Network, Tls};
+use serde_json::{Value, json};
+
+use crate::common::{Cluster, eventually, noise, write};
+use crate::guides::admit;
+
+#[test]
+fn a_peer_copies_only_for_an_owner_that_it_allows_and_only_up_to_the_size() {
+    let cluster = Cluster::with(1, 0);
+    admit(&cluster, "nas");
+    let (nas, owner) = (cluster.device("nas"), cluster.device("peer-1"));
+    let _serving = nas.start("serve");
+    for share in ["one", "two"] {
+        write(cluster.path(share).join("f"), noise(share, 600 << 10));
+        owner.ok(&format!("share {share} --name {share}"));
+    }
+    for kind in ["--no-wait", "--on-demand"] {
+        let told = owner.refused(4, &format!("mirror add one --to nas {kind}"));
+        assert!(told.contains("countdown mirror allow peer-1"), "{told}");
+    }
+    owner.refused(4, "mirror allow peer-1 --on nas");
+    nas.ok("mirror allow peer-1 --bytes 1MiB");
+    owner.ok("mirror add one --to nas");
+    // The copy stays on the disk, so it still counts.
+    owner.ok("mirror remove one --to nas");
+    owner.ok("mirror add two --to nas --no-wait");
+    eventually("the mirror says why it does not copy", || {
+        owner.ok("mirror list two").contains("mirror allow peer-1 --bytes").then_some(())
+    });
+    assert!(!cluster.path("homes/nas/mirrors/two/newest/f").exists());
+
+    cluster.admin().ok("mirror allow peer-1 --bytes 2MiB --on nas");
+    owner.ok("mirror add two --to nas");
+    assert!(cluster.path("homes/nas/mirrors/two/newest/f").exists());
+    nas.ok("mirror deny peer-1");
+    assert_eq!(owner.json("mirror list"), json!([]));
+    owner.refused(4, "mirror add two --to nas");
+    let trail = cluster.admin().ok("audit --device nas");
+    assert!(trail.contains("up to 1,048,576 bytes; on nas") && trail.contains("denied"), "{trail}");
+}
+
+/// A new connection that has been answered, or why the peer closed it.
+async fn connect(tls: &Tls, peer: &Endpoint) -> Result<Connection, String> {
+    let mut connection = tls.dial(peer).await.unwrap();
+    let _ = connection.writer.send(&ToPeer::Ping).await;
+    match connection.reader.message().await {
+        Ok(FromPeer::Pong { .. }) => Ok(connection),
+        Ok(FromPeer::Closing(refusal)) => Err(refusal.to_string()),
+        other => Err(format!("{other:?}")),
+    }
+}
+
+#[tokio::test]
+async fn a_device_that_leaks_connections_stops_at_its_quota_and_is_told_so() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let admin = cluster.admin();
+    let [own, other] = [1, 2].map(|it| admin.ok(&format!("grant reel --to agent-{it} --reads 99")));
+    assert_eq!(cluster.agent(1).json("limit agent-1")["connections"], DEVICE_CONNECTIONS);
+    cluster.agent(1).refused(4, "limit agent-1 --connections 2k");
+    admin.refused(2, "limit agent-1 --connections 1");
+    admin.ok(&format!("limit agent-1 --connections {FEWEST_CONNECTIONS}"));
+
+    let address = admin.json("status")["peers"][0]["address"].as_str().unwrap().into();
+    let peer = Endpoint { device: Home::new(&admin.home).identity().unwrap().device(), address };
+    let tls = Tls::new(&Home::new(cluster.agent(1).home).identity().unwrap());
+    let mut leaked = Vec::new();
+    while let Ok(connection) = connect(&tls, &peer).await {
+        leaked.push(connection);
+    }
+    assert!(leaked.len() < DEVICE_CONNECTIONS as usize, "the peer never learned the quota");
+    let told = cluster.agent(1).refused(6, &format!("cat {own} f"));
+    assert!(told.contains("16 connections to the peer, its quota"), "{told}");
+    cluster.agent(2).bytes(&format!("cat {other} f"));
+
+    admin.ok("limit agent-1 --connections 64");
+    assert_eq!(cluster.agent(1).once_available(&format!("cat {own} f")).code, 0);
+}
+
+#[test]
+fn a_peer_logs_who_read_which_file_and_who_was_refused() {
+    let cluster = Cluster::with(0, 1);
+    admit(&cluster, "nas");
+    let (nas, agent) = (cluster.device("nas"), cluster.agent(1));
+    write(cluster.path("reel/a\nb"), "frame");
+    write(cluster.path("reel/f"), "frame");
+    nas.ok("share reel --name reel");
+    nas.refused(1, "serve --read-log no/such/folder");
+    let mut serve = nas.command("serve --read-log reads");
+    serve.stderr(fs::File::create(cluster.path("log")).unwrap());
+    let mut serving = crate::common::Process::start(&mut serve);
+    let cap = nas.ok("grant reel --to agent-1 --reads 3");
+    agent.bytes(&format!("cat {cap} f"));
+    agent.bytes(&format!("cat {cap} f"));
+    assert!(agent.command(&format!("cat {cap}")).arg("a\nb").output().unwrap().status.success());
+    agent.refused(5, &format!("cat {cap} f"));
+    eventually("the refusal is in the log", || {
+        let log = fs::read_to_string(cluster.path("log")).unwrap();
+        log.lines().any(|line| line.contains("is exhausted") && line.contains(&cap)).then_some(())
+    });
+    assert!(serving.stop());
+
+    let log = fs::read_to_string(cluster.path("reads")).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let key = agent.ok("id");
+    assert!(lines.iter().all(|it| it["id"] == cap && it["device"] == key), "{log}");
+    let reads = |path: &str| -> u64 {
+        lines.iter().filter(|it| it["path"] == path).map(|it| it["reads"].as_u64().unwrap()).sum()
+    };
+    assert_eq!([reads("f"), reads("a\nb")], [2, 1]);
+}
+
+#[test]
+fn usage_is_exported_for_a_period_and_status_shows_versions() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let (admin, parent) = (cluster.admin(), cluster.grant(100));
+    let child = cluster.agent(1).ok(&format!("delegate {parent} --to agent-2 --reads 10"));
+    let read = |agent, cap: &str, times| {
+        (0..times).for_each(|_| drop(cluster.agent(agent).bytes(&format!("cat {cap} f"))));
+        admin.settled(cap);
+    };
+    read(1, &parent, 1);
+    write(cluster.path("january.json"), admin.ok("usage --json"));
+    read(2, &child, 2);
+    let heading = "device,share,served,forfeited,subtree_served,subtree_forfeited";
+    assert_eq!(
+        admin.ok("usage --csv"),
+        format!("{heading}\nagent-1,reel,1,0,3,0\nagent-2,reel,2,0,2,0")
+    );
+    let period = admin.ok("usage --csv --since january.json");
+    assert_eq!(period, format!("{heading}\nagent-1,reel,0,0,2,0\nagent-2,reel,2,0,2,0"));
+    write(cluster.path("period.json"), admin.ok("usage --json --since january.json"));
+    for bad in ["period.json", "reel/f", "missing"] {
+        admin.refused(2, &format!("usage --since {bad}"));
+    }
+    cluster.agent(1).refused(4, "usage");
+
+    let status = cluster.agent(1).json("status");
+    for node in [&status["grantors"][0], &status["peers"][0]] {
+        assert_eq!(node["version"], env!("CARGO_PKG_VERSION"));
+    }
+}
