@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use countdown_model::group::{Endpoint, Leader};
-use countdown_model::{Backoff, DeviceId, MIN_SILENCE};
+use countdown_model::{Backoff, DeviceId, MIN_SILENCE, Refusal};
 
 use crate::path::Path;
-use crate::{Failure, GIVE_UP, Rank};
+use crate::{GIVE_UP, Rank};
 
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(8));
 /// The longest rest from a grantor that work waits for, unless that had no room or time.
@@ -237,4 +237,13 @@ impl Grantor {
             None => self.rests_until.is_some() && !self.is_crowded && self.dial.is_none(),
         }
     }
+}
+
+/// Why a dial or a connection ended.
+pub enum Failure {
+    Lost,
+    /// The grantor's machine answered, but the grantor did not in time.
+    TimedOut,
+    NoRoom(Refusal),
+    Refused(Refusal),
 }

@@ -4,49 +4,12 @@
 //! thread. Otherwise its batches queue for a thread that does nothing else. Connections' threads
 //! then never wait behind batches, and are free for commands and pings however long the queue is.
 
-use std::collections::VecDeque;
-use std::pin::Pin;
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::sync::Arc;
 
-use countdown_model::DeviceId;
-use countdown_model::refill::Batch;
-use futures::FutureExt;
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
-use super::{Office, Via};
-
-/// Batches that came together, each with its sender. They are decided on under one lock.
-pub struct Delivery {
-    pub via: Via,
-    pub batches: Vec<(DeviceId, Batch)>,
-}
-
-#[derive(Default)]
-pub struct Intake {
-    queue: Mutex<Queue>,
-    /// The queue is no longer empty, or the allocator is free for it.
-    ready: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    waiting: VecDeque<Waiting>,
-    /// Some thread is deciding on a delivery.
-    is_busy: bool,
-}
-
-struct Waiting {
-    delivery: Weak<Delivery>,
-    decided: oneshot::Sender<()>,
-}
-
-/// Waits until a delivery is decided on. Dropping it withdraws the delivery.
-pub struct Queued {
-    _delivery: Arc<Delivery>,
-    decided: oneshot::Receiver<()>,
-}
+use super::Office;
+use super::queue::{Delivery, Queued, Waiting};
 
 impl Office {
     /// Decides on `delivery` now, or queues it. Connections take turns, so the caller must not bring
@@ -88,20 +51,5 @@ impl Office {
                 tokio::task::consume_budget().await;
             }
         }
-    }
-}
-
-impl Intake {
-    fn begin_next(&self) -> Option<Waiting> {
-        let mut queue = Some(self.queue.lock()).filter(|queue| !queue.is_busy)?;
-        queue.waiting.pop_front().inspect(|_| queue.is_busy = true)
-    }
-}
-
-impl Future for Queued {
-    type Output = ();
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        self.decided.poll_unpin(context).map(drop)
     }
 }

@@ -12,6 +12,7 @@ use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
 
 use crate::Rank;
 use crate::calls::Calls;
+pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
 
@@ -66,15 +67,6 @@ pub enum Output<C> {
     Seat(Option<Seat>),
     /// Ends this peer's work as a merger, and perhaps begins it for a leader and a run.
     Merge(Option<(Endpoint, RunId)>),
-}
-
-/// Why a dial or a connection ended.
-pub enum Failure {
-    Lost,
-    /// The grantor's machine answered, but the grantor did not in time.
-    TimedOut,
-    NoRoom(Refusal),
-    Refused(Refusal),
 }
 
 impl<C> Link<C> {

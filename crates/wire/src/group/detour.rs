@@ -13,8 +13,8 @@ use countdown_model::refill::{Batch, Notice};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::driver::now;
 use super::memory::Memory;
+use super::shared::now;
 use crate::{Cipher, Connection, Network, Rank};
 
 #[derive(Default)]

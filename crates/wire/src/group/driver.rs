@@ -16,11 +16,12 @@ use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::RefillEvent;
 use super::detour::Detour;
 use super::dial::{self, Welcomed};
 use super::memory::Memory;
 use super::merger::Merger;
-use super::{RefillEvent, Shared};
+use super::shared::{Shared, now};
 use crate::{Connection, decode};
 
 type Replier = oneshot::Sender<Result<Reply, Refusal>>;
@@ -222,8 +223,4 @@ impl Driver {
             let _ = subscriber.send(event);
         }
     }
-}
-
-pub fn now() -> std::time::Instant {
-    Instant::now().into_std()
 }

@@ -1,14 +1,12 @@
 //! The capabilities whose new versions a link hears of.
 
-use std::collections::BTreeMap;
-
 use countdown_model::following::Named;
 use countdown_model::{CapId, Refusal, limits};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::Group;
 use super::driver::Work;
+use super::followed::{Heard, spread};
 
 /// Hears of the versions that one capability names, until it is dropped. All that follow one share
 /// move together, so that a program which reads under several never goes back.
@@ -16,18 +14,6 @@ pub struct Subscription {
     group: Group,
     cap: CapId,
     heard: watch::Sender<Heard>,
-}
-
-/// Each capability, with the number of its subscriptions.
-#[derive(Default)]
-pub struct Followed(Mutex<All>);
-
-type All = BTreeMap<CapId, (usize, watch::Sender<Heard>)>;
-
-#[derive(Clone, Copy, PartialEq)]
-struct Heard {
-    newest: Named,
-    revoked: bool,
 }
 
 impl Group {
@@ -83,36 +69,5 @@ impl Drop for Subscription {
             all.remove(&self.cap);
             self.group.submit(Work::Follow(self.cap, false));
         }
-    }
-}
-
-impl Followed {
-    /// `None` means that `cap` is revoked.
-    pub fn on_named(&self, cap: CapId, named: Option<Named>) {
-        let all = self.0.lock();
-        match (all.get(&cap), named) {
-            (Some((_, heard)), None) => heard.send_modify(|heard| heard.revoked = true),
-            (Some((_, heard)), Some(named)) if named.number > heard.borrow().newest.number => {
-                spread(&all, named);
-            }
-            _ => {}
-        }
-    }
-}
-
-/// Moves the live capabilities that follow `named`'s share to the newest version that any has heard of.
-fn spread(all: &All, named: Named) {
-    let following = all.values().map(|(_, heard)| heard);
-    let following = following.filter(|heard| heard.borrow().newest.share == named.share);
-    let known = following.clone().map(|heard| heard.borrow().newest);
-    let newest = known.chain([named]).max_by_key(|it| it.number).unwrap_or(named);
-    for heard in following {
-        heard.send_if_modified(|heard| {
-            let moves = !heard.revoked && heard.newest.number < newest.number;
-            if moves {
-                heard.newest = newest;
-            }
-            moves
-        });
     }
 }

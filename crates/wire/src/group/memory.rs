@@ -7,7 +7,7 @@ use countdown_model::group::{FromGrantor, Roster};
 use countdown_model::{DeviceId, Position, Refusal};
 use tokio::time::Instant;
 
-use super::Shared;
+use super::shared::Shared;
 
 const KEEP_SEEN_EVERY: Duration = Duration::from_secs(1);
 

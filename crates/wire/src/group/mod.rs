@@ -6,9 +6,11 @@
 mod detour;
 mod dial;
 mod driver;
+mod followed;
 mod following;
 mod memory;
 mod merger;
+mod shared;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -17,15 +19,15 @@ use std::time::Duration;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
-use countdown_model::refill::{Batch, Notice};
-use countdown_model::{DeviceId, GroupId, Position, Refusal, RunId};
-use parking_lot::Mutex;
+use countdown_model::refill::Batch;
+use countdown_model::{DeviceId, Position, Refusal, RunId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+use self::shared::Shared;
+pub use self::shared::{GroupStore, RefillEvent};
 use crate::{Connection, Network};
 use driver::{Driver, Work};
-use following::Followed;
 pub use following::Subscription;
 use merger::Merger;
 
@@ -37,34 +39,10 @@ const STATUS_LIMIT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Group(Arc<Handle>);
 
-/// Where a [`Group`] keeps what it learns, for the next process.
-pub trait GroupStore: Send + Sync {
-    /// The members as last kept, perhaps by another process.
-    fn kept_roster(&self) -> Option<Roster> {
-        None
-    }
-    /// The group's members have changed.
-    fn keep_roster(&self, roster: &Roster) -> io::Result<()>;
-    /// The group's log is committed up to `position`.
-    fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()>;
-    /// `leader` now leads. See [`Group::led_by`].
-    fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// One run's channel for refills.
 pub struct RefillLink {
     group: Group,
     events: mpsc::UnboundedReceiver<RefillEvent>,
-}
-
-/// What a [`RefillLink`] hears.
-#[derive(Debug)]
-pub enum RefillEvent {
-    Notice(Notice),
-    /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
-    Moved,
 }
 
 struct Handle {
@@ -72,22 +50,6 @@ struct Handle {
     /// The driver starts on first use, and stops when the last handle is dropped.
     work: OnceLock<mpsc::UnboundedSender<Work>>,
     in_flight: Semaphore,
-}
-
-struct Shared {
-    network: Arc<dyn Network>,
-    roster: Mutex<Roster>,
-    /// As last heard.
-    leader: Mutex<Option<DeviceId>>,
-    seen_at_start: Position,
-    store: Option<Box<dyn GroupStore>>,
-    /// See [`countdown_link::Link::cut_off_at`].
-    cut_off_at: Mutex<Option<Instant>>,
-    /// The quickest round trip to the grantor that gets the work.
-    path: Mutex<Option<Duration>>,
-    /// This device's work for the present leader, if it was appointed.
-    merger: Mutex<Option<Merger>>,
-    followed: Followed,
 }
 
 impl Group {

@@ -1,0 +1,59 @@
+//! What a device's handles and their driver both see.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::group::Roster;
+use countdown_model::refill::Notice;
+use countdown_model::{DeviceId, GroupId, Position};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::followed::Followed;
+use super::merger::Merger;
+use crate::Network;
+
+/// Where a [`Group`] keeps what it learns, for the next process.
+pub trait GroupStore: Send + Sync {
+    /// The members as last kept, perhaps by another process.
+    fn kept_roster(&self) -> Option<Roster> {
+        None
+    }
+    /// The group's members have changed.
+    fn keep_roster(&self, roster: &Roster) -> io::Result<()>;
+    /// The group's log is committed up to `position`.
+    fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()>;
+    /// `leader` now leads. See [`Group::led_by`].
+    fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// What a [`RefillLink`] hears.
+#[derive(Debug)]
+pub enum RefillEvent {
+    Notice(Notice),
+    /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
+    Moved,
+}
+
+pub(super) struct Shared {
+    pub(super) network: Arc<dyn Network>,
+    pub(super) roster: Mutex<Roster>,
+    /// As last heard.
+    pub(super) leader: Mutex<Option<DeviceId>>,
+    pub(super) seen_at_start: Position,
+    pub(super) store: Option<Box<dyn GroupStore>>,
+    /// See [`countdown_link::Link::cut_off_at`].
+    pub(super) cut_off_at: Mutex<Option<Instant>>,
+    /// The quickest round trip to the grantor that gets the work.
+    pub(super) path: Mutex<Option<Duration>>,
+    /// This device's work for the present leader, if it was appointed.
+    pub(super) merger: Mutex<Option<Merger>>,
+    pub(super) followed: Followed,
+}
+
+pub fn now() -> std::time::Instant {
+    Instant::now().into_std()
+}
