@@ -2,7 +2,7 @@
 
 ## The grantor's cycle
 
-`crates/grantor/tests/layers.rs` builds the graph of files: an edge for each path that a file names, and for each call of a
+A test, since moved to `testing/layers` and [run on every crate](splitting-the-ledger.md), builds the graph of files: an edge for each path that a file names, and for each call of a
 method that another file adds to a shared type. Without the second kind, `impl Replica` in ten files would hide a cycle.
 It sees only methods whose names have several words, so it can miss an edge.
 
