@@ -173,9 +173,9 @@ BUGS = {
     ],
     "settle before the reply leaves": [
         (
-            "peer/src/session.rs",
-            "let bytes = self.connection.writer.pending();",
-            "if BUG { self.settle(); } let bytes = self.connection.writer.pending();",
+            "peer/src/session/sending.rs",
+            "let mut bytes = self.connection.writer.pending();",
+            "if BUG { self.settle(); } let mut bytes = self.connection.writer.pending();",
         )
     ],
     "apply a retry again": [
@@ -196,8 +196,8 @@ BUGS = {
         ("ledger/src/marking.rs", "self.freeze(slot);", "if !BUG { self.freeze(slot); }"),
         (
             "ledger/src/check.rs",
-            "ensure!(self.following_is_sound(),",
-            "ensure!(BUG || self.following_is_sound(),",
+            "self.following_is_sound(),",
+            "BUG || self.following_is_sound(),",
         ),
     ],
     "serve versions from before the grant": [
@@ -209,7 +209,7 @@ BUGS = {
     ],
     "take an older version from a grantor that lags": [
         (
-            "wire/src/group/following.rs",
+            "wire/src/group/followed.rs",
             "match (all.get(&cap), named) {",
             "match (all.get(&cap), named) {"
             " (Some((_, heard)), Some(named)) if BUG => heard.send_modify(|it| it.newest = named),",
