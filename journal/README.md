@@ -7,7 +7,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | Area | Entries |
 |---|---|
 | Start here | [Prior art, and where we depart](prior-art.md), [the baseline](baseline.md) |
-| The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md) †, [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md), [large commands and memory](large-commands.md), [large commands that meet](large-commands-together.md) |
+| The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md) †, [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md), [its split into crates](splitting-the-ledger.md), [large commands and memory](large-commands.md), [large commands that meet](large-commands-together.md) |
 | Refills today | [Tracing a refill](tracing-a-refill.md), [amounts in the log](amounts-in-the-log.md), [advances](advances.md), [checking them](checking-advances.md), [simulating them](simulating-advances.md), [the leader's cost](leader-cost.md), [its queue of batches](batch-queue.md) †, [the gap and mergers](mergers.md) †, [one interval](one-interval.md), [forecasting their waits](forecast.md), [units that rest at one peer](resting-units.md), [the link to the leader](link-to-the-leader.md) †, [why vouchers went](why-vouchers-went.md), [silent peers](silent-peers.md), [credit and keys](credit-and-keys.md), [mutation](mutation.md) |
 | Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [a relay that rings without pause](ringing.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) † |
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [steady in a crowd](steady-in-a-crowd.md), [keeping devices off the leader](off-the-leader.md) †, [one rule for the link](one-rule-for-the-link.md), [restoring](restoring.md) |
