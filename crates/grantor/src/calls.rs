@@ -170,7 +170,7 @@ impl Replica {
     }
 
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {
-        // The ledger never sees this request, so a stale standing would not be caught later.
+        // The ledger never sees this request, so a stale admission would not be caught later.
         self.catch_up().await;
         self.judge(by, Required::Admin)?;
         self.change_members(change).await?;
