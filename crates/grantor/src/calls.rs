@@ -85,7 +85,7 @@ impl Replica {
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
             Call::Query(query) => self.query(by, &query).await.map(Reply::Answer),
-            // The leader checks this too, but a follower could not even relay it.
+            // The leader checks this too, but a follower could not even forward it.
             Call::Command(..) if bytes > limits::COMMAND_BYTES => {
                 Err(Refusal::over_limit("bytes in a command", limits::COMMAND_BYTES))
             }

@@ -350,7 +350,7 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Brings the waiting batches to the office, or relays them to the leader. With no leader they
+    /// Brings the waiting batches to the office, or forwards them to the leader. With no leader they
     /// are dropped, and the peer is told to report again when there is one.
     fn refill(&mut self) {
         let (replica, device, office) = (self.replica, self.device, &self.replica.core.office);

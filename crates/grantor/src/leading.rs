@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::entry::Proposal;
 use crate::members::protocol::Request;
 use crate::members::{Channel, RETRY};
-use crate::office::{Costs, Executed, Relayed};
+use crate::office::{Costs, Executed, Forwarded};
 use crate::replica::Replica;
 
 /// Credit and enrolments end after one to two times this long without use.
@@ -49,10 +49,10 @@ impl Replica {
         self.core.office.execute((by, id, command), past_log).await
     }
 
-    pub async fn send_relayed(&self) {
+    pub async fn send_forwarded(&self) {
         let office = &self.core.office;
         loop {
-            let (waiting, request): (_, fn(Vec<Relayed>) -> Request) = tokio::select! {
+            let (waiting, request): (_, fn(Vec<Forwarded>) -> Request) = tokio::select! {
                 biased;
                 notices = office.notices.take() => (notices, Request::Notices),
                 batches = office.batches.take() => (batches, Request::Batches),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! peers ──batches──▶ the leader's office ──amounts──▶ Raft ──▶ every replica's ledger
-//!       ◀──notices──  (a follower only relays, and so does a merger)
+//!       ◀──notices──  (a follower only forwards, and so does a merger)
 //! ```
 //!
 //! A [`Grantor`] with no group waits for [`found`], [`restore`] or [`add`]. One whose disk may be old

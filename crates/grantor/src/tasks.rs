@@ -33,7 +33,7 @@ impl Replica {
         }
         spawn!(|this| this.campaign_when_leaderless());
         spawn!(|this| this.hold_office_while_leading());
-        spawn!(|this| this.send_relayed());
+        spawn!(|this| this.send_forwarded());
         spawn!(|this| this.run_read_rounds());
         let this = self.clone();
         tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &threads.queries);

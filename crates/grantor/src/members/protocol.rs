@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::digest::rule::History;
-use crate::office::Relayed;
+use crate::office::Forwarded;
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
 use crate::recovery::rule::Report;
 
@@ -84,9 +84,9 @@ pub enum Request {
     /// `Executed`, once committed.
     Command(DeviceId, RequestId, Command),
     /// None. For the leader, from peers that are connected to the sender.
-    Batches(Vec<Relayed>),
+    Batches(Vec<Forwarded>),
     /// None. From the leader, for peers that are connected to the receiver.
-    Notices(Vec<Relayed>),
+    Notices(Vec<Forwarded>),
     /// `Position`: one at or after everything that was acknowledged before this request.
     ReadIndex,
     /// `Changed`.

@@ -158,7 +158,7 @@ async fn serve_calls(
                 admitted.map_err(io::Error::other)?;
                 let replica = node.replica();
                 if matches!(request, Request::Batches(_) | Request::Notices(_)) {
-                    replica.inspect(|replica| relay(replica, from, request));
+                    replica.inspect(|replica| forward(replica, from, request));
                     continue;
                 }
                 let mut answer = Box::pin(async move {
@@ -190,10 +190,10 @@ fn on_calls_ended(node: &Node, from: DeviceId) {
     }
 }
 
-fn relay(replica: &Replica, from: DeviceId, request: Request) {
+fn forward(replica: &Replica, from: DeviceId, request: Request) {
     match request {
-        Request::Batches(batches) => replica.core.office.on_relayed_batches(from, batches),
-        Request::Notices(notices) => replica.core.office.on_relayed_notices(&notices),
+        Request::Batches(batches) => replica.core.office.on_forwarded_batches(from, batches),
+        Request::Notices(notices) => replica.core.office.on_forwarded_notices(&notices),
         _ => {}
     }
 }

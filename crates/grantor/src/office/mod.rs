@@ -4,12 +4,12 @@
 //! through [`Office::next_entry`].
 
 mod attached;
+mod forwarding;
 mod intake;
 mod interval;
 mod outbox;
 mod pace;
 mod queue;
-mod relay;
 mod seating;
 mod traffic;
 mod turns;
@@ -35,12 +35,12 @@ use self::queue::Intake;
 use crate::discard::discard;
 use crate::stats::Counters;
 use attached::Attached;
+pub use forwarding::Forwarded;
+use forwarding::{Early, Forwarder};
 pub use outbox::{Outbox, Wakeups};
 pub use pace::Costs;
 use pace::{EntryPacer, Waiting};
 pub use queue::{Delivery, Queued};
-pub use relay::Relayed;
-use relay::{Early, Relay};
 pub use seating::{Merging, Peer};
 use traffic::Traffic;
 pub use traffic::{ForMerger, Via};
@@ -52,8 +52,8 @@ pub type Executed = (Position, Result<Done, Refusal>);
 pub struct Office {
     pub attached: Attached,
     /// On their way to the leader, and to followers.
-    pub batches: Relay,
-    pub notices: Relay,
+    pub batches: Forwarder,
+    pub notices: Forwarder,
     /// Locked before `leadership`.
     early: Mutex<Early>,
     leadership: Mutex<Leadership>,
@@ -168,7 +168,7 @@ impl Office {
             self.resign();
         }
         self.attached.announce(ledger.epoch());
-        early.take().for_each(|(from, batches)| self.decide_relayed(from, &batches));
+        early.take().for_each(|(from, batches)| self.decide_forwarded(from, &batches));
     }
 
     /// `steps` have committed at `position`, and are the ledger's next. Returns what
@@ -221,19 +221,19 @@ impl Office {
         replied.await.ok()
     }
 
-    pub fn on_relayed_batches(&self, from: DeviceId, batches: Vec<Relayed>) {
+    pub fn on_forwarded_batches(&self, from: DeviceId, batches: Vec<Forwarded>) {
         let mut early = self.early.lock();
         if matches!(*self.leadership.lock(), Leadership::Candidate(..)) {
             early.keep(from, batches);
         } else {
             drop(early);
-            self.decide_relayed(from, &batches);
+            self.decide_forwarded(from, &batches);
         }
     }
 
-    fn decide_relayed(&self, from: DeviceId, batches: &[Relayed]) {
-        let batch = |relayed: &Relayed| match decode(&relayed.frame) {
-            Ok((ToGrantor::Refill(batch), _)) => Some((relayed.device, batch)),
+    fn decide_forwarded(&self, from: DeviceId, batches: &[Forwarded]) {
+        let batch = |forwarded: &Forwarded| match decode(&forwarded.frame) {
+            Ok((ToGrantor::Refill(batch), _)) => Some((forwarded.device, batch)),
             _ => None,
         };
         // A follower cannot be made to wait, so without room its peers have to repeat their batches.
@@ -242,8 +242,8 @@ impl Office {
         }
     }
 
-    pub fn on_relayed_notices(&self, notices: &[Relayed]) {
-        for Relayed { device, run, frame } in notices {
+    pub fn on_forwarded_notices(&self, notices: &[Forwarded]) {
+        for Forwarded { device, run, frame } in notices {
             if let Ok((notice, _)) = decode(frame) {
                 self.attached.deliver(*device, *run, notice, &mut Wakeups::default());
             }

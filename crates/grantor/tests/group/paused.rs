@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::card::{self, Card};
 use crate::cluster::*;
-use crate::switch::{Conditions, relayed};
+use crate::switch::{Conditions, through_switch};
 
 /// One device's end of a network in memory.
 #[derive(Clone, Default)]
@@ -67,7 +67,11 @@ impl Network for Port {
         }
         let (near, far) = tokio::io::duplex(1 << 16);
         listener.unbounded_send(Connection::new(self.device, far)).map_err(io::Error::other)?;
-        Ok(relayed(self.device, Connection::new(to.device, near), self.conditions.subscribe()))
+        Ok(through_switch(
+            self.device,
+            Connection::new(to.device, near),
+            self.conditions.subscribe(),
+        ))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {

@@ -63,7 +63,7 @@ impl Network for Switched {
     async fn dial(&self, endpoint: &Endpoint) -> io::Result<Connection> {
         let handshake = 4 * self.conditions.borrow().delay;
         sleep(handshake).await;
-        Ok(relayed(self.device(), self.tls.dial(endpoint).await?, self.conditions.clone()))
+        Ok(through_switch(self.device(), self.tls.dial(endpoint).await?, self.conditions.clone()))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
@@ -72,7 +72,7 @@ impl Network for Switched {
 }
 
 /// `from`'s connection `far`, put under `conditions`.
-pub fn relayed(
+pub fn through_switch(
     from: DeviceId,
     far: Connection,
     conditions: watch::Receiver<Conditions>,
@@ -80,14 +80,14 @@ pub fn relayed(
     let (ours, theirs) = tokio::io::duplex(1 << 16);
     let near = Connection::new(from, theirs);
     let ends = [from, far.remote];
-    let out = relay(near.reader, far.writer, ends, conditions.clone());
-    let back = relay(far.reader, near.writer, [ends[1], ends[0]], conditions);
+    let out = pass_on(near.reader, far.writer, ends, conditions.clone());
+    let back = pass_on(far.reader, near.writer, [ends[1], ends[0]], conditions);
     tokio::spawn(futures::future::select(Box::pin(out), Box::pin(back)));
     Connection::new(far.remote, ours)
 }
 
 /// Carries frames from `ends[0]` to `ends[1]`.
-async fn relay(
+async fn pass_on(
     mut reader: FrameReader,
     mut writer: FrameWriter,
     ends: [DeviceId; 2],

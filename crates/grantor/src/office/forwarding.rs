@@ -17,16 +17,16 @@ const HEADER_BYTES: usize = 48;
 
 /// One frame from or for a run of `device`.
 #[derive(Serialize, Deserialize)]
-pub struct Relayed {
+pub struct Forwarded {
     pub device: DeviceId,
     pub run: RunId,
     pub frame: Bytes,
 }
 
 #[derive(Default)]
-pub struct Relay {
+pub struct Forwarder {
     /// The frames for each grantor, and their size.
-    waiting: Mutex<BTreeMap<DeviceId, (Vec<Relayed>, usize)>>,
+    waiting: Mutex<BTreeMap<DeviceId, (Vec<Forwarded>, usize)>>,
     wake: Notify,
 }
 
@@ -34,36 +34,36 @@ pub struct Relay {
 /// announce first.
 #[derive(Default)]
 pub struct Early {
-    by_follower: Vec<(DeviceId, Vec<Relayed>)>,
+    by_follower: Vec<(DeviceId, Vec<Forwarded>)>,
     bytes: usize,
 }
 
 impl Early {
-    pub fn keep(&mut self, from: DeviceId, batches: Vec<Relayed>) {
+    pub fn keep(&mut self, from: DeviceId, batches: Vec<Forwarded>) {
         if self.bytes < WAITING_BYTES {
             self.bytes += batches.iter().map(|it| HEADER_BYTES + it.frame.len()).sum::<usize>();
             self.by_follower.push((from, batches));
         }
     }
 
-    pub fn take(&mut self) -> impl Iterator<Item = (DeviceId, Vec<Relayed>)> + use<> {
+    pub fn take(&mut self) -> impl Iterator<Item = (DeviceId, Vec<Forwarded>)> + use<> {
         std::mem::take(self).by_follower.into_iter()
     }
 }
 
-impl Relay {
+impl Forwarder {
     pub fn push(&self, to: DeviceId, device: DeviceId, run: RunId, frame: Bytes) {
         let mut waiting = self.waiting.lock();
         let (frames, bytes) = waiting.entry(to).or_default();
         if *bytes + HEADER_BYTES + frame.len() <= WAITING_BYTES {
             *bytes += HEADER_BYTES + frame.len();
-            frames.push(Relayed { device, run, frame });
+            frames.push(Forwarded { device, run, frame });
             self.wake.notify_one();
         }
     }
 
     /// Waits for frames, and returns them by the grantor that they are for. Cancel-safe.
-    pub async fn take(&self) -> impl Iterator<Item = (DeviceId, Vec<Relayed>)> + use<> {
+    pub async fn take(&self) -> impl Iterator<Item = (DeviceId, Vec<Forwarded>)> + use<> {
         self.wake.notified().await;
         std::mem::take(&mut *self.waiting.lock()).into_iter().map(|(to, (frames, _))| (to, frames))
     }
