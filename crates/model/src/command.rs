@@ -31,7 +31,8 @@ pub enum Command {
     /// The caller becomes its publisher.
     Publish { share: Name, version: Version },
     /// `Ok`. For the share's owners and administrators. At least one owner must be left. A former
-    /// owner stops mirroring the share, and the followers of it that it holds are revoked.
+    /// owner stops mirroring the share, and the following capabilities of it that it holds are
+    /// revoked.
     ChangeOwners { share: Name, add: Vec<Name>, remove: Vec<Name> },
     /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment. Revokes
     /// the capabilities that it has for copying anything else.
@@ -43,7 +44,7 @@ pub enum Command {
     /// refused unless peers hold all its paths in that version.
     Grant { share: Name, issue: Issue, for_mirror: bool },
     /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says, and those of a
-    /// follower follow.
+    /// following capability follow.
     Delegate { parent: CapId, issue: Issue, pooled: bool },
     /// `Ok`.
     TopUp { cap: CapId, reads: u64 },

@@ -53,7 +53,8 @@ pub enum ToGrantor {
     WatchLeader,
     /// The runs of this connection have moved to another grantor, and want no more notices here.
     Detach,
-    /// Asks for [`FromGrantor::Named`], soon and at each change. For the holder of a follower.
+    /// Asks for [`FromGrantor::Named`], soon and at each change. For the holder of a following
+    /// capability.
     Follow(CapId),
     /// Ends that.
     Unfollow(CapId),
@@ -98,7 +99,7 @@ pub enum FromGrantor {
     Merge { run: RunId },
     /// The leader asks this run to send its batches through a merger.
     Seat(Seat),
-    /// What a follower names as of `position`, or `None` once it is revoked.
+    /// What a following capability names as of `position`, or `None` once it is revoked.
     Named { cap: CapId, named: Option<Named>, position: Position, leader: Option<Leader> },
 }
 

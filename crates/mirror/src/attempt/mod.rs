@@ -102,7 +102,8 @@ impl<'a> Attempt<'a> {
         self.look_in(Folder::Adopted(folder), &manifest?, progress).await
     }
 
-    /// The newest version goes first: followers read it, and its files are the next to be overwritten.
+    /// The newest version goes first: following capabilities read it, and its files are the next to
+    /// be overwritten.
     async fn copy_all(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
