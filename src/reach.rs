@@ -74,7 +74,7 @@ pub async fn ping(group: &Group, device: DeviceId, ways: &Ways) -> Option<Pong> 
 
 /// Whether `relay` shakes hands.
 pub async fn is_relaying(tls: &Tls, relay: &RelayView) -> bool {
-    matches!(timeout(PROBE_LIMIT, tls.dial_line(&relay.endpoint)).await, Ok(Ok(_)))
+    matches!(timeout(PROBE_LIMIT, tls.dial_leg(&relay.endpoint)).await, Ok(Ok(_)))
 }
 
 impl Pong {

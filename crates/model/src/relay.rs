@@ -1,8 +1,8 @@
 //! The protocol between a device and a relay.
 //!
-//! A connection to a relay is a *line*. It starts as TLS frames, and carries one call. After
+//! A connection to a relay is a *leg*. It starts as TLS frames, and carries one call. After
 //! [`FromRelay::Calling`] or [`ToRelay::Accept`] it carries bare bytes, which the relay passes to the
-//! other line: the two devices' own TLS.
+//! other leg: the two devices' own TLS.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -13,17 +13,17 @@ use crate::group::Endpoint;
 use crate::ways::MAX_ADDRESSES;
 use crate::{DeviceId, Name};
 
-/// Most bytes in a frame on a line.
+/// Most bytes in a frame on a leg.
 pub const FRAME_BYTES: usize = 512;
 /// The time between the pings of a device that stands by. They keep its router's mapping alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(7_500);
-/// How long either end of a line waits for the other's answer.
+/// How long either end of a leg waits for the other's answer.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
 /// One frame from a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
-    /// The device waits for a call, here and no longer on its earlier line.
+    /// The device waits for a call, here and no longer on its earlier leg.
     StandBy(Local),
     Call(DeviceId, Local),
     /// Only while standing by.
@@ -37,15 +37,15 @@ pub enum ToRelay {
 pub enum FromRelay {
     /// The answer to [`ToRelay::StandBy`] and [`ToRelay::Ping`], unless a call comes first.
     StandingBy,
-    /// This line now belongs to `caller`. Further callers are `waiting` for lines of their own.
+    /// This leg now belongs to `caller`. Further callers are `waiting` for legs of their own.
     Ring { caller: DeviceId, at: Whereabouts, waiting: u32 },
     /// The answer to [`ToRelay::Call`]: the other device is being rung.
     Calling(Whereabouts),
-    /// The relay is about to close this line.
+    /// The relay is about to close this leg.
     Closing(Reason),
 }
 
-/// Why a relay closes a line.
+/// Why a relay closes a leg.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Reason {
     #[error("the relay admits only members of its group")]
@@ -60,14 +60,14 @@ pub enum Reason {
     NotOwnRelay,
 }
 
-/// Where a device takes a direct connection for one call: at the port of its line.
+/// Where a device takes a direct connection for one call: at the port of its leg.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Local {
     pub port: u16,
     pub addresses: Vec<IpAddr>,
 }
 
-/// Where a line comes from.
+/// Where a leg comes from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     /// As the relay sees it, which is the outside of any router.

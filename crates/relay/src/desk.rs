@@ -1,34 +1,34 @@
-//! Pairs one device's idle line with its callers, in the order of their coming.
+//! Pairs one device's idle leg with its callers, in the order of their coming.
 
 use std::collections::VecDeque;
 
 use countdown_model::relay::{ANSWER_LIMIT, Whereabouts};
-use countdown_wire::Line;
+use countdown_wire::Leg;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// Where a line is to be sent, for a caller.
+/// Where a leg is to be sent, for a caller.
 pub type Taker<L = Offer> = oneshot::Sender<L>;
 
-/// A line that stood by.
+/// A leg that stood by.
 pub struct Offer {
-    pub line: Line,
+    pub leg: Leg,
     pub at: Whereabouts,
 }
 
 pub struct Desk<L = Offer>(Mutex<State<L>>);
 
 struct State<L> {
-    /// Asks the line that stands by to hand itself over.
+    /// Asks the leg that stands by to hand itself over.
     idle: Option<oneshot::Sender<Taker<L>>>,
     callers: VecDeque<Taker<L>>,
-    /// When a line was last taken. The device is then opening another.
+    /// When a leg was last taken. The device is then opening another.
     taken_at: Option<Instant>,
 }
 
 impl<L> Desk<L> {
-    /// Takes the place of any earlier line, whose receiver then fails. Gives the first caller.
+    /// Takes the place of any earlier leg, whose receiver then fails. Gives the first caller.
     pub fn stand_by(&self) -> oneshot::Receiver<Taker<L>> {
         let (sender, receiver) = oneshot::channel();
         let state = &mut *self.0.lock();
@@ -37,20 +37,20 @@ impl<L> Desk<L> {
         receiver
     }
 
-    /// Joins the queue for a line, unless none can be expected.
+    /// Joins the queue for a leg, unless none can be expected.
     pub fn call(&self) -> Option<oneshot::Receiver<L>> {
         let state = &mut *self.0.lock();
-        let stands_by = state.idle.as_ref().is_some_and(|line| !line.is_closed());
+        let stands_by = state.idle.as_ref().is_some_and(|leg| !leg.is_closed());
         let is_expected = state.taken_at.is_some_and(|at| at.elapsed() < ANSWER_LIMIT);
         (stands_by || is_expected).then(|| {
-            let (taker, line) = oneshot::channel();
+            let (taker, leg) = oneshot::channel();
             state.callers.push_back(taker);
             state.pair();
-            line
+            leg
         })
     }
 
-    /// How many callers have no line yet.
+    /// How many callers have no leg yet.
     pub fn waiting(&self) -> usize {
         self.0.lock().callers.len()
     }
@@ -60,10 +60,10 @@ impl<L> State<L> {
     fn pair(&mut self) {
         while self.callers.pop_front_if(|caller| caller.is_closed()).is_some() {}
         if !self.callers.is_empty()
-            && let Some(line) = self.idle.take()
+            && let Some(leg) = self.idle.take()
             && let Some(caller) = self.callers.pop_front()
         {
-            match line.send(caller) {
+            match leg.send(caller) {
                 Ok(()) => self.taken_at = Some(Instant::now()),
                 Err(caller) => self.callers.push_front(caller),
             }

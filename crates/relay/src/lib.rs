@@ -18,7 +18,7 @@ use circuit::Pacer;
 use countdown_model::command::Command;
 use countdown_model::ways::Ways;
 use countdown_model::{Outcome, Refusal, escape};
-use countdown_wire::{Group, Lines, Network, Tls};
+use countdown_wire::{Group, Legs, Network, Tls};
 use futures::StreamExt;
 use members::Members;
 use stats::Counters;
@@ -50,7 +50,7 @@ impl Relay {
     /// Listens, tells the group where, and relays. Waits for as long as the group has no majority.
     pub async fn start(config: RelayConfig) -> Result<Self, Refusal> {
         let RelayConfig { tls, group, listen, advertise, bytes_per_second } = config;
-        let (address, lines) = tls.listen_for_lines(&listen).await.map_err(|error| {
+        let (address, legs) = tls.listen_for_legs(&listen).await.map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", escape(&listen)))
         })?;
         let advertised = Ways::of(&advertise.unwrap_or_default()).or_at(&address)?.to_string();
@@ -73,7 +73,7 @@ impl Relay {
         }
         let (mut tasks, following) = (JoinSet::new(), shared.clone());
         tasks.spawn(async move { following.members.follow(&group).await });
-        tasks.spawn(accept(lines, shared.clone()));
+        tasks.spawn(accept(legs, shared.clone()));
         Ok(Self { address, shared, _tasks: tasks })
     }
 
@@ -93,13 +93,13 @@ impl Relay {
     }
 }
 
-async fn accept(mut lines: Lines, shared: Arc<Shared>) {
+async fn accept(mut legs: Legs, shared: Arc<Shared>) {
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
             biased;
             Some(_) = sessions.join_next() => {}
-            Some(line) = lines.next() => drop(sessions.spawn(session::serve(line, shared.clone()))),
+            Some(leg) = legs.next() => drop(sessions.spawn(session::serve(leg, shared.clone()))),
         }
     }
 }

@@ -50,8 +50,8 @@ struct Known {
 #[derive(Default)]
 pub struct Member {
     pub desk: Desk,
-    /// Its lines, except one that has been handed to a caller.
-    pub lines: Count,
+    /// Its legs, except one that has been handed to a caller.
+    pub legs: Count,
     /// For the bytes of its calls, in each direction.
     pub turns: [Turns; 2],
     removed: watch::Sender<bool>,

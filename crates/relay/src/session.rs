@@ -1,4 +1,4 @@
-//! One line, from its first message until it has stood by or carried a call.
+//! One leg, from its first message until it has stood by or carried a call.
 
 use std::io;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use countdown_model::DeviceId;
 use countdown_model::relay::{ANSWER_LIMIT, FromRelay, HEARTBEAT, Reason, ToRelay, Whereabouts};
 use countdown_model::ways::own_relays;
-use countdown_wire::Line;
+use countdown_wire::Leg;
 use tokio::time::timeout;
 
 use crate::circuit;
@@ -14,12 +14,12 @@ use crate::desk::Offer;
 use crate::members::Member;
 use crate::shared::Shared;
 
-/// Most lines of one member. `status` makes 256 calls at once.
-const LINES_OF_A_MEMBER: u64 = 512;
-/// Each circuit may fill two receive buffers. When half are taken, only members with few lines get
+/// Most legs of one member. `status` makes 256 calls at once.
+const LEGS_OF_A_MEMBER: u64 = 512;
+/// Each circuit may fill two receive buffers. When half are taken, only members with few legs get
 /// more, so a handful cannot keep the rest out.
 const CIRCUITS: u64 = 8_192;
-const FEW_LINES: u64 = 8;
+const FEW_LEGS: u64 = 8;
 const STANDING_BY: u64 = 65_536;
 
 /// Why a session ends early.
@@ -29,45 +29,45 @@ enum End {
     Failed(io::Error),
 }
 
-pub async fn serve(mut line: Line, shared: Arc<Shared>) {
-    let key = line.remote();
+pub async fn serve(mut leg: Leg, shared: Arc<Shared>) {
+    let key = leg.remote();
     // Nothing is read from a stranger.
     let Some(member) = shared.members.admit(key).await else {
         shared.counters.strangers.add(1);
-        return close(&mut line, Reason::NoMember).await;
+        return close(&mut leg, Reason::NoMember).await;
     };
-    let mut line = Some(line);
+    let mut leg = Some(leg);
     let ended = tokio::select! {
         biased;
         () = member.removal() => Err(End::Closing(Reason::NoMember)),
-        ended = converse(&mut line, &member, &shared) => ended,
+        ended = converse(&mut leg, &member, &shared) => ended,
     };
-    match (ended, line) {
-        (Err(End::Closing(reason)), Some(mut line)) => {
+    match (ended, leg) {
+        (Err(End::Closing(reason)), Some(mut leg)) => {
             shared.counters.full.add((reason == Reason::Full).into());
-            close(&mut line, reason).await;
+            close(&mut leg, reason).await;
         }
-        (Err(End::Failed(error)), _) => tracing::debug!(device = %key, %error, "a line ended"),
+        (Err(End::Failed(error)), _) => tracing::debug!(device = %key, %error, "a leg ended"),
         _ => {}
     }
 }
 
-async fn close(line: &mut Line, reason: Reason) {
-    let _ = line.send(&FromRelay::Closing(reason)).await;
+async fn close(leg: &mut Leg, reason: Reason) {
+    let _ = leg.send(&FromRelay::Closing(reason)).await;
 }
 
-/// Takes the line out of `slot` when it no longer carries frames.
-async fn converse(slot: &mut Option<Line>, member: &Member, shared: &Shared) -> Result<(), End> {
-    let _counted = member.lines.hold(LINES_OF_A_MEMBER).ok_or(Reason::Full)?;
-    let line = slot.as_mut().expect("the line is new");
-    match line.message(ANSWER_LIMIT).await? {
+/// Takes the leg out of `slot` when it no longer carries frames.
+async fn converse(slot: &mut Option<Leg>, member: &Member, shared: &Shared) -> Result<(), End> {
+    let _counted = member.legs.hold(LEGS_OF_A_MEMBER).ok_or(Reason::Full)?;
+    let leg = slot.as_mut().expect("the leg is new");
+    match leg.message(ANSWER_LIMIT).await? {
         ToRelay::StandBy(local) => {
-            let at = Whereabouts::new(line.remote_address()?, local);
+            let at = Whereabouts::new(leg.remote_address()?, local);
             stand_by(slot, at, member, shared).await
         }
         ToRelay::Call(device, local) => {
-            let at = Whereabouts::new(line.remote_address()?, local);
-            // Boxed, as every idle line would otherwise keep room for it.
+            let at = Whereabouts::new(leg.remote_address()?, local);
+            // Boxed, as every idle leg would otherwise keep room for it.
             Box::pin(call(slot, at, device, member, shared)).await
         }
         ToRelay::Ping | ToRelay::Accept => Err(out_of_turn()),
@@ -75,14 +75,14 @@ async fn converse(slot: &mut Option<Line>, member: &Member, shared: &Shared) -> 
 }
 
 async fn stand_by(
-    slot: &mut Option<Line>,
+    slot: &mut Option<Leg>,
     at: Whereabouts,
     member: &Member,
     shared: &Shared,
 ) -> Result<(), End> {
     let _counted = shared.counters.standing_by.hold(STANDING_BY).ok_or(Reason::Full)?;
-    let line = slot.as_mut().expect("the line is new");
-    let key = line.remote();
+    let leg = slot.as_mut().expect("the leg is new");
+    let key = leg.remote();
     // Callers would not look for it here, so it has to ask the group again.
     let check_is_own = || {
         let own = own_relays(key, &shared.members.relays.lock());
@@ -93,23 +93,23 @@ async fn stand_by(
     };
     check_is_own()?;
     let mut taker = member.desk.stand_by();
-    line.send(&FromRelay::StandingBy).await?;
+    leg.send(&FromRelay::StandingBy).await?;
     loop {
         tokio::select! {
             biased;
             taker = &mut taker => {
                 let taker = taker.map_err(|_| Reason::Replaced)?;
-                let offer = Offer { line: slot.take().expect("only this takes it"), at };
-                // If the caller has just left, the device opens another line at once.
+                let offer = Offer { leg: slot.take().expect("only this takes it"), at };
+                // If the caller has just left, the device opens another leg at once.
                 return taker.send(offer).map_err(|offer| {
-                    *slot = Some(offer.line);
+                    *slot = Some(offer.leg);
                     Reason::Replaced.into()
                 });
             }
-            message = line.message(2 * HEARTBEAT + ANSWER_LIMIT) => match message? {
+            message = leg.message(2 * HEARTBEAT + ANSWER_LIMIT) => match message? {
                 ToRelay::Ping => {
                     check_is_own()?;
-                    line.send(&FromRelay::StandingBy).await?;
+                    leg.send(&FromRelay::StandingBy).await?;
                 }
                 _ => return Err(out_of_turn()),
             },
@@ -118,25 +118,25 @@ async fn stand_by(
 }
 
 async fn call(
-    slot: &mut Option<Line>,
+    slot: &mut Option<Leg>,
     at: Whereabouts,
     device: DeviceId,
     caller: &Member,
     shared: &Shared,
 ) -> Result<(), End> {
-    let room = if caller.lines.get() <= FEW_LINES { CIRCUITS } else { CIRCUITS / 2 };
+    let room = if caller.legs.get() <= FEW_LEGS { CIRCUITS } else { CIRCUITS / 2 };
     let _counted = shared.counters.circuits.hold(room).ok_or(Reason::Full)?;
     let called = shared.members.get(device).ok_or(Reason::Absent)?;
     let offer = timeout(ANSWER_LIMIT, called.desk.call().ok_or(Reason::Absent)?).await;
-    let Ok(Ok(Offer { line: mut theirs, at: there })) = offer else {
+    let Ok(Ok(Offer { leg: mut theirs, at: there })) = offer else {
         return Err(Reason::Absent.into());
     };
     shared.counters.calls.add(1);
-    let mut line = slot.take().expect("the line is new");
+    let mut leg = slot.take().expect("the leg is new");
     // Both hear at the same time, so that their first packets to each other cross.
     let waiting = called.desk.waiting() as u32;
-    theirs.send(&FromRelay::Ring { caller: line.remote(), at, waiting }).await?;
-    line.send(&FromRelay::Calling(there)).await?;
+    theirs.send(&FromRelay::Ring { caller: leg.remote(), at, waiting }).await?;
+    leg.send(&FromRelay::Calling(there)).await?;
     // A ping may have crossed the ring.
     let mut answer: ToRelay = theirs.message(ANSWER_LIMIT).await?;
     if answer == ToRelay::Ping {
@@ -145,7 +145,7 @@ async fn call(
     if answer != ToRelay::Accept {
         return Err(out_of_turn());
     }
-    let sockets = [line.into_socket(), theirs.into_socket()];
+    let sockets = [leg.into_socket(), theirs.into_socket()];
     let bytes = &shared.counters.relayed_bytes;
     tokio::select! {
         biased;

@@ -13,9 +13,9 @@ pub struct RelayStats {
     pub circuits: u64,
     pub calls_total: u64,
     pub relayed_bytes_total: u64,
-    /// Lines of keys that are no members.
+    /// Legs of keys that are no members.
     pub strangers_total: u64,
-    /// Lines that were turned away for want of room.
+    /// Legs that were turned away for want of room.
     pub full_total: u64,
 }
 

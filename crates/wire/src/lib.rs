@@ -22,6 +22,6 @@ pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription};
 pub use home::Home;
 pub use identity::Identity;
 pub use network::{Listener, Network};
-pub use reach::{Line, Lines, RECEIVE_BYTES, Standby};
+pub use reach::{Leg, Legs, RECEIVE_BYTES, Standby};
 pub use throttle::Throttle;
 pub use tls::{PROTOCOL, Tls};

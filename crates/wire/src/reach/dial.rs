@@ -114,10 +114,10 @@ impl Dialer {
 }
 
 async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Connection> {
-    let mut line = tls.dial_line(relay).await?;
-    let meeting = Meeting::open(tls, &line)?;
-    line.send(&ToRelay::Call(device, tls.local(&line)?)).await?;
-    let theirs = match line.message(2 * ANSWER_LIMIT).await? {
+    let mut leg = tls.dial_leg(relay).await?;
+    let meeting = Meeting::open(tls, &leg)?;
+    leg.send(&ToRelay::Call(device, tls.local(&leg)?)).await?;
+    let theirs = match leg.message(2 * ANSWER_LIMIT).await? {
         FromRelay::Calling(theirs) => theirs,
         FromRelay::Closing(reason) => return Err(io::Error::other(reason)),
         _ => return Err(io::Error::other("the relay did not answer the call")),
@@ -131,7 +131,7 @@ async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Conne
     let mut connection = tokio::select! {
         biased;
         Some(connection) = direct.next() => return Ok(connection),
-        relayed = handshake(line.into_socket()) => match relayed {
+        relayed = handshake(leg.into_socket()) => match relayed {
             Ok(connection) => connection,
             Err(error) => return direct.next().await.ok_or(error),
         },

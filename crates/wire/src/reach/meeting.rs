@@ -11,8 +11,8 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
-use super::line::for_a_call;
-use super::{Line, interfaces};
+use super::leg::for_a_call;
+use super::{Leg, interfaces};
 use crate::tls::socket_for;
 use crate::{Connection, Tls};
 
@@ -23,10 +23,10 @@ const MAX_SOCKETS: usize = 24;
 /// A dial is refused if the other device has not heard of the call yet. It is repeated after these.
 const RETRY_MILLIS: [u64; 3] = [20, 80, 400];
 
-/// The port of one line, open to the other device.
+/// The port of one leg, open to the other device.
 pub struct Meeting {
     tls: Tls,
-    /// `None` if the line is on loopback. Nothing beyond loopback is then listened on, or dialled.
+    /// `None` if the leg is on loopback. Nothing beyond loopback is then listened on, or dialled.
     port: Option<u16>,
     listeners: Vec<TcpListener>,
 }
@@ -49,9 +49,9 @@ impl Tls {
         Ok(socket)
     }
 
-    /// What the other device of a call on `line` is told.
-    pub(super) fn local(&self, line: &Line) -> io::Result<Local> {
-        let own = line.local_address()?;
+    /// What the other device of a call on `leg` is told.
+    pub(super) fn local(&self, leg: &Leg) -> io::Result<Local> {
+        let own = leg.local_address()?;
         let addresses = match self.source {
             _ if own.ip().is_loopback() => Vec::new(),
             Some(source) => vec![source],
@@ -63,8 +63,8 @@ impl Tls {
 
 impl Meeting {
     /// Starts to listen, in each family that this machine has.
-    pub fn open(tls: &Tls, line: &Line) -> io::Result<Self> {
-        let own = line.local_address()?;
+    pub fn open(tls: &Tls, leg: &Leg) -> io::Result<Self> {
+        let own = leg.local_address()?;
         let port = (!own.ip().is_loopback()).then_some(own.port());
         let listen = |like| tls.shared_port(like, port?).ok()?.listen(MAX_SOCKETS as u32).ok();
         let families = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];

@@ -1,4 +1,4 @@
-//! The called device's side: one idle line to a relay, and the calls that come on it.
+//! The called device's side: one idle leg to a relay, and the calls that come on it.
 //!
 //! While it is being read it stands by at a second relay too, so that a reader can leave a relay
 //! which answers pings but spoils calls. It asks the group for relays only at its start, when it
@@ -21,7 +21,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Line;
+use super::Leg;
 use super::interfaces::{self, Changes};
 use super::meeting::Meeting;
 use crate::frame::Call;
@@ -36,10 +36,10 @@ const IN_USE: Duration = Duration::from_secs(60);
 /// The time between pings while it has readers. They give up seconds after a router has silently
 /// changed its address, and only a ping finds that out.
 const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
-/// Most lines that are opened together for a crowd of callers.
-const MAX_LINES: usize = 32;
+/// Most legs that are opened together for a crowd of callers.
+const MAX_LEGS: usize = 32;
 /// Most calls from one relay that are being answered at once. Each takes about a dozen sockets.
-const MAX_CALLS: usize = 2 * MAX_LINES;
+const MAX_CALLS: usize = 2 * MAX_LEGS;
 
 /// Keeps a device within reach of callers that cannot dial it.
 pub struct Standby(Arc<Shared>);
@@ -64,20 +64,20 @@ struct Post {
     redial_at: Instant,
 }
 
-/// The task that keeps lines at a relay. Dropping this ends it.
+/// The task that keeps legs at a relay. Dropping this ends it.
 struct Kept {
     task: AbortHandle,
     since: Instant,
     presence: Arc<Presence>,
 }
 
-/// Whether a relay has confirmed a line.
+/// Whether a relay has confirmed a leg.
 struct Presence {
     shared: Arc<Shared>,
     stands: AtomicBool,
 }
 
-/// Bounds the calls from one relay. It outlasts the lines, as the calls do.
+/// Bounds the calls from one relay. It outlasts the legs, as the calls do.
 struct Room {
     places: Arc<Semaphore>,
     /// Ends the oldest call that has its connection, and only waits for a more direct one.
@@ -85,7 +85,7 @@ struct Room {
 }
 
 struct Ring {
-    line: Line,
+    leg: Leg,
     caller: DeviceId,
     at: Whereabouts,
     waiting: u32,
@@ -127,7 +127,7 @@ impl Standby {
                     (asking, is_in_doubt) = (None, true);
                 }
                 () = changes.next() => {
-                    // A line from an old address is dead, and tells callers of the wrong LAN.
+                    // A leg from an old address is dead, and tells callers of the wrong LAN.
                     let has_moved = std::mem::replace(&mut addresses, interfaces::addresses()) != addresses;
                     for post in &mut posts {
                         post.kept.take_if(|_| has_moved);
@@ -158,7 +158,7 @@ impl Standby {
         }
     }
 
-    /// Keeps lines at the first `wanted` posts that will have them. Returns when to look again.
+    /// Keeps legs at the first `wanted` posts that will have them. Returns when to look again.
     fn man(
         &self,
         posts: &mut [Post],
@@ -217,7 +217,7 @@ impl Post {
             self.redial.reset();
         }
         if self.redial.current().is_zero() {
-            tracing::warn!(relay = %self.relay, %error, "no line to a relay");
+            tracing::warn!(relay = %self.relay, %error, "no leg to a relay");
         }
         self.redial_at = Instant::now() + self.redial.next_jittered(random);
     }
@@ -262,46 +262,46 @@ impl Drop for Presence {
     }
 }
 
-/// Replaces each line that a call uses up, until the relay fails.
+/// Replaces each leg that a call uses up, until the relay fails.
 async fn keep(relay: Endpoint, room: Arc<Room>, presence: Arc<Presence>) -> io::Error {
-    let (shared, mut lines, mut wanted) = (&presence.shared, stream::FuturesUnordered::new(), 1);
+    let (shared, mut legs, mut wanted) = (&presence.shared, stream::FuturesUnordered::new(), 1);
     loop {
-        while lines.len() < wanted {
-            lines.push(wait_for_ring(&relay, &presence));
+        while legs.len() < wanted {
+            legs.push(wait_for_ring(&relay, &presence));
         }
         wanted = 1;
-        match lines.next().await.expect("a line is open") {
+        match legs.next().await.expect("a leg is open") {
             Ok(Some(ring)) => {
-                wanted = (ring.waiting as usize).saturating_add(1).min(MAX_LINES);
+                wanted = (ring.waiting as usize).saturating_add(1).min(MAX_LEGS);
                 shared.rung.notify_one();
                 let place = room.enter().await;
                 let call = timeout(HANDSHAKE_LIMIT, answer(ring, shared.clone(), room.clone()));
                 tokio::spawn(call.map(|_| drop(place)));
             }
-            _ if !lines.is_empty() => {}
-            // Two copies of a home would otherwise replace each other's line without pause.
+            _ if !legs.is_empty() => {}
+            // Two copies of a home would otherwise replace each other's leg without pause.
             Ok(None) => sleep(REDIAL.clone().next_delay()).await,
             Err(error) => return error,
         }
     }
 }
 
-/// Opens one line, and pings on it. Gives `None` if a newer line takes its place.
+/// Opens one leg, and pings on it. Gives `None` if a newer leg takes its place.
 async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Option<Ring>> {
     let Shared { tls, network_changed, .. } = &*presence.shared;
-    let mut line = timeout(HANDSHAKE_LIMIT, tls.dial_line(relay)).await??;
-    line.send(&ToRelay::StandBy(tls.local(&line)?)).await?;
+    let mut leg = timeout(HANDSHAKE_LIMIT, tls.dial_leg(relay)).await??;
+    leg.send(&ToRelay::StandBy(tls.local(&leg)?)).await?;
     let (mut is_owed, mut is_new) = (true, true);
     loop {
         let limit = match is_owed {
             true => ANSWER_LIMIT,
-            // The line may be here before the connection of the call that used up the last one.
+            // The leg may be here before the connection of the call that used up the last one.
             false if std::mem::take(&mut is_new) || presence.shared.is_read() => BUSY_HEARTBEAT,
             false => HEARTBEAT,
         };
         let heard = tokio::select! {
             biased;
-            heard = line.message(limit) => heard,
+            heard = leg.message(limit) => heard,
             () = network_changed.notified(), if !is_owed => Err(io::ErrorKind::TimedOut.into()),
         };
         match heard {
@@ -311,7 +311,7 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
             }
             Ok(FromRelay::Ring { caller, at, waiting }) => {
                 presence.confirm();
-                return Ok(Some(Ring { line, caller, at, waiting }));
+                return Ok(Some(Ring { leg, caller, at, waiting }));
             }
             Ok(FromRelay::Closing(Reason::Replaced)) => return Ok(None),
             Ok(FromRelay::Closing(reason)) => return Err(io::Error::other(reason)),
@@ -319,7 +319,7 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
                 return Err(io::Error::other("the relay answered no call"));
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut && !is_owed => {
-                line.send(&ToRelay::Ping).await?;
+                leg.send(&ToRelay::Ping).await?;
                 is_owed = true;
             }
             Err(error) => return Err(error),
@@ -329,15 +329,15 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
 
 /// Shakes hands on every socket of the call. The caller chooses, and closes the rest.
 async fn answer(ring: Ring, shared: Arc<Shared>, room: Arc<Room>) -> io::Result<()> {
-    let Ring { mut line, caller, at, .. } = ring;
-    let meeting = Meeting::open(&shared.tls, &line)?;
-    line.send(&ToRelay::Accept).await?;
+    let Ring { mut leg, caller, at, .. } = ring;
+    let meeting = Meeting::open(&shared.tls, &leg)?;
+    leg.send(&ToRelay::Accept).await?;
     let tls = shared.tls.clone();
     let handshake = move |tcp| {
         let tls = tls.clone();
         async move { tls.accept_over(tcp).await }
     };
-    let relayed = stream::once(handshake(line.into_socket())).filter_map(|it| ready(it.ok()));
+    let relayed = stream::once(handshake(leg.into_socket())).filter_map(|it| ready(it.ok()));
     let direct = meeting.connections(&at, handshake).map(|connection| (connection, false));
     let mut all = stream::select(direct, relayed.map(|connection| (connection, true)).boxed());
     let (mut crowded, mut is_through) = (pin!(room.crowded.notified()), false);

@@ -22,55 +22,55 @@ use super::race;
 use crate::tls::{ADDRESS_STAGGER, HandshakeLimiter, tuned};
 use crate::{Connection, Rank, Tls};
 
-/// The most that a relay's kernel takes from a line, with its own overhead, before the relay has
+/// The most that a relay's kernel takes from a leg, with its own overhead, before the relay has
 /// passed it on. It fills 100 Mbit/s at 40 ms.
 pub const RECEIVE_BYTES: usize = 768 << 10;
 /// A call's socket is closed when its bytes have not moved for this long. Laptops vanish without a
 /// word, and the replies that wait in a peer's session hold units.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
-/// One end of a line. See [`countdown_model::relay`].
-pub struct Line {
+/// One end of a leg. See [`countdown_model::relay`].
+pub struct Leg {
     connection: Connection,
     socket: Arc<TcpStream>,
 }
 
-/// The lines that come to a relay.
-pub type Lines = BoxStream<'static, Line>;
+/// The legs that come to a relay.
+pub type Legs = BoxStream<'static, Leg>;
 
 /// Lends a socket to TLS.
 struct Lent(Arc<TcpStream>);
 
 impl Tls {
-    /// Opens a line from a port that further sockets may share.
-    pub async fn dial_line(&self, relay: &Endpoint) -> io::Result<Line> {
+    /// Opens a leg from a port that further sockets may share.
+    pub async fn dial_leg(&self, relay: &Endpoint) -> io::Result<Leg> {
         let connect = |address: SocketAddr| async move {
             self.shared_port(address.ip(), 0)?.connect(address).await
         };
         let attempts = lookup_host(&relay.address).await?.map(connect).collect();
         let socket = Arc::new(for_a_call(race(attempts, ADDRESS_STAGGER).await?)?);
         let connection = self.dial_over(Lent(socket.clone()), relay.device, Rank::Device).await?;
-        Ok(Line::new(connection, socket))
+        Ok(Leg::new(connection, socket))
     }
 
     /// Listens as a relay. Also returns the address that was bound.
-    pub async fn listen_for_lines(&self, address: &str) -> io::Result<(String, Lines)> {
+    pub async fn listen_for_legs(&self, address: &str) -> io::Result<(String, Legs)> {
         let listener: TcpListener = Self::bind(address).await?;
         // The kernel doubles this, and then no longer grows the buffer by itself.
         SockRef::from(&listener).set_recv_buffer_size(RECEIVE_BYTES / 2)?;
         let (bound, tls) = (listener.local_addr()?.to_string(), self.clone());
-        let lines = HandshakeLimiter::connections(listener, move |tcp, _| {
+        let legs = HandshakeLimiter::connections(listener, move |tcp, _| {
             let tls = tls.clone();
             async move {
                 let socket = Arc::new(for_a_call(tcp)?);
-                Ok(Line::new(tls.accept_over(Lent(socket.clone())).await?, socket))
+                Ok(Leg::new(tls.accept_over(Lent(socket.clone())).await?, socket))
             }
         });
-        Ok((bound, lines.boxed()))
+        Ok((bound, legs.boxed()))
     }
 }
 
-impl Line {
+impl Leg {
     fn new(mut connection: Connection, socket: Arc<TcpStream>) -> Self {
         connection.reader.set_limit(FRAME_BYTES);
         Self { connection, socket }
