@@ -47,6 +47,11 @@ a dial that work waits for now doubles its rest from 20 ms and not from 4.
 **Lines did not fall.** The link had 1,989 lines without its tests, and has 2,195. The rules shrank, but the interface between core and sockets and four new bounds on load cost more.
 Its named durations went from 14 to 12.
 
+## The name of a refusal
+
+Only the link can tell a slow group from a missing one, so a peer asks it why a read has waited in vain. In the lab, with syncs of 1.8 s on every grantor for 7 s, 384 reads had been refused as "no majority".
+With the link's word 541 were refused, all as "overloaded". Those are single runs. A device that cannot finish a handshake with any grantor, and has not been told that one has no room, still says "no majority".
+
 ## What each rule gains
 
 Each was switched off by itself at `876b3e8`, by a patch that was not kept. Stalls are the longest of the cases in `link.rs` and `outages.rs`, where all rules together give 200 ms.

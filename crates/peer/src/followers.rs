@@ -4,7 +4,6 @@
 //! others of its share that have lately read here, so a new version costs a peer about one question.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use countdown_model::query::{Answer, NoRoot, Query};
@@ -35,8 +34,6 @@ type Reply = oneshot::Sender<Result<bool, Refusal>>;
 pub struct Followers {
     state: Mutex<State>,
     wanted: Notify,
-    /// Whom the questions go to, once [`Self::ask`] runs.
-    group: OnceLock<Group>,
 }
 
 struct State {
@@ -70,7 +67,7 @@ impl Followers {
             asked_at: None,
             answers,
         });
-        Self { state, wanted: Notify::new(), group: OnceLock::new() }
+        Self { state, wanted: Notify::new() }
     }
 
     /// The version's root, if the capability is known to have named it.
@@ -104,13 +101,11 @@ impl Followers {
         self.state.lock().waiting.push((key, reply));
         self.wanted.notify_one();
         let answer = timeout(WAIT_LIMIT, replied).await;
-        let why_late = || self.group.get().map_or(Refusal::NoMajority, Group::why_late);
-        answer.ok().and_then(Result::ok).unwrap_or_else(|| Err(why_late()))
+        answer.ok().and_then(Result::ok).unwrap_or(Err(Refusal::NoMajority))
     }
 
     /// Sends the questions, for as long as the peer runs.
     pub async fn ask(&self, group: &Group) {
-        self.group.get_or_init(|| group.clone());
         loop {
             let (asked, askers) = self.state.lock().next_question();
             if asked.is_empty() {

@@ -1,6 +1,5 @@
 //! The budget, shared by all connections, and the task that carries its messages.
 
-use std::convert::identity;
 use std::pin::pin;
 
 use countdown_budget::{Budget, Taken, Time, Unit};
@@ -73,7 +72,7 @@ impl SharedBudget {
         let mut locked = self.locked.lock();
         let now = self.epoch.elapsed();
         let result = action(&mut locked.budget, now);
-        deliver(&mut locked.budget, now, identity);
+        deliver(&mut locked.budget, now);
         if locked.budget.poll_timeout().is_some_and(|at| at < locked.pump_at) {
             locked.pump_at = Time::ZERO;
             self.pump.notify_one();
@@ -124,12 +123,11 @@ impl SharedBudget {
                 RefillEvent::Moved => budget.resynchronise(now, link.path()),
             }
         }
-        deliver(budget, now, identity);
+        deliver(budget, now);
         while let Some(batch) = budget.poll_batch(now) {
             link.send(batch);
         }
-        // Waits have just run out, and only the link can tell a slow group from a missing one.
-        deliver(budget, now, |it| if it == Refusal::NoMajority { link.why_late() } else { it });
+        deliver(budget, now);
         if let Some(refusal) = budget.closed() {
             self.closed.send_replace(Some(refusal.clone()));
         }
@@ -139,10 +137,10 @@ impl SharedBudget {
     }
 }
 
-/// Tells each woken read, with any refusal as `explain` gives it. A unit whose reader has left goes back.
-fn deliver(budget: &mut Budget<Waiter>, now: Time, explain: impl Fn(Refusal) -> Refusal) {
+/// Tells each woken read. A unit whose reader has left goes back.
+fn deliver(budget: &mut Budget<Waiter>, now: Time) {
     while let Some((Waiter { slot, mailbox }, taken)) = budget.poll_woken() {
-        let undelivered = mailbox.send(Mail::Taken { slot, taken: taken.map_err(&explain) }).err();
+        let undelivered = mailbox.send(Mail::Taken { slot, taken }).err();
         if let Some(unit) = undelivered.and_then(|mail| mail.0.into_unit()) {
             budget.put_back(now, unit);
         }

@@ -202,11 +202,6 @@ impl RefillLink {
         *self.group.0.shared.path.lock()
     }
 
-    /// See [`Group::why_late`].
-    pub fn why_late(&self) -> Refusal {
-        self.group.why_late()
-    }
-
     /// The next event. Cancel-safe.
     pub async fn next(&mut self) -> RefillEvent {
         match self.events.recv().await {
