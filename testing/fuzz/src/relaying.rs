@@ -76,7 +76,7 @@ fn frame(message: &[u8]) -> Vec<u8> {
     [&(message.len() as u32).to_le_bytes(), message].concat()
 }
 
-/// The first frame, as a line reads it.
+/// The first frame, as a leg reads it.
 fn framed(input: &[u8]) -> Option<bytes::Bytes> {
     let mut reader = FrameReader::new(Cursor::new(input.to_vec()));
     reader.set_limit(FRAME_BYTES);

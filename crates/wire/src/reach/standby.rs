@@ -217,7 +217,7 @@ impl Post {
             self.redial.reset();
         }
         if self.redial.current().is_zero() {
-            tracing::warn!(relay = %self.relay, %error, "no leg to a relay");
+            tracing::warn!(relay = %self.relay, %error, "no connection to a relay");
         }
         self.redial_at = Instant::now() + self.redial.next_jittered(random);
     }

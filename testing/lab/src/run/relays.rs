@@ -1,4 +1,4 @@
-//! The product's relays, inside the lab. Their lines pass through the fabric like any connection.
+//! The product's relays, inside the lab. Their legs pass through the fabric like any connection.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
