@@ -14,6 +14,7 @@ use countdown_storage::{FileDisk, is_log_or_snapshot};
 use countdown_wire::Home;
 use serde_json::json;
 
+use super::roster::current_roster;
 use crate::context::Context;
 use crate::input::shown;
 use crate::output::{table, time};
@@ -65,7 +66,7 @@ impl Keys {
         named.extend(home.roster()?.into_iter().flat_map(|roster| roster.members));
         let named: BTreeMap<_, _> = named.into_iter().map(|it| (it.device, it.address)).collect();
 
-        let Roster { members, .. } = super::grantor::current_roster(context).await?;
+        let Roster { members, .. } = current_roster(context).await?;
         let (mut values, mut rows) = (Vec::new(), Vec::new());
         for (key, address) in named {
             let state = if members.iter().any(|it| it.device == key) { "member" } else { "former" };

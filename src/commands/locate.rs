@@ -8,6 +8,7 @@ use countdown_wire::Group;
 use futures::future::try_join_all;
 use serde_json::json;
 
+use super::roster::endpoint;
 use crate::context::Context;
 use crate::daemon;
 use crate::output::counted;
@@ -15,7 +16,7 @@ use crate::output::counted;
 #[derive(clap::Args)]
 pub struct Locate {
     /// What each `grantor run` printed
-    #[arg(required = true, value_name = "KEY@ADDR", value_parser = super::grantor::endpoint)]
+    #[arg(required = true, value_name = "KEY@ADDR", value_parser = endpoint)]
     members: Vec<Endpoint>,
 }
 

@@ -22,6 +22,7 @@ mod read;
 mod relay;
 mod restore;
 mod revoke;
+mod roster;
 mod scope;
 mod serve;
 mod share;

@@ -9,7 +9,7 @@ use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
-use super::grantor::{endpoint, full_size};
+use super::roster::{endpoint, full_size};
 use crate::context::Context;
 use crate::output::table;
 

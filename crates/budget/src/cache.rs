@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
-use countdown_model::{CapId, DeviceId, LineId, Refusal, RunId, limits};
+use countdown_model::{CapId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
 use crate::exchange::{Exchange, Heard};
-use crate::line::Line;
+use crate::line::{Leaf, Line};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
 use crate::pacer::Urgency;
 use crate::stats::Via;
@@ -20,13 +20,6 @@ use crate::{BudgetStats, Time};
 const MAX_LINES: usize = 1 << 18;
 /// Revocations are remembered in two generations of this size. Forgetting one costs a question.
 const REVOKED_GENERATION: usize = 1 << 19;
-
-/// A capability, and the device that asks under it. Only the holder's line ever gets units.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Leaf {
-    pub cap: CapId,
-    pub reader: DeviceId,
-}
 
 /// The right to serve one operation. It stays in its leaf's window until it is settled.
 #[derive(Debug)]

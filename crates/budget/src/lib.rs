@@ -24,8 +24,9 @@ mod stats;
 mod stock;
 
 pub use account::Account;
-pub use cache::{Budget, Leaf, Taken, Unit};
+pub use cache::{Budget, Taken, Unit};
 pub use exchange::{Exchange, Heard};
+pub use line::Leaf;
 pub use pacer::{Pacer, Urgency};
 pub use stats::{BudgetStats, Histogram};
 

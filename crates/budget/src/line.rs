@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::refill::{Report, Terms, Update, Verdict};
-use countdown_model::{Backoff, LineId, Refusal, limits};
+use countdown_model::{Backoff, CapId, DeviceId, LineId, Refusal, limits};
 
+use crate::Time;
 use crate::account::Account;
 use crate::exchange::Exchange;
 use crate::pacer::{Pacer, Urgency};
 use crate::stock::{Demand, Path};
-use crate::{Leaf, Time};
 
 /// A read is refused once its line, or the whole run, has got nowhere for this long.
 const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
@@ -295,4 +295,11 @@ impl<W> Line<W> {
         let used = self.account.used();
         (used + waiting.min(room), used + (waiting + stock).min(room))
     }
+}
+
+/// A capability, and the device that asks under it. Only the holder's line ever gets units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Leaf {
+    pub cap: CapId,
+    pub reader: DeviceId,
 }

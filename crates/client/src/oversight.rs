@@ -44,11 +44,6 @@ impl Client {
         Ok(sum(receipts))
     }
 
-    /// What is still out on peers under the revoked grants of `share` that cover any of `scope`.
-    pub async fn outstanding_in(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
-        ask!(self.group(), Query::OutstandingIn { share, scope }, Outstanding)
-    }
-
     /// The totals of the capabilities that may be reading now and that this device may revoke, some
     /// more than once. An administrator also gets those of all devices.
     pub async fn meters(&self) -> Result<Vec<Meter>, Refusal> {

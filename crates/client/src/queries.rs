@@ -13,7 +13,7 @@ use countdown_model::query::{
 };
 use countdown_model::relay::RelayView;
 use countdown_model::upkeep::Authority;
-use countdown_model::{CapId, Name, Refusal, ShareId, SharePath};
+use countdown_model::{CapId, Name, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Group;
 
 use crate::{Client, unexpected};
@@ -94,6 +94,11 @@ impl Client {
     /// What is still out on peers under the revoked capabilities of `holder`.
     pub async fn outstanding_for(&self, holder: Name) -> Result<Receipt, Refusal> {
         ask!(self.group(), Query::OutstandingFor(holder), Outstanding)
+    }
+
+    /// What is still out on peers under the revoked grants of `share` that cover any of `scope`.
+    pub async fn outstanding_in(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
+        ask!(self.group(), Query::OutstandingIn { share, scope }, Outstanding)
     }
 
     /// How many capabilities of `holder` this device may revoke, and how many it may not.

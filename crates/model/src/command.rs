@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::CopyReport;
+pub use crate::version::Version;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
 
 /// Makes a retried command take effect once. The ledger remembers each issuer's latest results by
@@ -124,14 +125,6 @@ impl Command {
                 | Self::Unshare { .. }
         )
     }
-}
-
-/// One version of a share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
-    pub root: Hash,
-    pub files: u64,
-    pub bytes: u64,
 }
 
 /// New capabilities: one for each holder, all alike. All are made or none is.

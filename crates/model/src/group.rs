@@ -1,24 +1,14 @@
 //! The protocol between a device and any one grantor.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Done, RequestId};
+pub use crate::endpoint::Endpoint;
 use crate::following::Named;
 use crate::merge::Seat;
 use crate::query::{Answer, Query};
 use crate::refill::{Batch, Notice};
-use crate::{CapId, DeviceId, GroupId, Position, Refusal, RunId, escape};
-
-/// A device and where it listens. Typed `KEY@HOST:PORT`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Endpoint {
-    pub device: DeviceId,
-    /// A serving peer may have several [`crate::ways::Ways`].
-    pub address: String,
-}
+use crate::{CapId, DeviceId, GroupId, Position, Refusal, RunId};
 
 /// A group and its members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,21 +139,4 @@ pub enum Role {
     Learner,
     /// Its disk is not proven current, so it neither votes nor answers.
     Recovering,
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}@{}", self.device, escape(&self.address))
-    }
-}
-
-impl FromStr for Endpoint {
-    type Err = Refusal;
-
-    fn from_str(text: &str) -> Result<Self, Refusal> {
-        let (device, address) = text.split_once('@').ok_or_else(|| {
-            Refusal::BadInput(format!("`{}` is not of the form KEY@HOST:PORT", escape(text)))
-        })?;
-        Ok(Self { device: device.parse()?, address: address.into() })
-    }
 }

@@ -22,6 +22,8 @@ pub mod ways;
 
 mod backoff;
 mod encoding;
+mod endpoint;
+mod frames;
 mod ids;
 mod load;
 mod notation;
@@ -30,13 +32,15 @@ mod refusal;
 mod release;
 mod round_trip;
 mod scope;
+mod version;
 
 pub use backoff::Backoff;
 pub use encoding::encode_into;
+pub use frames::Frames;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
 pub use load::Load;
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
 pub use release::Release;
 pub use round_trip::{MIN_SILENCE, RoundTrip};
-pub use scope::{Frames, Scope};
+pub use scope::Scope;

@@ -1,12 +1,12 @@
 //! The paths that a capability or an appointment covers.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, SharePath, escape, limits, notation};
+use crate::frames::Frames;
+use crate::{Refusal, SharePath, limits, notation};
 
 /// About the most work that [`Scope::meets`] does for frame ranges.
 const FRAME_COMPARISONS: usize = 1 << 16;
@@ -23,18 +23,6 @@ pub struct Scope(Arc<Items>);
 struct Items {
     paths: Box<[SharePath]>,
     frames: Box<[Frames]>,
-}
-
-/// An inclusive range of numbered names in one folder, typed `sh010/plate.%04d.exr@1001-1100`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Frames {
-    pub folder: SharePath,
-    pub prefix: String,
-    pub suffix: String,
-    /// Numbers are padded with zeros to this many digits.
-    pub width: u8,
-    pub first: u32,
-    pub last: u32,
 }
 
 impl Scope {
@@ -255,65 +243,6 @@ impl TryFrom<Items> for Scope {
 
     fn try_from(items: Items) -> Result<Self, Refusal> {
         Self::new(items.paths.into(), items.frames.into())
-    }
-}
-
-impl Frames {
-    /// The path of frame `number`.
-    pub fn path(&self, number: u32) -> Result<SharePath, Refusal> {
-        let width = usize::from(self.width);
-        let Self { folder, prefix, suffix, .. } = self;
-        let (folder, slash) = (folder.as_str(), if folder.is_root() { "" } else { "/" });
-        SharePath::in_any_form(&format!("{folder}{slash}{prefix}{number:0width$}{suffix}"))
-    }
-
-    /// The frame that `name` spells, if it lies in this range.
-    pub fn number_of(&self, name: &str) -> Option<u32> {
-        // An empty string's pointer dangles, which sends glibc's `memcmp` down a slow path.
-        let rest = if self.prefix.is_empty() { name } else { name.strip_prefix(&self.prefix)? };
-        let digits = if self.suffix.is_empty() { rest } else { rest.strip_suffix(&self.suffix)? };
-        let number: u32 = digits.parse().ok()?;
-        let length = number.checked_ilog10().map_or(1, |log| log + 1).max(self.width.into());
-        let exact = digits.len() == length as usize && !digits.starts_with('+');
-        (exact && (self.first..=self.last).contains(&number)).then_some(number)
-    }
-
-    /// The frames that are also in `other`, a range of the same folder.
-    pub fn overlap(&self, other: &Self) -> Option<Self> {
-        let (mut first, last) = (self.first.max(other.first), self.last.min(other.last));
-        if self.width != other.width {
-            // Different paddings spell the same name only for numbers that need neither.
-            let digits = self.width.max(other.width);
-            first =
-                first.max(if digits > 1 { 10u32.checked_pow(u32::from(digits) - 1)? } else { 0 });
-        }
-        let same_names = self.prefix == other.prefix && self.suffix == other.suffix;
-        (same_names && first <= last).then(|| Self { first, last, ..other.clone() })
-    }
-
-    fn same_sequence(&self, other: &Self) -> bool {
-        (&self.folder, &self.prefix, &self.suffix, self.width)
-            == (&other.folder, &other.prefix, &other.suffix, other.width)
-    }
-
-    fn check(&self) -> Result<(), Refusal> {
-        if self.first > self.last {
-            return Err(Refusal::BadInput(format!("the frames `{self}` run backwards")));
-        }
-        if self.path(self.last)?.parent().as_ref() != Some(&self.folder) {
-            return Err(Refusal::BadInput(format!("the frames `{self}` span several folders")));
-        }
-        Ok(())
-    }
-}
-
-impl fmt::Display for Frames {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.folder.is_root() {
-            write!(f, "{}/", self.folder)?;
-        }
-        let (prefix, suffix) = (escape(&self.prefix), escape(&self.suffix));
-        write!(f, "{prefix}%0{}d{suffix}@{}-{}", self.width, self.first, self.last)
     }
 }
 
