@@ -80,7 +80,7 @@ impl Fetcher {
     }
 
     /// Has `operation` served in the version `root`, for a read under `reader`. Returns the first reply
-    /// that `verify` accepts, and gives up after a second without progress. It first calls
+    /// that `verify` accepts, and gives up after a second in which no source answers. It first calls
     /// `on_direct` if it will ask only the publisher.
     pub async fn fetch<T>(
         &self,
@@ -109,6 +109,8 @@ impl Fetcher {
         let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
         let deadline = Instant::now() + FETCH_LIMIT;
         let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);
+        // A source that is merely slow would be no quicker for the reader.
+        failover.patience = FETCH_LIMIT;
         let fetched = failover.run(&|_, body| verify(body)).await;
         if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted)) {
             self.leaves.renew();

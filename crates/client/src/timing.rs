@@ -7,7 +7,7 @@ pub use countdown_model::MIN_SILENCE;
 
 /// A call that makes no progress for this long ends, which leaves a margin to the promised 10 s.
 pub const PROGRESS_LIMIT: Duration = Duration::from_secs(9);
-/// A mirror's fetch ends after this long without progress, since its reader can turn to a full copy.
+/// A mirror's fetch ends after this long in which no source answers, since its reader can turn to a full copy.
 pub const FETCH_LIMIT: Duration = Duration::from_secs(1);
 /// A mirror's fetch ends if the grantors have not named its sources, or granted its leaves, by then.
 pub const FETCH_ROUTING_LIMIT: Duration = Duration::from_secs(3);

@@ -7,7 +7,7 @@
 mod choice;
 mod refusals;
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -59,6 +59,8 @@ pub(crate) struct Failover<'a> {
     waiting_place: Option<OwnedSemaphorePermit>,
     refreshed_routes: bool,
     deadline: Instant,
+    /// How long it goes on past its deadline, again and again, while its connection is in order.
+    pub patience: Duration,
 }
 
 /// The request at one peer.
@@ -104,6 +106,7 @@ impl<'a> Failover<'a> {
             waiting_place: None,
             refreshed_routes: false,
             deadline,
+            patience: Duration::ZERO,
         }
     }
 
@@ -114,18 +117,20 @@ impl<'a> Failover<'a> {
     ) -> Result<T, Refusal> {
         let (pool, mut now) = (self.capability.pool(), Instant::now());
         // The connection reports an overdue request in time only if the routes came quickly.
-        let mut untroubled = now + OVERDUE + SECOND_OPINION < self.deadline;
+        let (mut is_first, is_early) = (true, now + OVERDUE + SECOND_OPINION < self.deadline);
         loop {
             let peers = self.route.peers.iter().map(|peer| peer.endpoint.device);
-            let changed = (!untroubled).then(|| pool.changes().of(peers));
+            let changed = (!is_first && !self.is_in_order()).then(|| pool.changes().of(peers));
             self.review(now)?;
             let event = match changed {
-                Some(changed) => {
+                None if self.current.is_none() => None,
+                None if is_first && is_early => Some(self.next_event().await),
+                Some(changed) if !self.is_in_order() => {
                     let review_at = self.deadline.min(now + REVIEW_INTERVAL);
                     Box::pin(self.next_event_until(changed, review_at)).await
                 }
-                None if self.current.is_some() => Some(self.next_event().await),
-                None => None,
+                // Reviews of a backlog that only waits its turn would leave no time to work it off.
+                _ => Box::pin(self.next_event_until(pending::<()>(), self.deadline)).await,
             };
             match event {
                 Some((attempt, _, Event::Answered(Ok(body)))) => {
@@ -144,9 +149,12 @@ impl<'a> Failover<'a> {
                 }
                 Some((_, false, _)) | None => {}
             }
-            (now, untroubled) = (Instant::now(), false);
+            (now, is_first) = (Instant::now(), false);
             if let Some(attempt) = &self.current {
                 self.deadline = attempt.extend(self.deadline);
+            }
+            if self.is_in_order() {
+                self.deadline = self.deadline.max(now + self.patience);
             }
             if now >= self.deadline {
                 return Err(self.verdict());
@@ -157,6 +165,12 @@ impl<'a> Failover<'a> {
             }
             self.widen_if_grantors_work(now);
         }
+    }
+
+    /// Whether the request is on a connection that works, which will tell of any trouble.
+    fn is_in_order(&self) -> bool {
+        let works = |it: &Attempt| matches!(it.ticket.phase(), Phase::Up | Phase::Dialing);
+        self.current.as_ref().is_some_and(|it| it.late.is_none() && works(it))
     }
 
     /// Sends, moves or withdraws the request if that is due. Fails if no peer will serve it.

@@ -13,11 +13,12 @@ use countdown_model::read::{FromPeer, ToPeer};
 use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{Connection, FrameReader, Network};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::changes::Changes;
 use super::link::{Lateness, Link, Phase};
-use super::liveness::{Liveness, Verdict};
+use super::liveness::{Liveness, Patience, Verdict};
 use super::peer::Peer;
 use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, PING_AFTER, RELAYED_DISTANCE};
 use crate::{Exchange, Observer, raw};
@@ -27,6 +28,7 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     pub observer: Option<Observer>,
     pub changes: Changes,
+    pub patience: Mutex<Patience>,
 }
 
 /// Runs `link` until it fails or is of no more use. Only the pings of a peer's main link tell of that peer.
@@ -37,7 +39,7 @@ pub async fn run(
     context: Arc<Context>,
 ) {
     let started = Instant::now();
-    let (error, failed) = match dial(&link, &*context.network, &endpoint).await {
+    let (error, failed) = match dial(&link, &context, &endpoint).await {
         Err(error) => (error, true),
         Ok(connection) => {
             let now = Instant::now();
@@ -54,7 +56,7 @@ pub async fn run(
                 liveness: Liveness::new(now - started, now),
                 answered: false,
                 watching: false,
-                silent: false,
+                silent_since: None,
                 cut_off: false,
                 check_at: now + IDLE,
             };
@@ -76,15 +78,17 @@ pub async fn run(
     context.changes.on_peer(endpoint.device);
 }
 
-async fn dial(link: &Link, network: &dyn Network, endpoint: &Endpoint) -> io::Result<Connection> {
-    let mut dialing = pin!(timeout(OVERDUE, network.dial(endpoint)));
+async fn dial(link: &Link, context: &Context, endpoint: &Endpoint) -> io::Result<Connection> {
+    let mut dialing = pin!(timeout(OVERDUE, context.network.dial(endpoint)));
+    let patience = context.patience.lock().at(Instant::now());
     // Nothing has been sent yet, so readers can try a mirror meanwhile for free.
     tokio::select! {
         biased;
         dialed = &mut dialing => return dialed?,
-        () = sleep(MIN_SILENCE) => link.enter(Phase::Doubtful),
+        () = sleep(patience) => link.enter(Phase::Doubtful),
     }
-    dialing.await?
+    let called_at = Instant::now();
+    dialing.await?.inspect(|_| context.patience.lock().on_spoke(called_at, Instant::now()))
 }
 
 /// The next frame, or `None` as soon as part of one takes the reader's count past `received`.
@@ -118,7 +122,7 @@ struct Driver<'a> {
     answered: bool,
     /// Whether `check_at` follows the liveness verdicts rather than the idle limit.
     watching: bool,
-    silent: bool,
+    silent_since: Option<Instant>,
     /// The peer has said that it cannot reach the grantors, and served nothing since.
     cut_off: bool,
     check_at: Instant,
@@ -201,7 +205,8 @@ impl Driver<'_> {
     fn receive(&mut self, mut next: Option<Bytes>) -> io::Result<()> {
         let now = Instant::now();
         self.received = self.connection.reader.received();
-        if std::mem::take(&mut self.silent) {
+        if let Some(called_at) = self.silent_since.take() {
+            self.context.patience.lock().on_spoke(called_at, now);
             self.enter_up();
             self.check_at = now;
         }
@@ -311,12 +316,13 @@ impl Driver<'_> {
             let limit = self.liveness.round_trip().smoothed() + PING_AFTER;
             next = next.min(self.link.warn_late(Lateness::CutOff, limit, now).unwrap_or(next));
         }
-        while !self.silent {
-            match self.liveness.judge(now) {
+        let patience = self.context.patience.lock().at(now);
+        while self.silent_since.is_none() {
+            match self.liveness.judge(patience, now) {
                 Verdict::AskAgainAt(due) => return Ok(due.min(next)),
                 Verdict::Ping => self.connection.writer.push(&ToPeer::Ping)?,
                 Verdict::Silent => {
-                    self.silent = true;
+                    self.silent_since = Some(now);
                     self.link.enter(Phase::Silent { since: now });
                     self.context.changes.on_peer(self.peer);
                 }

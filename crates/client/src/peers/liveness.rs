@@ -8,7 +8,7 @@ use std::time::Duration;
 use countdown_model::{Backoff, RoundTrip};
 use tokio::time::Instant;
 
-use crate::timing::{MAX_STALL, MIN_SILENCE, PING_AFTER, SAMPLE_INTERVAL};
+use crate::timing::{MAX_STALL, MIN_AVOID, MIN_SILENCE, PING_AFTER, SAMPLE_INTERVAL};
 
 /// At most one write in this many carries a timing ping, since the pong may need its own packet.
 const WRITES_PER_SAMPLE: u32 = 32;
@@ -40,6 +40,11 @@ pub struct Liveness {
     /// The one extension that a silence gets when our own process was stalled.
     excused_until: Option<Instant>,
 }
+
+/// The least silence that a client takes for a fault. It doubles with each false alarm, and halves
+/// every two seconds. Where all is slow, each alarm would move reads and make all slower still.
+#[derive(Default)]
+pub struct Patience(Option<(Instant, Duration)>);
 
 /// The ping that is unanswered.
 struct Ping {
@@ -127,7 +132,7 @@ impl Liveness {
     }
 
     /// To be called while replies are awaited. The caller must act on [`Verdict::Ping`].
-    pub fn judge(&mut self, now: Instant) -> Verdict {
+    pub fn judge(&mut self, patience: Duration, now: Instant) -> Verdict {
         let ping_at = self.quiet_since
             + self.round_trip.smoothed()
             + self.ping_delay.current().max(PING_AFTER);
@@ -139,13 +144,31 @@ impl Liveness {
             return Verdict::Ping;
         };
         // A link on which replies take long also stalls for long when it loses a packet.
-        let allowed = self.round_trip.silent_after().max(self.transfer_time);
+        let allowed = self.round_trip.silent_after().max(self.transfer_time).max(patience);
         let mut silent_at = ping.sent_at.max(ping_at) + allowed;
         // A timer this late shows that our own machine stalled, perhaps with the peer on it.
         if now > silent_at + PING_AFTER / 2 {
             silent_at = *self.excused_until.get_or_insert(now + PING_AFTER);
         }
         if now < silent_at { Verdict::AskAgainAt(silent_at) } else { Verdict::Silent }
+    }
+}
+
+impl Patience {
+    pub fn at(&self, now: Instant) -> Duration {
+        let faded = |(at, time): (Instant, Duration)| {
+            time.mul_f64((-(now - at).div_duration_f64(MIN_AVOID)).exp2())
+        };
+        self.0.map(faded).unwrap_or_default().max(MIN_SILENCE)
+    }
+
+    /// A peer that was called silent at `called_at` has spoken. One that took far longer was away.
+    pub fn on_spoke(&mut self, called_at: Instant, now: Instant) {
+        let patience = self.at(now);
+        let is_news = self.0.is_none_or(|(raised_at, _)| raised_at < called_at);
+        if is_news && now - called_at < 4 * patience {
+            self.0 = Some((now, (2 * patience).min(MAX_STALL / 2)));
+        }
     }
 }
 
@@ -174,7 +197,7 @@ mod tests {
         liveness.on_reply(Duration::MAX, 0);
         liveness.restart_quiet(now);
         loop {
-            match liveness.judge(now) {
+            match liveness.judge(MIN_SILENCE, now) {
                 Verdict::AskAgainAt(due) => now = due,
                 Verdict::Ping => {}
                 Verdict::Silent => return now - start,
@@ -194,7 +217,7 @@ mod tests {
         let start = Instant::now();
         let (mut liveness, mut pings) = (Liveness::new(ms(2), start), 0);
         for now in (0..5_000).map(|step| start + ms(step)) {
-            let verdict = liveness.judge(now);
+            let verdict = liveness.judge(MIN_SILENCE, now);
             assert_ne!(verdict, Verdict::Silent);
             if verdict == Verdict::Ping {
                 pings += 1;
@@ -212,7 +235,7 @@ mod tests {
             if step % 40 == 0 {
                 liveness.on_bytes(start + ms(step));
             }
-            assert_ne!(liveness.judge(start + ms(step)), Verdict::Silent);
+            assert_ne!(liveness.judge(MIN_SILENCE, start + ms(step)), Verdict::Silent);
         }
     }
 
@@ -263,7 +286,9 @@ mod tests {
         let (mut liveness, mut pings) = (Liveness::new(ms(2), start), 0);
         for sent in (0..100).map(|read| start + ms(250 * read)) {
             liveness.restart_quiet(sent);
-            if liveness.wants_ping(false, sent) || liveness.judge(sent + ms(19)) == Verdict::Ping {
+            if liveness.wants_ping(false, sent)
+                || liveness.judge(MIN_SILENCE, sent + ms(19)) == Verdict::Ping
+            {
                 pings += 1;
                 pong(&mut liveness, sent + ms(1));
             }
@@ -273,11 +298,27 @@ mod tests {
     }
 
     #[test]
+    fn false_alarms_earn_patience_for_a_while_and_a_real_pause_earns_none() {
+        let (start, mut patience) = (Instant::now(), Patience::default());
+        patience.on_spoke(start, start + ms(3_000));
+        assert_eq!(patience.at(start + ms(3_000)), MIN_SILENCE);
+        // The second is the same stall, seen on another connection.
+        [4_000, 4_000]
+            .map(ms)
+            .iter()
+            .for_each(|at| patience.on_spoke(start + *at, start + ms(4_100)));
+        assert_eq!(
+            [4_100, 6_100, 9_000].map(|at| patience.at(start + ms(at))),
+            [100, 50, 50].map(ms)
+        );
+    }
+
+    #[test]
     fn a_stall_of_our_own_is_excused_once() {
         let now = Instant::now();
         let mut liveness = Liveness::new(ms(2), now);
-        assert_eq!(liveness.judge(now + ms(21)), Verdict::Ping);
-        assert_eq!(liveness.judge(now + ms(500)), Verdict::AskAgainAt(now + ms(520)));
-        assert_eq!(liveness.judge(now + ms(900)), Verdict::Silent);
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(21)), Verdict::Ping);
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(500)), Verdict::AskAgainAt(now + ms(520)));
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(900)), Verdict::Silent);
     }
 }

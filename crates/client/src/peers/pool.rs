@@ -29,8 +29,12 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
-        let context =
-            Context { network, observer: options.observer.clone(), changes: Changes::default() };
+        let context = Context {
+            network,
+            observer: options.observer.clone(),
+            changes: Changes::default(),
+            patience: Mutex::default(),
+        };
         Self {
             context: Arc::new(context),
             max_links: options.connections,

@@ -1,6 +1,6 @@
 //! The one score by which a reader ranks its peers, and when it moves. Pure: figures and dice go in.
 //!
-//! A score is a cost, on a scale where 1 stands for e times the load, or 20 ms in a queue or for a MiB. A reader
+//! A score is a cost, on a scale where 1 stands for e times the load, or about 30 ms more wait. A reader
 //! keeps to one peer, its *home*, which therefore has its units and its bytes. It leaves by chance,
 //! with odds that grow with what it would gain, so that a busy peer's readers do not all go at once.
 
@@ -12,10 +12,12 @@ use tokio::time::Instant;
 use crate::peers::Figures;
 use crate::timing::{MAX_AVOID, MAX_STALL};
 
-/// This much waiting in a queue adds 1.
-const QUEUE_UNIT: Duration = Duration::from_millis(20);
-/// What each step down in rank adds, such as from a mirror to the publisher: 80 ms in a queue.
-const RANK_STEP: f64 = 4.0;
+/// Waits in a queue and for a MiB count by their ratio, once this much is added to each. So where all
+/// peers are slow, their differences move nobody.
+const USUAL_WAIT: Duration = Duration::from_millis(30);
+const WAIT_WEIGHT: f64 = 1.5;
+/// What each step down in rank adds, such as from a mirror to the publisher: 130 ms in a queue.
+const RANK_STEP: f64 = 2.5;
 /// Loads below this, in KiB a second, are all alike.
 const IDLE_LOAD: f64 = 4_096.0;
 /// Figures count for less by a factor of e after this long.
@@ -25,8 +27,8 @@ const PATH_FADING: Duration = Duration::from_secs(60);
 /// The width of a reader's own leaning. Of two peers, one with twice the load gets one reader in 17.
 const LEANING: f64 = 0.25;
 /// A reader stays for any gain below the first, and leaves at once for one above the second. Twice
-/// the load moves one reader in 60 at each review. A move is dear: the new home must fetch the job's files.
-const GAINS: [f64; 2] = [0.5, 2.0];
+/// the load moves one reader in 40 at each review. A move is dear: the new home must fetch the job's files.
+const GAINS: [f64; 2] = [0.5, 1.7];
 
 /// What a reader knows of one peer.
 #[derive(Clone, Copy)]
@@ -73,13 +75,11 @@ pub fn costs(peers: &[Known], own: u32, now: Instant) -> Vec<f64> {
     let best_path = recent.map(|(per_mib, _)| per_mib).min().unwrap_or_default();
     let cost = |peer: &Known| {
         let (sum, weights) = totals[usize::from(peer.rank)];
-        let heard =
-            |it| weight(&it) * (load(&it) - sum / weights + it.queue.div_duration_f64(QUEUE_UNIT));
-        let path = peer
-            .per_mib
-            .map_or(best_path, |(seen, at)| seen.mul_f64(fading(at, PATH_FADING)).max(best_path));
-        let path = path.div_duration_f64(QUEUE_UNIT);
-        RANK_STEP * f64::from(peer.rank) + path + peer.figures.map_or(0.0, heard)
+        let excess = peer.figures.map_or(0.0, |it| weight(&it) * (load(&it) - sum / weights));
+        let queue = peer.figures.map_or(Duration::ZERO, |it| it.queue.mul_f64(weight(&it)));
+        let path = peer.per_mib.map(|(seen, at)| seen.mul_f64(fading(at, PATH_FADING)));
+        let wait = (queue + path.unwrap_or_default().max(best_path)).div_duration_f64(USUAL_WAIT);
+        RANK_STEP * f64::from(peer.rank) + excess + WAIT_WEIGHT * wait.ln_1p()
     };
     peers.iter().map(cost).collect()
 }
@@ -147,8 +147,8 @@ mod tests {
         let from =
             |others, queue| leavers([peer(0, others, queue, now), peer(0, 36_000, MS, now)], now);
         assert_eq!(from(50_000, MS), 0);
-        assert!((12..20).contains(&from(86_000, MS)));
-        assert_eq!(from(36_000, 45 * MS), 1_000);
+        assert!((20..32).contains(&from(86_000, MS)));
+        assert_eq!(from(36_000, 70 * MS), 1_000);
     }
 
     #[test]
@@ -164,17 +164,17 @@ mod tests {
         let now = Instant::now();
         let later = now + 2 * MAX_STALL;
         let path = |ms: u32, at| Known { per_mib: Some((ms * MS, at)), ..peer(0, 0, MS, later) };
-        assert_eq!(leavers([path(50, later), path(5, later)], later), 1_000);
+        assert_eq!(leavers([path(80, later), path(5, later)], later), 1_000);
         // Its own link may have slowed since.
-        assert_eq!(leavers([path(50, later), path(5, now)], later), 0);
-        assert_eq!(leavers([path(50, later), peer(0, 0, MS, later)], later), 0);
+        assert_eq!(leavers([path(80, later), path(5, now)], later), 0);
+        assert_eq!(leavers([path(80, later), peer(0, 0, MS, later)], later), 0);
     }
 
     #[test]
     fn only_a_long_queue_sends_a_mirrors_readers_to_the_publisher() {
         let now = Instant::now();
         let from = |queue| leavers([peer(1, 900_000, queue, now), peer(2, 0, MS, now)], now);
-        assert_eq!([from(60 * MS), from(200 * MS)], [0, 1_000]);
+        assert_eq!([from(60 * MS), from(500 * MS)], [0, 1_000]);
     }
 
     #[test]
