@@ -173,7 +173,9 @@ impl Capability {
 
     /// The running peers that are appointed to `path`, in the order that reads try them. Free.
     pub async fn mirrors(&self, path: &SharePath) -> Result<Vec<Mirror>, Refusal> {
-        Ok(self.route(path).await?.table.mirrors_of(path))
+        let route = self.route(path).await?;
+        let route = self.with_copies(route, path, Instant::now() + PROGRESS_LIMIT).await?;
+        Ok(route.table.mirrors_of(path))
     }
 
     /// Tells the peer that will serve `path` to expect about this many reads, so that it connects
@@ -359,6 +361,21 @@ impl Capability {
         let route = Arc::new(table.route(path));
         self.update(path, |known| known.route = Some(route.clone()));
         Ok(route)
+    }
+
+    /// The route to `path`, with the full copies if `route` omits them.
+    pub(crate) async fn with_copies(
+        &self,
+        route: Arc<Route>,
+        path: &SharePath,
+        deadline: Instant,
+    ) -> Result<Arc<Route>, Refusal> {
+        if !route.table.routes.omits_copies {
+            return Ok(route);
+        }
+        let asked = timeout_at(deadline, self.route_cache().with_copies(&route.table)).await;
+        asked.map_err(|_| self.shared.group.why_late())??;
+        self.route_by(path, deadline).await
     }
 
     /// Like [`Self::status`], for another capability of this device.

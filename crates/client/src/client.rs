@@ -1,7 +1,7 @@
 //! A device's handle on its group.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use countdown_model::command::{Command, Done};
 use countdown_model::group::Endpoint;
@@ -28,6 +28,7 @@ pub struct Client(Arc<Inner>);
 
 struct Inner {
     group: Group,
+    second_link: OnceLock<Group>,
     pool: Arc<Pool>,
     cache_dir: Option<PathBuf>,
     capabilities: Mutex<Lru<CapId, Capability>>,
@@ -43,7 +44,13 @@ impl Client {
     pub fn with(group: Group, options: Options) -> Self {
         let pool = Arc::new(Pool::new(group.network().clone(), &options));
         let cache_dir = options.cache_dir;
-        Self(Arc::new(Inner { group, pool, cache_dir, capabilities: Mutex::new(lru()) }))
+        Self(Arc::new(Inner {
+            group,
+            second_link: OnceLock::new(),
+            pool,
+            cache_dir,
+            capabilities: Mutex::new(lru()),
+        }))
     }
 
     /// The client of the device whose home is the folder `home`.
@@ -102,16 +109,24 @@ impl Client {
 
     /// A handle for reading under `id`. It costs nothing, and checks nothing until it is used.
     pub fn capability(&self, id: CapId) -> Capability {
-        let Inner { group, pool, cache_dir, capabilities } = &*self.0;
+        let Inner { group, pool, cache_dir, capabilities, .. } = &*self.0;
         let mut capabilities = capabilities.lock();
         trim(&mut capabilities, MAX_CAPABILITIES);
         let new = || Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref());
         capabilities.get_or_insert(id, new).clone()
     }
 
+    /// For a mirror's questions. A serving peer's own link leads to the leader, where they would wait
+    /// behind every refill. This one keeps to a follower.
+    pub(crate) fn second_link(&self) -> &Group {
+        let Inner { group, second_link, .. } = &*self.0;
+        let new = || Group::new(group.network().clone(), group.roster()).led_by(group.leader());
+        second_link.get_or_init(new)
+    }
+
     /// A handle with the routes of another device's capability, whose requests `leaves` pay for.
     pub(crate) fn capability_for_fetching(&self, id: CapId, leaves: Arc<Leaves>) -> Capability {
-        Capability::for_fetching(id, self.group().clone(), self.0.pool.clone(), leaves)
+        Capability::for_fetching(id, self.second_link().clone(), self.0.pool.clone(), leaves)
     }
 
     /// Tells a serving peer that its appointments may have changed, and waits until it has heard.

@@ -11,19 +11,20 @@ use countdown_model::command::{Command, Done};
 use countdown_model::fetching::number;
 use countdown_model::query::Role;
 use countdown_model::read::Operation;
-use countdown_model::{CapId, DeviceId, Hash, Name, Refusal};
-use countdown_wire::Group;
+use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::failover::Failover;
 use crate::peers::Request;
+use crate::routes::Route;
 use crate::timing::{FETCH_LIMIT, FETCH_ROUTING_LIMIT};
 use crate::{Capability, Client, unexpected};
 
 /// Capabilities whose routes are kept.
 const MAX_READERS: usize = 1_024;
+const MAX_FOLDERS: usize = 4_096;
 /// Leaves are granted this many for each source that has been met, so that few fetches wait for one.
 const LEAVES_PER_SOURCE: usize = 4;
 
@@ -32,12 +33,14 @@ pub struct Fetcher {
     client: Client,
     leaves: Arc<Leaves>,
     readers: Mutex<Lru<CapId, Capability>>,
+    /// A reader that has lately missed in each folder.
+    folders: Mutex<Lru<SharePath, CapId>>,
     is_closed: RwLock<bool>,
 }
 
 /// The mirror's own leaves, and which source each is for.
 pub(crate) struct Leaves {
-    group: Group,
+    client: Client,
     share: Name,
     state: Mutex<State>,
 }
@@ -54,11 +57,12 @@ struct State {
 impl Fetcher {
     /// For a mirror of `share`. It asks for nothing until it is used.
     pub fn new(client: Client, share: Name) -> Self {
-        let leaves = Leaves { group: client.group().clone(), share, state: Mutex::default() };
+        let leaves = Leaves { client: client.clone(), share, state: Mutex::default() };
         Self {
             client,
             leaves: Arc::new(leaves),
             readers: Mutex::new(lru()),
+            folders: Mutex::new(lru()),
             is_closed: false.into(),
         }
     }
@@ -85,15 +89,19 @@ impl Fetcher {
     pub async fn fetch<T>(
         &self,
         (reader, root): (CapId, Hash),
+        is_for_a_mirror: bool,
         operation: Operation,
         on_direct: impl FnOnce(),
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
-        let (capability, started) = (self.reader(reader), Instant::now());
+        let started = Instant::now();
         let path = operation.path().ok_or(Refusal::NotHere)?.clone();
-        let routing = async { tokio::try_join!(capability.route(&path), self.leaves.any()) };
-        let (route, any) =
-            timeout(FETCH_ROUTING_LIMIT, routing).await.unwrap_or(Err(Refusal::NoMajority))?;
+        let routing = async {
+            tokio::try_join!(self.route(reader, is_for_a_mirror, &path), self.leaves.any())
+        };
+        let ((capability, route), any) = timeout(FETCH_ROUTING_LIMIT, routing)
+            .await
+            .unwrap_or_else(|_| Err(self.client.second_link().why_late()))?;
         if route.peers.is_empty() {
             capability.route_cache().refresh(&route.table, true, started);
             return Err(Refusal::NoPeer);
@@ -116,6 +124,35 @@ impl Fetcher {
             self.leaves.renew();
         }
         fetched
+    }
+
+    /// Any reader's routes serve for all that its paths cover, so a crowd that reads the same shots
+    /// asks for them about once.
+    async fn route(
+        &self,
+        reader: CapId,
+        is_for_a_mirror: bool,
+        path: &SharePath,
+    ) -> Result<(Capability, Arc<Route>), Refusal> {
+        let folder = path.parent().unwrap_or_default();
+        // Another mirror's leaf is told only of the publisher, and must keep to that.
+        let earlier = if is_for_a_mirror {
+            reader
+        } else {
+            *self.folders.lock().get_or_insert_ref(&folder, || reader)
+        };
+        trim(&mut self.folders.lock(), MAX_FOLDERS);
+        if earlier != reader {
+            let capability = self.reader(earlier);
+            match capability.route(path).await {
+                Ok(route) if route.table.terms().scope.covers(path) => {
+                    return Ok((capability, route));
+                }
+                _ => drop(self.folders.lock().put(folder, reader)),
+            }
+        }
+        let capability = self.reader(reader);
+        capability.route(path).await.map(|route| (capability.clone(), route))
     }
 
     fn reader(&self, id: CapId) -> Capability {
@@ -162,7 +199,7 @@ impl Leaves {
                 Command::GrantFetches { share: self.share.clone(), leaves: state.asked as u32 };
             let leaves = self.clone();
             launch(async move {
-                let done = leaves.group.command(command).await;
+                let done = leaves.client.second_link().command(command).await;
                 let mut state = leaves.state.lock();
                 state.granting = None;
                 let Done::Issued(caps) = done? else { return Err(unexpected()) };

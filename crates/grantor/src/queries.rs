@@ -29,6 +29,8 @@ const MIN_REST: Duration = Duration::from_millis(1);
 const MAX_REST: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
+/// For the routes of a path, briefly or not.
+type Search = (RouteTable, (SharePath, bool), Replier);
 type Asked = (Query, Replier);
 
 /// The queries that wait. Each connection bounds its own.
@@ -64,8 +66,8 @@ impl Queries {
             }
             let (searches, held) = self.look_up(state);
             let started = Instant::now();
-            for (table, path, reply) in searches {
-                let _ = reply.send(Ok(Answer::Routes(table.routes(&path))));
+            for (table, (path, brief), reply) in searches {
+                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, brief))));
             }
             rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
             if rest < MIN_REST {
@@ -78,15 +80,15 @@ impl Queries {
 
     /// Does what needs the state, and says how long it held that. A busy ledger lets go of it only
     /// between entries, so one visit serves several queries.
-    fn look_up(&self, state: &RwLock<State>) -> (Vec<(RouteTable, SharePath, Replier)>, Duration) {
+    fn look_up(&self, state: &RwLock<State>) -> (Vec<Search>, Duration) {
         let ledger = &state.read().ledger;
         let (started, mut searches) =
             (Stopwatch::start("queries, which hold the ledger"), Vec::new());
         for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
             match (judge(ledger, by, Required::Member), query) {
                 (Err(refusal), _) => drop(reply.send(Err(refusal))),
-                (_, Query::Routes { cap, path }) => match ledger.route_table(by, cap) {
-                    Ok(table) => searches.push((table, path, reply)),
+                (_, Query::Routes { cap, path, brief }) => match ledger.route_table(by, cap) {
+                    Ok(table) => searches.push((table, (path, brief), reply)),
                     Err(refusal) => drop(reply.send(Err(refusal))),
                 },
                 (_, query) => drop(reply.send(ledger.query(by, &query))),

@@ -49,14 +49,14 @@ fn main() {
     let ask = |what, by, query| timed(what, || world.query(by, query).unwrap());
     ask("resolve 8 digits", "admin", Query::Resolve(leaves[0].to_string()[..8].into()));
     for path in ["shots/77/a.exr", "shots"] {
-        let query = Query::Routes { cap: leaves[0], path: path.parse().unwrap() };
+        let query = Query::Routes { cap: leaves[0], path: path.parse().unwrap(), brief: false };
         ask(
             if path == "shots" { "routes, 5,000 folders" } else { "routes, one file" },
             "bob",
             query,
         );
     }
-    let query = Query::Routes { cap: narrow[0], path: Default::default() };
+    let query = Query::Routes { cap: narrow[0], path: Default::default(), brief: false };
     timed("routes, 2 folders of 5,000, 100 times", || {
         (0..100).for_each(|_| drop(world.query("bob", query.clone()).unwrap()))
     });

@@ -114,7 +114,7 @@ impl RouteTable {
     }
 
     /// The running peers at, above and below `path`.
-    pub fn routes(self, path: &SharePath) -> Routes {
+    pub fn routes(self, path: &SharePath, brief: bool) -> Routes {
         let Appointed { appointments, running } = &self.on_demand;
         let on_demand =
             Pool { appointments, running, spread: self.on_demand_spread, is_on_demand: true };
@@ -125,15 +125,17 @@ impl RouteTable {
             spread: u64::from_be_bytes(self.cap.0),
             is_on_demand: false,
         };
-        let mut mirrors = Vec::new();
+        let (mut mirrors, mut omits_copies) = (Vec::new(), false);
         let complete = if self.terms.root == ANY_LIVE {
             mirrors.extend(self.publisher());
             true
         } else {
-            [on_demand, copies].map(|pool| self.name(&pool, path, &mut mirrors)) == [true; 2]
+            let named_all = self.name(&on_demand, path, &mut mirrors);
+            omits_copies = brief && mirrors.iter().any(|it| it.scope == self.terms.scope);
+            omits_copies || (self.name(&copies, path, &mut mirrors) && named_all)
         };
         let Self { terms, published_unix_ms, named, .. } = self;
-        Routes { terms, published_unix_ms, named, mirrors, complete }
+        Routes { terms, published_unix_ms, named, mirrors, complete, omits_copies }
     }
 
     /// What one mirror fetches for another comes only from here. The publisher never fetches, so no

@@ -33,7 +33,9 @@ pub enum Query {
     ReachOver { holder: Name, cursor: u64 },
     /// `Routes`. For the holder, even once revoked, and for the share's mirrors. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
-    Routes { cap: CapId, path: SharePath },
+    ///
+    /// A `brief` answer may leave out the full copies, if on-demand mirrors cover the whole capability.
+    Routes { cap: CapId, path: SharePath, brief: bool },
     /// `Names`: some of the peers that are appointed to `path` and not running. For the holder.
     StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
@@ -218,6 +220,8 @@ pub struct Routes {
     pub mirrors: Vec<Mirror>,
     /// False if there were too many to name those below the path. Ask again about a deeper path.
     pub complete: bool,
+    /// Only on-demand mirrors are named. Ask again, and not briefly, for the full copies.
+    pub omits_copies: bool,
 }
 
 /// A serving peer and what it is appointed to. A share's publisher is appointed to all of it.

@@ -267,8 +267,15 @@ impl Fetches {
             Arrived::verify(*version, &operation, known, body).ok()
         };
         let on_direct = || self.on_direct(&subject.key(), number);
-        let arrived =
-            fetcher.fetch((*reader, version.1), operation.clone(), on_direct, verify).await?;
+        let arrived = fetcher
+            .fetch(
+                (*reader, version.1),
+                subject.sources == Sources::Publisher,
+                operation.clone(),
+                on_direct,
+                verify,
+            )
+            .await?;
         fetcher.while_open(|| self.cache.keep(arrived))
     }
 }

@@ -225,7 +225,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Tree { cap, cursor: 0 },
         Query::OutstandingFor(name(HOLDER)),
         Query::ReachOver { holder: name(HOLDER), cursor: 0 },
-        Query::Routes { cap, path: SharePath::root() },
+        Query::Routes { cap, path: SharePath::root(), brief: false },
         Query::Share(name(9)),
         Query::Versions(name(9)),
         Query::KeptVersions { share: name(9), after: None },

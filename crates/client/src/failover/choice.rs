@@ -110,6 +110,9 @@ impl Failover<'_> {
             Some(per_mib.mul_f64((ahead + u64::from(self.bytes)) as f64 / f64::from(1 << 20)))
         };
         let limit = arrival(&first.peer)?.checked_sub(SPILL_GAIN)?;
+        if self.route.table.routes.omits_copies {
+            self.capability.route_cache().refresh(&self.route.table, false, now);
+        }
         // A copy that has yet to be timed gets one read at a time.
         let untimed = |peer: &Peer| (peer.owed() == 0).then_some(Duration::ZERO);
         let expected = |peer: &Peer| {
@@ -222,7 +225,8 @@ impl Failover<'_> {
                 break;
             }
         }
-        if any_missing && !any_serving || self.route.table.is_old(now) {
+        let wants_copies = !any_serving && self.route.table.routes.omits_copies;
+        if wants_copies || any_missing && !any_serving || self.route.table.is_old(now) {
             self.capability.route_cache().refresh(&self.route.table, !found, now);
         }
     }

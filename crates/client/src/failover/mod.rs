@@ -119,6 +119,16 @@ impl<'a> Failover<'a> {
         // The connection reports an overdue request in time only if the routes came quickly.
         let (mut is_first, is_early) = (true, now + OVERDUE + SECOND_OPINION < self.deadline);
         loop {
+            if self.current.is_none()
+                && self.route.peers.is_empty()
+                && self.route.table.routes.omits_copies
+            {
+                let route =
+                    self.capability.with_copies(self.route.clone(), self.path, self.deadline);
+                self.route = Box::pin(route).await?;
+                self.leave_out_on_demand();
+                now = Instant::now();
+            }
             let peers = self.route.peers.iter().map(|peer| peer.endpoint.device);
             let changed = (!is_first && !self.is_in_order()).then(|| pool.changes().of(peers));
             self.review(now)?;

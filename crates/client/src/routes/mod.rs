@@ -2,6 +2,8 @@
 //!
 //! Routes are asked for once, shared by concurrent reads, and refreshed in the background. A failed
 //! refresh keeps the old ones, so reads go on while the grantors are away.
+//!
+//! A reader behind on-demand mirrors is first told only of those, which costs the grantors little.
 
 mod mirror_index;
 mod score;
@@ -39,6 +41,7 @@ pub(crate) struct RouteCache {
 struct Slot {
     table: Option<Arc<Table>>,
     asking: Option<Asking>,
+    asked_fully: bool,
     answered_at: Instant,
     /// Grows while the answers bring nothing new.
     backoff: Backoff,
@@ -62,6 +65,16 @@ impl RouteCache {
         Ok(table)
     }
 
+    /// Waits for a table that has the full copies, in place of one that omits them.
+    pub async fn with_copies(self: &Arc<Self>, table: &Table) -> Result<(), Refusal> {
+        self.refresh(table, true, Instant::now());
+        let asking = self.slots.lock().peek(&table.about).and_then(|slot| slot.asking.clone());
+        match asking {
+            Some(asking) => asking.await.map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// Asks the group again in the background, unless it was asked too recently. A read with
     /// nowhere else to go is `urgent`, and cuts the back-off short.
     pub fn refresh(self: &Arc<Self>, table: &Table, urgent: bool, now: Instant) {
@@ -71,8 +84,9 @@ impl RouteCache {
         };
         let pause = slot.backoff.current();
         let pause = if urgent { pause.min(SECOND_OPINION / 2) } else { pause };
-        if slot.asking.is_none() && now >= slot.answered_at + pause {
-            slot.asking = Some(self.ask(table.about.clone()));
+        let is_first = table.routes.omits_copies && !std::mem::replace(&mut slot.asked_fully, true);
+        if slot.asking.is_none() && (is_first || now >= slot.answered_at + pause) {
+            slot.asking = Some(self.ask(table.about.clone(), false));
         }
     }
 
@@ -88,21 +102,23 @@ impl RouteCache {
             let slot = slots.get_or_insert_mut_ref(path, || Slot {
                 table: None,
                 asking: None,
+                asked_fully: false,
                 answered_at: Instant::now(),
                 backoff: Backoff::new(REVIEW_INTERVAL, PROGRESS_LIMIT),
             });
             if let Some(table) = &slot.table {
                 return Ok(table.clone());
             }
-            slot.asking.get_or_insert_with(|| self.ask(path.clone())).clone()
+            let brief = matches!(self.reader, Reader::Holder(_));
+            slot.asking.get_or_insert_with(|| self.ask(path.clone(), brief)).clone()
         };
         asking.await
     }
 
-    fn ask(self: &Arc<Self>, path: SharePath) -> Asking {
+    fn ask(self: &Arc<Self>, path: SharePath, brief: bool) -> Asking {
         let cache = self.clone();
         launch(async move {
-            let query = Query::Routes { cap: cache.cap, path: path.clone() };
+            let query = Query::Routes { cap: cache.cap, path: path.clone(), brief };
             let routes = match cache.group.query(query).await {
                 Ok(Answer::Routes(routes)) => Ok(routes),
                 Ok(_) => Err(unexpected()),

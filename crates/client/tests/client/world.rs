@@ -184,7 +184,7 @@ impl World {
     fn answer(&self, query: Query) -> Answer {
         let (mut state, terms) = (self.state(), self.0.terms.clone());
         let name = |index| format!("peer-{index}").parse().unwrap();
-        if let Query::Routes { path, .. } = query {
+        if let Query::Routes { path, brief, .. } = query {
             state.route_queries += 1;
             let known = state.peers.iter().enumerate().filter(|(i, _)| !state.hidden.contains(i));
             let mirrors = known.map(|(index, peer)| Mirror {
@@ -193,10 +193,13 @@ impl World {
                 endpoint: endpoint(index),
                 scope: peer.appointed.clone().unwrap_or(terms.scope.clone()),
             });
+            let omits_copies = brief && mirrors.clone().any(|it| it.role == Role::OnDemand);
             let (mirrors, left_out): (Vec<_>, Vec<_>) = mirrors
+                .filter(|mirror| !omits_copies || mirror.role == Role::OnDemand)
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
+                omits_copies,
                 named: None,
                 terms,
                 published_unix_ms: 0,

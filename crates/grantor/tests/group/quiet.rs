@@ -69,7 +69,9 @@ fn devices(bed: &Bed, port: &Port, leader: Option<DeviceId>) -> Vec<Group> {
 }
 
 async fn ask_routes(devices: &[Group], cap: CapId) {
-    let ask = devices.iter().map(|it| it.query(Query::Routes { cap, path: SharePath::root() }));
+    let ask = devices
+        .iter()
+        .map(|it| it.query(Query::Routes { cap, path: SharePath::root(), brief: false }));
     for answer in join_all(ask).await {
         assert!(matches!(&answer, Ok(Answer::Routes(it)) if it.mirrors.len() == 1), "{answer:?}");
     }

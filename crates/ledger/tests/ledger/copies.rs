@@ -150,7 +150,9 @@ fn only_what_a_peer_holds_is_granted() {
     assert_eq!(world.ask("ann", of(1, &["a"])).unwrap_err().outcome(), Outcome::Denied);
     let old = world.issued("cy", of(1, &["a/x", "b"]))[0];
     assert_eq!(world.show(old).terms.root, version(1).root);
-    let date = |cap| match world.query("ann", Query::Routes { cap, path: SharePath::root() }) {
+    let date = |cap| match world
+        .query("ann", Query::Routes { cap, path: SharePath::root(), brief: false })
+    {
         Ok(Answer::Routes(routes)) => routes.published_unix_ms,
         other => panic!("{other:?}"),
     };

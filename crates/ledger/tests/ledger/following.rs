@@ -40,7 +40,7 @@ fn named(world: &World, cap: CapId) -> Vec<u64> {
 }
 
 fn routes(world: &World, cap: CapId) -> Routes {
-    let query = Query::Routes { cap, path: SharePath::root() };
+    let query = Query::Routes { cap, path: SharePath::root(), brief: false };
     let Ok(Answer::Routes(routes)) = world.query("ann", query) else { panic!("no routes") };
     routes
 }

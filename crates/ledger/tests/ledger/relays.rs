@@ -67,7 +67,8 @@ fn routes_name_the_relays_that_the_group_has_when_they_are_asked_for() {
     world.ok("owner", Command::StartRun { previous: owner.run, location, address });
     let cap = world.grant("ann", 9);
     let ways = |world: &World| {
-        let routes = world.query("ann", Query::Routes { cap, path: SharePath::root() });
+        let routes =
+            world.query("ann", Query::Routes { cap, path: SharePath::root(), brief: false });
         let Ok(Answer::Routes(routes)) = routes else { panic!() };
         let owner = routes.mirrors.iter().find(|it| it.name == name("owner")).unwrap();
         Ways::of(&owner.endpoint.address)

@@ -15,7 +15,7 @@ fn quiet_world() -> World {
 }
 
 fn routes(world: &World, cap: CapId, path: &str) -> Routes {
-    match world.query("ann", Query::Routes { cap, path: path.parse().unwrap() }) {
+    match world.query("ann", Query::Routes { cap, path: path.parse().unwrap(), brief: false }) {
         Ok(Answer::Routes(routes)) => routes,
         other => panic!("{other:?}"),
     }
@@ -44,7 +44,10 @@ fn routes_name_running_peers_at_above_and_below_a_path_and_nothing_out_of_scope(
     world.revoke(cap);
     assert_eq!(named(&routes(&world, cap, "a/b/x")), [("owner", allowed)]);
     let path = Default::default();
-    assert_eq!(world.query("bob", Query::Routes { cap, path }), Err(Refusal::NotYours));
+    assert_eq!(
+        world.query("bob", Query::Routes { cap, path, brief: false }),
+        Err(Refusal::NotYours)
+    );
 }
 
 #[test]
@@ -110,7 +113,10 @@ fn a_route_table_answers_as_of_its_making_while_the_ledger_moves_on() {
         world.issued("owner", grant(Issue { scope: Some(scope(&["a"])), ..issue(&["ann"], 1) }))[0];
     let table = world.ledger.route_table(key("ann"), cap).unwrap();
     world.ok("admin", remove("early", false));
-    assert_eq!(named(&table.routes(&Default::default())), [("early", scope(&["a/b", "a/c"]))]);
+    assert_eq!(
+        named(&table.routes(&Default::default(), false)),
+        [("early", scope(&["a/b", "a/c"]))]
+    );
     assert_eq!(named(&routes(&world, cap, "")), []);
 }
 

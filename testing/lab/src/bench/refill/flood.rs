@@ -84,7 +84,8 @@ async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Tally, u64)> {
     let (mut waits, mut bytes) = (Tally::new(), 0);
     while Instant::now() < span.until {
         let (asked, path) = (Instant::now(), SharePath::root());
-        let Answer::Routes(routes) = link.query(Query::Routes { cap, path }).await? else {
+        let Answer::Routes(routes) = link.query(Query::Routes { cap, path, brief: false }).await?
+        else {
             bail!("the group gave the wrong kind of answer");
         };
         if span.contains(Instant::now()) {
