@@ -164,10 +164,10 @@ mod tests {
         let now = Instant::now();
         let later = now + 2 * MAX_STALL;
         let path = |ms: u32, at| Known { per_mib: Some((ms * MS, at)), ..peer(0, 0, MS, later) };
-        assert_eq!(leavers([path(80, later), path(5, later)], later), 1_000);
+        assert_eq!(leavers([path(90, later), path(5, later)], later), 1_000);
         // Its own link may have slowed since.
-        assert_eq!(leavers([path(80, later), path(5, now)], later), 0);
-        assert_eq!(leavers([path(80, later), peer(0, 0, MS, later)], later), 0);
+        assert_eq!(leavers([path(90, later), path(5, now)], later), 0);
+        assert_eq!(leavers([path(90, later), peer(0, 0, MS, later)], later), 0);
     }
 
     #[test]
