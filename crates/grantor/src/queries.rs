@@ -11,15 +11,13 @@ use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::access::{Required, judge};
 use crate::state::State;
 
 /// Holding the state keeps entries from being applied, and may take a tenth of the time.
 const REST_AFTER_HOLDING: u32 = 9;
-/// Searching for routes holds up nothing, and may take half of one core.
-const REST_AFTER_SEARCHING: u32 = 1;
 const QUERIES_IN_A_VISIT: usize = 16;
 /// A visit to the state takes on no further query after this.
 const LONG_VISIT: Duration = Duration::from_micros(100);
@@ -65,11 +63,10 @@ impl Queries {
                 self.wake.notified().await;
             }
             let (searches, held) = self.look_up(state);
-            let started = Instant::now();
             for (table, (path, brief), reply) in searches {
                 let _ = reply.send(Ok(Answer::Routes(table.routes(&path, brief))));
             }
-            rest += held * REST_AFTER_HOLDING + started.elapsed() * REST_AFTER_SEARCHING;
+            rest += held * REST_AFTER_HOLDING;
             if rest < MIN_REST {
                 yield_now().await;
                 continue;

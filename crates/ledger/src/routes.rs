@@ -15,7 +15,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Role, Routes};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, DeviceId, Name, Refusal, Scope, SharePath};
+use countdown_model::{CapId, DeviceId, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Paged, Slot};
 use foldhash::quality::FixedState;
 
@@ -45,6 +45,9 @@ pub struct RouteTable {
     relays: Vec<Endpoint>,
 }
 
+/// A path or else a frame range, and the peers that are appointed to it, in order.
+type Holders = (Result<SharePath, Frames>, Vec<DeviceRef>);
+
 /// Clips appointments to one capability's scope.
 ///
 /// A job names a few shots and a mirror holds hundreds, so comparing the two lists for each mirror
@@ -52,7 +55,7 @@ pub struct RouteTable {
 struct ScopeClipper<'a> {
     allowed: &'a Scope,
     /// Every item that may meet `allowed`, unless there are more than the bits of a key below.
-    items: Option<BTreeMap<&'a Item, &'a Peers>>,
+    items: Option<Vec<Holders>>,
     /// By which of the items a peer holds.
     clipped: BTreeMap<u128, Option<Scope>>,
     effort: Comparisons,
@@ -152,14 +155,21 @@ impl RouteTable {
         let scope = &self.terms.scope;
         let (top, searching, narrowing) =
             (SharePath::root(), Comparisons::default(), Comparisons::default());
-        let near = pool.running.visible(&top, scope, &narrowing);
+        let covering = pool.running.covering(path, &searching);
+        // On-demand mirrors of the whole share are all that a reader needs of that kind.
+        let whole = pool.running.covering(&top, &searching);
+        let suffices = pool.is_on_demand && !whole.is_empty();
+        let visible = |path, effort| {
+            (!suffices).then(|| pool.running.visible(path, scope, effort)).into_iter().flatten()
+        };
+        let covering = if suffices { whole.clone() } else { covering };
+        let near = whole.into_iter().chain(visible(&top, &narrowing));
         let near: Vec<_> = near.take(u128::BITS as usize + 1).collect();
         let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
         let mut clipper = ScopeClipper::new(scope, all_near.then_some(near));
-        let covering = pool.running.covering(path, &searching);
         let (must_name, mut seen) = (covering.len(), BTreeSet::new());
         let mut bytes: usize = mirrors.iter().map(encoded_size).sum();
-        let items = covering.into_iter().chain(pool.running.visible(path, scope, &searching));
+        let items = covering.into_iter().chain(visible(path, &searching));
         for (index, ((at, _), peers)) in items.enumerate() {
             let enough = seen.len() >= PEERS_PER_ANSWER || index >= must_name + ITEMS_PER_ANSWER;
             if index >= must_name && (enough || searching.is_spent()) {
@@ -217,7 +227,15 @@ impl Pool<'_> {
 
 impl<'a> ScopeClipper<'a> {
     fn new(allowed: &'a Scope, items: Option<Vec<(&'a Item, &'a Peers)>>) -> Self {
-        let items = items.map(BTreeMap::from_iter);
+        let holders = |((at, range), peers): (&Item, &Peers)| {
+            let item = match range {
+                Some(range) => Err(range.clone()),
+                None => Ok(SharePath::canonical(at).ok()?),
+            };
+            Some((item, peers.iter().copied().collect()))
+        };
+        let items =
+            items.map(|all| BTreeMap::from_iter(all).into_iter().filter_map(holders).collect());
         Self { allowed, items, clipped: BTreeMap::new(), effort: Comparisons::default() }
     }
 
@@ -227,13 +245,16 @@ impl<'a> ScopeClipper<'a> {
             return Some(appointed().clone());
         }
         let Some(items) = items else { return clip(appointed(), allowed, effort) };
-        let key = items.values().fold(0, |key, peers| key << 1 | u128::from(peers.contains(&peer)));
+        let holds = |(bit, (_, peers)): (usize, &(_, Vec<_>))| {
+            u128::from(peers.binary_search(&peer).is_ok()) << bit
+        };
+        let key: u128 = items.iter().enumerate().map(holds).sum();
         let narrowed = || {
             let (mut paths, mut frames) = (Vec::new(), Vec::new());
-            for ((at, range), _) in items.iter().filter(|(_, peers)| peers.contains(&peer)) {
-                match range {
-                    Some(range) => frames.push(range.clone()),
-                    None => paths.extend(SharePath::canonical(at)),
+            for (_, (item, _)) in items.iter().enumerate().filter(|(bit, _)| key >> bit & 1 == 1) {
+                match item {
+                    Ok(path) => paths.push(path.clone()),
+                    Err(range) => frames.push(range.clone()),
                 }
             }
             clip(&Scope::new(paths, frames).ok()?, allowed, effort)
