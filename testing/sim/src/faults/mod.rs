@@ -137,6 +137,10 @@ impl Storm {
             let kinds = [Fault::FailedMerger, Fault::LyingMerger, Fault::LyingMerger];
             menu.extend(kinds.into_iter().cycle().take(menu.len() / 2));
         }
+        if !holders.cast.caches.is_empty() {
+            // Mirrors fetch seldom, so their sources must lie often for the two to meet.
+            menu.extend(std::iter::repeat_n(Fault::Lie, menu.len().div_ceil(3)));
+        }
         let (longest, (remedies, sequels)) =
             (dice.pick(&[200, 800, MAX_FAULT_MS]), Default::default());
         Self { menu, mean_gap, longest, next_at: world.now + 200, remedies, sequels, holders }
