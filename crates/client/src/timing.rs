@@ -38,6 +38,8 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 pub const SPILL_GAIN: Duration = Duration::from_millis(8);
 /// A peer whose round trip is longer than a mirror's by more than this comes after that mirror.
 pub const TOLERATED_DISTANCE: Duration = Duration::from_millis(50);
+/// A publisher from which a MiB takes longer is behind a thin link, or has too many readers.
+pub const SLOW_MIB: Duration = Duration::from_millis(200);
 /// A relay counts as this much further, so that any direct copy spares it the bytes.
 pub const RELAYED_DISTANCE: Duration = Duration::from_secs(1);
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::query::Role;
+use countdown_model::read::Operation;
 use tokio::time::Instant;
 
 use super::Failover;
 use super::refusals::Retry;
 use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::{MIN_SILENCE, RELAYED_DISTANCE, SPILL_GAIN, TOLERATED_DISTANCE};
+use crate::timing::{MIN_SILENCE, RELAYED_DISTANCE, SLOW_MIB, SPILL_GAIN, TOLERATED_DISTANCE};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them. Those that
@@ -195,7 +196,7 @@ impl Failover<'_> {
         let order = first.into_iter().chain(self.route.ranked().filter(|it| Some(*it) != first));
         let (mut answering, mut found) = (0, false);
         let (mut any_missing, mut any_serving) = (peers.is_empty(), false);
-        for peer in order.map(|index| &peers[index]) {
+        for (index, peer) in order.map(|index| (index, &peers[index])) {
             let retry = self.may_retry(peer, now);
             if retry == Retry::Never {
                 continue;
@@ -211,7 +212,7 @@ impl Failover<'_> {
             if answering > self.max_candidates {
                 break;
             }
-            if retry == Retry::Later || self.is_asking(peer) {
+            if retry == Retry::Later || self.is_asking(peer) || self.spares(index, now) {
                 continue;
             }
             found = true;
@@ -229,6 +230,28 @@ impl Failover<'_> {
         if wants_copies || any_missing && !any_serving || self.route.table.is_old(now) {
             self.capability.route_cache().refresh(&self.route.table, !found, now);
         }
+    }
+
+    /// Whether the peer at `index` is a publisher that may be slow, and a mirror may yet serve this long
+    /// read. If a mirror's every stall sent all its readers to a laptop, they would swamp its link. An
+    /// untimed publisher is spared only for a mirror that fetches, and so has no other source either.
+    fn spares(&self, index: usize, now: Instant) -> bool {
+        let is_long = matches!(self.request.operation,
+            Operation::Read { length, .. } if length > MAX_UNSPILLED_BYTES);
+        if self.route.role(index) != Role::Publisher
+            || !is_long
+            || self.spares_until.is_none_or(|until| now >= until)
+        {
+            return false;
+        }
+        let is_slow = self.route.peers[index].per_mib().map(|(took, _)| took > SLOW_MIB);
+        self.route.peers.iter().enumerate().any(|(other, peer)| {
+            let fetches = self.route.role(other) == Role::OnDemand || self.fetching_since.is_some();
+            other != index
+                && is_slow.unwrap_or(fetches)
+                && self.may_retry(peer, now) == Retry::Freely
+                && self.capability.pool().standing(peer, now) != Standing::Down
+        })
     }
 
     /// Whether `peer` has the request on a connection that works.

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Capability;
 use crate::peers::{Event, Fault, Lateness, Owed, Peer, Phase, Request, Standing, Ticket};
 use crate::routes::Route;
-use crate::timing::{FETCHING_PATIENCE, OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
+use crate::timing::{FETCHING_PATIENCE, MAX_STALL, OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
 use choice::{Candidate, FIRST_CANDIDATES};
 use refusals::Refused;
@@ -49,6 +49,8 @@ pub(crate) struct Failover<'a> {
     unfetched_by: Option<Arc<Peer>>,
     /// When a mirror first said that it is still fetching.
     fetching_since: Option<Instant>,
+    /// Until then it does not turn to a slow publisher. Set anew when its peer falls into trouble.
+    spares_until: Option<Instant>,
     losses: usize,
     /// How many of the route's peers that answer are considered.
     max_candidates: usize,
@@ -99,6 +101,7 @@ impl<'a> Failover<'a> {
             refusals: Vec::new(),
             unfetched_by: None,
             fetching_since: None,
+            spares_until: None,
             losses: 0,
             max_candidates: FIRST_CANDIDATES,
             signs_of_life: None,
@@ -185,6 +188,7 @@ impl<'a> Failover<'a> {
 
     /// Sends, moves or withdraws the request if that is due. Fails if no peer will serve it.
     fn review(&mut self, now: Instant) -> Result<(), Refusal> {
+        self.spares_until.get_or_insert_with(|| now + MAX_STALL.min((self.deadline - now) / 2));
         let next = match self.current.as_ref().map(|it| (it.ticket.phase(), it.late)) {
             // A peer that is cut off from the grantors cannot tell of that.
             None if !self.refusals.is_empty() && self.capability.status_cache().is_revoked() => {
@@ -207,7 +211,10 @@ impl<'a> Failover<'a> {
                 None
             }
             // The connection is in order, or has ended and is about to say so.
-            Some(_) => return Ok(()),
+            Some(_) => {
+                self.spares_until = None;
+                return Ok(());
+            }
         };
         if next.as_ref().is_none_or(|next| !next.is_promising()) {
             self.route.peers.iter().for_each(|peer| self.capability.pool().hurry(peer, now));
@@ -222,6 +229,8 @@ impl<'a> Failover<'a> {
             to.peer.on_checked(now);
         }
         self.capability.on_read(&to.peer, self.is_aside);
+        self.spares_until =
+            self.spares_until.filter(|_| !self.refusals.is_empty() || self.losses > 0);
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
         let time_left = self.deadline - now;
         let attempt = Attempt {
