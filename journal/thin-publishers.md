@@ -42,17 +42,22 @@ The last two columns ran side by side on a starved machine, so they overstate ea
 With several on-demand mirrors, all fetch a file through the one that is chosen for it. That one kept its own readers' fetches apart from those of other mirrors,
 which rules out a cycle, and so could fetch a piece twice. Now other mirrors may wait for any fetch whose route has only the publisher. Six mirrors took 6.6 s at 100 Mbit/s, and the laptop sent 1.00 times.
 
-## What is left: a mirror that stalls
+## A mirror that stalls
 
-A reader leaves a peer that is silent for 70 ms, or that cannot reach the grantors. If the laptop is the only other peer, it takes its reads there.
+A reader leaves a peer that is silent for 70 ms, or that cannot reach the grantors. If the laptop was the only other peer, it took its reads there. The tables above are from before this was mended.
 
-| The one mirror is paused for 300 ms | On demand | Full |
-|---|---|---|
-| 100 Mbit/s | 8.0 s, sent 1.83 times | 6.5 s, 1.42 |
-| 20 Mbit/s | 30.2 s, 1.42 | 43.1 s, 2.02 |
+| The one mirror is paused for 300 ms | On demand, before | After | Full, before | After |
+|---|---|---|---|---|
+| 100 Mbit/s | 8.0 s, sent 1.83 times | 5.1 s, 1.00 | 6.5 s, 1.42 | 6.7 s, 1.42 |
+| 20 Mbit/s | 30.2 s, 1.42 | 21.3 s, 1.00 | 43.1 s, 2.02 | 32.5 s, 1.42 |
 
-No mount failed there. But with eight such clusters at once, under a load of 125, mirrors stall all the time: the laptop sent up to 4.7 times, and some mounts got EIO.
+On a starved machine mirrors stall all the time. With no pause at all, the laptop then sent up to 4.7 times, and in one run at 20 Mbit/s 10 mounts got EIO.
 
-We tried one rule against that: a long read waits up to a second for a mirror before it goes to a publisher whose MiB has taken over 200 ms. Under that load it gained nothing
-that we could see (3.2 against 3.7 times, 1.8 against 1.5, and EIO in both), and it was taken out. The likely reason is that the first wave of reads does the harm, and no reader has timed the
-publisher by then. Sparing every untimed publisher would slow the failover to a publisher that is a fast server. The next thing to try is to spare it only while the mirror's own replies are misses.
+The first rule that we tried gained nothing (3.2 against 3.7 times, 1.8 against 1.5, and EIO in both): for a read's first second, it did not go to a publisher whose MiB had taken over 200 ms.
+It had two likely faults. A read behind a slow fetch is older than a second when the stall comes. And the first wave does the harm, when no reader has timed the publisher.
+
+The rule that stayed counts its second from the start of the trouble. It also spares an untimed publisher, if the mirror is one that fetches. It applies only to reads of over 64 KiB, and any other
+mirror is still tried at once. The cost is that such a read waits a second when a share's only on-demand mirror hangs and its publisher is a fast server.
+
+**What is left.** A full mirror's readers still turn to an untimed publisher at once, unless that mirror has said that it is fetching. One run with no pause so took 8.3 s, and the laptop sent 1.67 times.
+Sparing every untimed publisher would mend that, but would slow the failover of a studio that has one server and one mirror.

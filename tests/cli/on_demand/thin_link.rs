@@ -131,6 +131,22 @@ fn a_slow_laptop_sends_a_version_once_and_no_mount_fails() {
 }
 
 #[test]
+fn a_short_stall_of_an_on_demand_mirror_sends_no_reader_to_the_laptop() {
+    let (file_bytes, stall) = (2 * MIB, Duration::from_millis(300));
+    let delivery = Delivery {
+        mbit_s: 20,
+        mirrors: 1,
+        nodes: 12,
+        files: 4,
+        file_bytes,
+        is_scattered: false,
+        stall,
+    };
+    let sent = delivery.follow(KINDS[0]);
+    assert!(sent.in_all < 1.5, "{sent:?}");
+}
+
+#[test]
 #[ignore = "it measures; see docs/performance.md"]
 fn time_twenty_nodes() {
     let measure = |mbit_s, kind| {
