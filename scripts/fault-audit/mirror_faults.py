@@ -80,10 +80,10 @@ class MirrorRound(Round):
         subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL_DISK, "tmpfs", disk], check=True)
         self.cluster.heal()
         with self.among_readers() as doomed:
-            for turn in range(12):
+            for turn in range(30):
                 self.spoil_cache(rotting)
                 time.sleep(0.1)
-                if turn == 6:
+                if turn == 20:
                     self.load.revoke_all(doomed)
             rotting.kill()
             self.spoil_cache(rotting)
@@ -102,7 +102,7 @@ class MirrorRound(Round):
                     case 1:
                         file.truncate()
                     case _:
-                        file.write(self.random.randbytes(self.random.choice([1, 4096])))
+                        file.write(self.random.randbytes(self.random.choice([1, 4096, 1 << 16])))
         self.cluster.note("rot", node=cache.name)
 
     @kind
