@@ -35,7 +35,7 @@ And after a restore, a mirror went back to the backup's version, so that a takeo
 | Never prune a mirror's latest whole version | A mirror with no room for two versions could never catch up |
 | **The command looks for another copy: in its own folder, at a publisher that answers, or at a mirror that answers** | Kept |
 
-A publisher that answers is believed, though its folder may be gone. A program that sends the command through the client library gets no check. A mirror that was away
+At first a publisher that answered was believed, though its folder might be gone. The [sixth audit](sixth-audit.md) lost a copy that way, so the publisher is now asked to look. A program that sends the command through the client library gets no check. A mirror that was away
 carries out a request that was safe when it was made; its `newest` tree outlasts a `prune`, but not an `unshare`.
 
 A restored ledger cannot keep versions that it never heard of, so the mirror has to. When it meets a new group whose newest version is not its own, it records that.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{ShareRecords, Wanted, is_publisher_serving, nudge, wait_for_copies};
+use countdown_mirror::{ShareRecords, Wanted, nudge, publisher_has_newest, wait_for_copies};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
@@ -134,8 +134,13 @@ async fn require_other_copy(
         let holds = block_in_place(|| library.holds(share.id, first.newest.root, &all));
         (holds, "this device's folder no longer has the newest version's files".into())
     } else {
-        let lack = format!("its publisher, `{}`, is not serving", share.publisher);
-        (is_publisher_serving(client, first).await, lack)
+        let answer = publisher_has_newest(client, first).await;
+        let lack = match &answer {
+            Ok(_) => "no longer has the newest version's files",
+            Err(Refusal::NoPeer) => "is not serving",
+            Err(_) => "has not confirmed that it has the newest version",
+        };
+        (answer == Ok(true), format!("its publisher, `{}`, {lack}", share.publisher))
     };
     if has_newest {
         return Ok(());

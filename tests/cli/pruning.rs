@@ -248,11 +248,20 @@ fn unshare_takes_the_only_copy_only_when_it_is_told_to() {
     admin.ok("owners reel --add agent-1");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     assert!(admin.refused(2, "unshare reel").contains("--last-copy"));
+    assert!(partner.refused(2, "unshare reel").contains("`admin`, no longer has"));
     cluster.kill("admin");
     assert!(partner.refused(2, "unshare reel").contains("`peer-1` may have the last copy"));
     assert_eq!(partner.once_available(&format!("cat {} shot", cluster.grant(9))).stdout, shot(1));
 
     partner.ok("unshare reel --revoke --last-copy");
+    assert_eq!(mirrored_files(&cluster), 0);
+}
+
+#[test]
+fn another_owner_may_unshare_while_the_publisher_has_every_file() {
+    let cluster = show();
+    cluster.admin().ok("owners reel --add agent-1");
+    cluster.agent(1).ok("unshare reel");
     assert_eq!(mirrored_files(&cluster), 0);
 }
 

@@ -31,8 +31,9 @@ pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::is_a_mirrors_own;
-pub use upkeep::ask_what_is_held;
-pub use wait::{Wanted, is_publisher_serving, nudge, wait_for_copies};
+pub use upkeep::{ask_what_is_held, publisher_has_newest};
+use wait::is_publisher_serving;
+pub use wait::{Wanted, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

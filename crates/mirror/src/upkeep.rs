@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_model::group::Endpoint;
+use countdown_model::mirror::Appointment;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Authority, FromMirror, Held, Upkeep};
-use countdown_model::{Name, Refusal};
+use countdown_model::{Name, Refusal, Scope};
 use countdown_wire::Connection;
 use tokio::time::timeout;
 
-use crate::Replicator;
+use crate::{Replicator, blocking};
 
 /// How long either side waits for the other's next frame.
 pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(9);
@@ -23,12 +24,31 @@ pub async fn ask_what_is_held(
     share: &Name,
     refresh: bool,
 ) -> Result<Held, Refusal> {
-    let dialled = timeout(ANSWER_LIMIT, client.group().network().dial(mirror)).await;
     let request = if refresh { Upkeep::Refresh } else { Upkeep::Report };
-    match call(&mut dialled.map_err(lost)?.map_err(lost)?, share, request).await? {
+    match ask(client, mirror, share, request).await? {
         FromMirror::Holds(held) => Ok(held),
-        FromMirror::Refused(refusal) => Err(refusal),
         _ => Err(Refusal::NoPeer),
+    }
+}
+
+/// Whether the publisher of `mirror`'s share still has every file of the newest version. Only an
+/// owner may ask. Fails with [`Refusal::NoPeer`] if the publisher is not serving.
+pub async fn publisher_has_newest(client: &Client, mirror: &Appointment) -> Result<bool, Refusal> {
+    let publisher = mirror.publisher.as_ref().ok_or(Refusal::NoPeer)?;
+    let answer = ask(client, publisher, &mirror.share, Upkeep::Check(mirror.newest.root)).await?;
+    Ok(answer == FromMirror::Checked(true))
+}
+
+async fn ask(
+    client: &Client,
+    peer: &Endpoint,
+    share: &Name,
+    request: Upkeep,
+) -> Result<FromMirror, Refusal> {
+    let dialled = timeout(ANSWER_LIMIT, client.group().network().dial(peer)).await;
+    match call(&mut dialled.map_err(lost)?.map_err(lost)?, share, request).await? {
+        FromMirror::Refused(refusal) => Err(refusal),
+        answer => Ok(answer),
     }
 }
 
@@ -70,6 +90,11 @@ impl Replicator {
         match request {
             Upkeep::Offer(root) if is_owner => {
                 self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
+            }
+            Upkeep::Check(root) if is_owner => {
+                let library = self.library.clone();
+                let holds = move || Ok(library.holds(share, root, &Scope::everything()));
+                blocking(holds).await.map(FromMirror::Checked)
             }
             Upkeep::Report | Upkeep::Refresh if is_owner || is_admin || is_itself => {
                 let cache = self.stand_in.as_ref().ok_or(Refusal::NotHere)?;

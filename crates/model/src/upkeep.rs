@@ -14,6 +14,8 @@ pub enum Upkeep {
     Refresh,
     /// An owner is about to publish the version with this root, and offers its manifest.
     Offer(Hash),
+    /// An owner asks whether the publisher's folder still has every file of the version with this root.
+    Check(Hash),
 }
 
 /// One frame from the mirror.
@@ -27,6 +29,8 @@ pub enum FromMirror {
     /// It has stored the manifest, and can serve the files that it had before.
     Stored,
     Refused(Refusal),
+    /// Whether every file is there, with the size and times that it had when it was hashed.
+    Checked(bool),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -51,7 +51,8 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
     let peer = status["peers"].as_array().unwrap().iter().find(|it| it["name"] == "peer-1");
     let address = peer.unwrap()["address"].as_str().unwrap().into();
     let mirror = Endpoint { device: identity("peer-1").device(), address };
-    for request in [Upkeep::Offer(Default::default()), Upkeep::Report, Upkeep::Refresh] {
+    let root = Default::default();
+    for request in [Upkeep::Offer(root), Upkeep::Check(root), Upkeep::Report, Upkeep::Refresh] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();
         connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();
