@@ -211,6 +211,8 @@ class MirrorRound(Round):
         file.parent.mkdir()
         file.write_text(f'"{text}"\n')
         owner.must("share", file.parent, "--name", share)
+        for peer in [mirror, self.caches()[0]]:
+            peer.must("mirror", "allow", owner.name)
         owner.must("mirror", "add", share, "--to", mirror.name)
         owner.must("mirror", "add", share, "--to", self.caches()[0].name, "--on-demand")
         self.stop([owner], [Node.kill, Node.power_off])
