@@ -20,6 +20,7 @@ mod hosts;
 mod living;
 mod mirror_upkeep;
 mod mirrors;
+mod misbehaving;
 mod mount;
 mod on_demand;
 mod one_version;
