@@ -47,7 +47,26 @@ The ledger cannot say when a read happened, so a period is the difference of two
 
 `serve --read-log` is off by default: the file grows without limit, and each read takes one more lock. Its cost for a read was not measured.
 
+## Beside an honest reader
+
+`tests/cli/misbehaving.rs` plays each member for 4 s beside one reader of 200 reads a second, at one peer and three grantors on loopback. Three runs at once, of the development build, on a machine with a load of 55 to 85 on 32 cores. Times are in ms.
+
+| The member | Honest p99 | A new job's first read | Its removal |
+|---|---|---|---|
+| Does nothing | 3.5 to 5.1 | 10 to 17 | 6 |
+| Makes capabilities up to a quota of 40,000 | 2.4 to 3.4 | 8 to 14 | 52 to 56 |
+| Has 200 `audit` calls in flight, on a trail of at least 40,000 rows | 1.8 to 2.4 | 25 to 41 | 8 to 9 |
+| Grants the peer scopes of 4,096 paths, 400 to 700 times | 6.4 to 7.3 | 17 to 48 | 21 to 36 |
+| Keeps appointing the peer | 5.4 to 6.5 | 22 to 113 | 3 to 8 |
+| Leaks 500 clients, with a quota of 64 | 4.1 to 8.2 | 8 to 15 | 4 to 9 |
+| Delegates and revokes such scopes | 6.6 to 8.2 | 10 to 35 | 9 to 14 |
+| Reads 12,000 times a second under one leaf | 6.7 to 7.2 | 10 to 11 | 6 to 10 |
+| Leaves 64 replies of 1 MiB unread | 5.3 to 7.9 | 9 to 18 | 5 to 8 |
+
+No honest read was refused. The goals were a p99 within twice the calm one, a first read under 100 ms and a removal within 50 ms. The machine's noise is as large as the differences in p99.
+One first read took 113 ms, and was not traced. Removing 40,000 capabilities misses the goal: beyond 16,384, the receipt waits until a sweep has counted them.
+
 ## Not done
 
-No scenario plays these members beside honest load, so the effect on others' waits is not measured. A grantor's connections go to whoever worked last, and are not divided by device. One holder can still push others' pieces
+That test is far smaller than the loads that first did harm: 4 million capabilities, and one leaf read over many peers. Such a leaf is still not told at once that it asks for more than its window carries. A grantor's connections go to whoever worked last, and are not divided by device. One holder can still push others' pieces
 out of an on-demand mirror's cache. `mirror deny` ends all of an owner's appointments at a peer in one entry, however many there are.
