@@ -160,7 +160,7 @@ impl BlockReader {
 
     /// Opens a file that is about to be read at `offset`. If its entry is not cached, the block
     /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
-    /// [`Capability::following`]. The file stays in the version that it was opened in.
+    /// [`Capability::following`](crate::Capability::following). The file stays in the version that it was opened in.
     pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
         self.open_to_read(path, offset..u64::MAX).await
     }

@@ -14,7 +14,7 @@ use super::followed::Followed;
 use super::merger::Merger;
 use crate::Network;
 
-/// Where a [`Group`] keeps what it learns, for the next process.
+/// Where a `Group` keeps what it learns, for the next process.
 pub trait GroupStore: Send + Sync {
     /// The members as last kept, perhaps by another process.
     fn kept_roster(&self) -> Option<Roster> {
@@ -24,13 +24,13 @@ pub trait GroupStore: Send + Sync {
     fn keep_roster(&self, roster: &Roster) -> io::Result<()>;
     /// The group's log is committed up to `position`.
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()>;
-    /// `leader` now leads. See [`Group::led_by`].
+    /// `leader` now leads. See `Group::led_by`.
     fn keep_leader(&self, _leader: DeviceId) -> io::Result<()> {
         Ok(())
     }
 }
 
-/// What a [`RefillLink`] hears.
+/// What a `RefillLink` hears.
 #[derive(Debug)]
 pub enum RefillEvent {
     Notice(Notice),
