@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::changes::Changes;
 use super::link::{Lateness, Link, Phase};
-use super::liveness::{Liveness, Patience, Verdict};
 use super::peer::Peer;
+use super::silence::{NextStep, Patience, SilenceTimer};
 use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, PING_AFTER, RELAYED_DISTANCE};
 use crate::{Exchange, Observer, raw};
 
@@ -53,7 +53,7 @@ pub async fn run(
                 received: connection.reader.received(),
                 connection,
                 shortcut: None,
-                liveness: Liveness::new(now - started, now),
+                liveness: SilenceTimer::new(now - started, now),
                 answered: false,
                 watching: false,
                 silent_since: None,
@@ -115,7 +115,7 @@ struct Driver<'a> {
     connection: Connection,
     /// A direct connection. It takes over once the relayed one is owed nothing.
     shortcut: Option<Connection>,
-    liveness: Liveness,
+    liveness: SilenceTimer,
     /// The reader's count of bytes when we last looked.
     received: u64,
     /// The peer has sent a whole frame.
@@ -168,7 +168,7 @@ impl Driver<'_> {
             |_: &mut _| self.connection.writer.pending() == 0 && !self.link.has_requests_out();
         let Some(direct) = self.shortcut.take_if(is_drained) else { return Ok(()) };
         (self.received, self.connection) = (direct.reader.received(), direct);
-        self.liveness = Liveness::new(2 * self.liveness.round_trip().min(), Instant::now());
+        self.liveness = SilenceTimer::new(2 * self.liveness.round_trip().min(), Instant::now());
         self.note_distance();
         self.send()
     }
@@ -319,9 +319,9 @@ impl Driver<'_> {
         let patience = self.context.patience.lock().at(now);
         while self.silent_since.is_none() {
             match self.liveness.judge(patience, now) {
-                Verdict::AskAgainAt(due) => return Ok(due.min(next)),
-                Verdict::Ping => self.connection.writer.push(&ToPeer::Ping)?,
-                Verdict::Silent => {
+                NextStep::AskAgainAt(due) => return Ok(due.min(next)),
+                NextStep::Ping => self.connection.writer.push(&ToPeer::Ping)?,
+                NextStep::Silent => {
                     self.silent_since = Some(now);
                     self.link.enter(Phase::Silent { since: now });
                     self.context.changes.on_peer(self.peer);

@@ -6,10 +6,10 @@
 mod changes;
 mod connection;
 mod link;
-mod liveness;
 mod pace;
 mod peer;
 mod pool;
+mod silence;
 
 pub use link::{Event, Lateness, Phase, Request, Ticket};
 pub use peer::{Fault, Figures, Owed, Peer, Standing};

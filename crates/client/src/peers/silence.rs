@@ -1,4 +1,4 @@
-//! Tells a silent peer from a slow one. Pure: events and the time go in, and a verdict comes out.
+//! Tells a silent peer from a slow one. Pure: events and the time go in, and a step comes out.
 //!
 //! A late reply proves nothing, as the peer may be waiting for units. So a quiet peer is pinged,
 //! and it counts as silent only if no byte at all follows the ping.
@@ -17,14 +17,14 @@ const BYTES_PER_WRITE: usize = 8 << 10;
 
 /// What to do about a connection on which replies are awaited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum NextStep {
     AskAgainAt(Instant),
     Ping,
     Silent,
 }
 
 /// The timing of one connection.
-pub struct Liveness {
+pub struct SilenceTimer {
     round_trip: RoundTrip,
     /// The quiet that earns a ping. It grows while pings are answered and reads are not, or slow
     /// refills would multiply the packets of a system that is already behind.
@@ -53,7 +53,7 @@ struct Ping {
     longest_wait_for_frame: Duration,
 }
 
-impl Liveness {
+impl SilenceTimer {
     /// Starts from the time that the handshake took, which is at least two round trips.
     pub fn new(handshake: Duration, now: Instant) -> Self {
         Self {
@@ -131,17 +131,17 @@ impl Liveness {
         due
     }
 
-    /// To be called while replies are awaited. The caller must act on [`Verdict::Ping`].
-    pub fn judge(&mut self, patience: Duration, now: Instant) -> Verdict {
+    /// To be called while replies are awaited. The caller must act on [`NextStep::Ping`].
+    pub fn judge(&mut self, patience: Duration, now: Instant) -> NextStep {
         let ping_at = self.quiet_since
             + self.round_trip.smoothed()
             + self.ping_delay.current().max(PING_AFTER);
         if now < ping_at {
-            return Verdict::AskAgainAt(ping_at);
+            return NextStep::AskAgainAt(ping_at);
         }
         let Some(ping) = &self.ping else {
             self.ping = Some(Ping::new(now));
-            return Verdict::Ping;
+            return NextStep::Ping;
         };
         // A link on which replies take long also stalls for long when it loses a packet.
         let allowed = self.round_trip.silent_after().max(self.transfer_time).max(patience);
@@ -150,7 +150,7 @@ impl Liveness {
         if now > silent_at + PING_AFTER / 2 {
             silent_at = *self.excused_until.get_or_insert(now + PING_AFTER);
         }
-        if now < silent_at { Verdict::AskAgainAt(silent_at) } else { Verdict::Silent }
+        if now < silent_at { NextStep::AskAgainAt(silent_at) } else { NextStep::Silent }
     }
 }
 
@@ -186,21 +186,21 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    fn pong(liveness: &mut Liveness, now: Instant) {
+    fn pong(liveness: &mut SilenceTimer, now: Instant) {
         liveness.on_frame(now);
         liveness.on_pong(now);
     }
 
     /// Takes a slow reply, then hears nothing. Returns how long it took to give up.
-    fn time_to_silence(liveness: &mut Liveness, start: Instant) -> Duration {
+    fn time_to_silence(liveness: &mut SilenceTimer, start: Instant) -> Duration {
         let mut now = start;
         liveness.on_reply(Duration::MAX, 0);
         liveness.restart_quiet(now);
         loop {
             match liveness.judge(MIN_SILENCE, now) {
-                Verdict::AskAgainAt(due) => now = due,
-                Verdict::Ping => {}
-                Verdict::Silent => return now - start,
+                NextStep::AskAgainAt(due) => now = due,
+                NextStep::Ping => {}
+                NextStep::Silent => return now - start,
             }
         }
     }
@@ -208,18 +208,18 @@ mod tests {
     #[test]
     fn a_near_peer_is_given_up_sooner_than_a_distant_one() {
         let now = Instant::now();
-        assert_eq!(time_to_silence(&mut Liveness::new(ms(2), now), now), ms(71));
-        assert_eq!(time_to_silence(&mut Liveness::new(ms(200), now), now), ms(520));
+        assert_eq!(time_to_silence(&mut SilenceTimer::new(ms(2), now), now), ms(71));
+        assert_eq!(time_to_silence(&mut SilenceTimer::new(ms(200), now), now), ms(520));
     }
 
     #[test]
     fn a_peer_that_answers_pings_is_never_silent_and_is_pinged_less_often() {
         let start = Instant::now();
-        let (mut liveness, mut pings) = (Liveness::new(ms(2), start), 0);
+        let (mut liveness, mut pings) = (SilenceTimer::new(ms(2), start), 0);
         for now in (0..5_000).map(|step| start + ms(step)) {
             let verdict = liveness.judge(MIN_SILENCE, now);
-            assert_ne!(verdict, Verdict::Silent);
-            if verdict == Verdict::Ping {
+            assert_ne!(verdict, NextStep::Silent);
+            if verdict == NextStep::Ping {
                 pings += 1;
                 pong(&mut liveness, now);
             }
@@ -230,19 +230,19 @@ mod tests {
     #[test]
     fn trickling_bytes_stand_in_for_a_pong_that_is_queued_behind_them() {
         let start = Instant::now();
-        let mut liveness = Liveness::new(ms(2), start);
+        let mut liveness = SilenceTimer::new(ms(2), start);
         for step in 0..5_000 {
             if step % 40 == 0 {
                 liveness.on_bytes(start + ms(step));
             }
-            assert_ne!(liveness.judge(MIN_SILENCE, start + ms(step)), Verdict::Silent);
+            assert_ne!(liveness.judge(MIN_SILENCE, start + ms(step)), NextStep::Silent);
         }
     }
 
     #[test]
     fn a_link_that_takes_long_over_a_reply_may_stall_as_long() {
         let start = Instant::now();
-        let mut liveness = Liveness::new(ms(2), start);
+        let mut liveness = SilenceTimer::new(ms(2), start);
         (0..=400).for_each(|step| liveness.on_bytes(start + ms(step)));
         assert_eq!(time_to_silence(&mut liveness, start + ms(400)), ms(421));
     }
@@ -250,7 +250,7 @@ mod tests {
     #[test]
     fn a_pong_behind_many_quick_replies_does_not_delay_the_verdict() {
         let mut now = Instant::now();
-        let mut liveness = Liveness::new(ms(2), now);
+        let mut liveness = SilenceTimer::new(ms(2), now);
         for _ in 0..20 {
             assert!(liveness.wants_ping(true, now));
             for _ in 0..16 {
@@ -265,7 +265,7 @@ mod tests {
     #[test]
     fn a_late_pong_earns_more_time_but_a_long_pause_does_not_earn_much() {
         let now = Instant::now();
-        let mut liveness = Liveness::new(ms(2), now);
+        let mut liveness = SilenceTimer::new(ms(2), now);
         time_to_silence(&mut liveness, now);
         pong(&mut liveness, now + ms(60_000));
         assert!((ms(100)..ms(200)).contains(&time_to_silence(&mut liveness, now + ms(60_000))));
@@ -274,7 +274,7 @@ mod tests {
     #[test]
     fn one_quick_pong_corrects_a_slow_handshake() {
         let start = Instant::now();
-        let (mut liveness, later) = (Liveness::new(ms(200), start), start + SAMPLE_INTERVAL);
+        let (mut liveness, later) = (SilenceTimer::new(ms(200), start), start + SAMPLE_INTERVAL);
         assert!(liveness.wants_ping(false, later));
         pong(&mut liveness, later + ms(1));
         assert_eq!(time_to_silence(&mut liveness, later + ms(1)), ms(71));
@@ -283,11 +283,11 @@ mod tests {
     #[test]
     fn a_light_reader_whose_replies_are_all_slow_does_not_ping_for_each() {
         let start = Instant::now();
-        let (mut liveness, mut pings) = (Liveness::new(ms(2), start), 0);
+        let (mut liveness, mut pings) = (SilenceTimer::new(ms(2), start), 0);
         for sent in (0..100).map(|read| start + ms(250 * read)) {
             liveness.restart_quiet(sent);
             if liveness.wants_ping(false, sent)
-                || liveness.judge(MIN_SILENCE, sent + ms(19)) == Verdict::Ping
+                || liveness.judge(MIN_SILENCE, sent + ms(19)) == NextStep::Ping
             {
                 pings += 1;
                 pong(&mut liveness, sent + ms(1));
@@ -316,9 +316,9 @@ mod tests {
     #[test]
     fn a_stall_of_our_own_is_excused_once() {
         let now = Instant::now();
-        let mut liveness = Liveness::new(ms(2), now);
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(21)), Verdict::Ping);
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(500)), Verdict::AskAgainAt(now + ms(520)));
-        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(900)), Verdict::Silent);
+        let mut liveness = SilenceTimer::new(ms(2), now);
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(21)), NextStep::Ping);
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(500)), NextStep::AskAgainAt(now + ms(520)));
+        assert_eq!(liveness.judge(MIN_SILENCE, now + ms(900)), NextStep::Silent);
     }
 }
