@@ -1,8 +1,8 @@
 //! The serving peer. It answers holders' reads from a content source, and spends a unit on each.
 
 mod disk;
-mod followers;
 mod lock;
+mod named_versions;
 mod occupants;
 mod refusals;
 mod removals;
@@ -24,8 +24,8 @@ use countdown_model::read::FromPeer;
 use countdown_model::ways::Ways;
 use countdown_model::{Load, Outcome, Refusal, RunId, escape};
 use countdown_wire::{Connection, Group, Listener, Rank};
-use followers::Followers;
 pub use lock::MachineLock;
+use named_versions::NamedVersions;
 use occupants::Occupants;
 use parking_lot::Mutex;
 use refusals::Refusals;
@@ -104,7 +104,7 @@ struct Shared {
     strangers: Strangers,
     occupants: Occupants,
     refusals: Refusals,
-    followers: Followers,
+    versions: NamedVersions,
     served: AtomicU64,
     bytes_sent: AtomicU64,
     bytes_relayed: AtomicU64,
@@ -154,7 +154,7 @@ impl Peer {
             strangers: Strangers::default(),
             occupants: Occupants::new(),
             refusals: Refusals::default(),
-            followers: Followers::new(),
+            versions: NamedVersions::new(),
             served: 0.into(),
             bytes_sent: 0.into(),
             bytes_relayed: 0.into(),
@@ -169,7 +169,7 @@ impl Peer {
         let (told, asked) = (shared.clone(), group.clone());
         serving.spawn(async move { told.removals.follow(&asked).await });
         let asking = shared.clone();
-        serving.spawn(async move { asking.followers.ask(&asking.group).await });
+        serving.spawn(async move { asking.versions.ask(&asking.group).await });
         let guarded = shared.clone();
         serving.spawn(async move { guarded.strangers.drop_all(&guarded.group).await });
         let (limited, logged) = (shared.clone(), shared.clone());

@@ -21,7 +21,7 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::followers::{Key, series_of};
+use crate::named_versions::{Key, series_of};
 use crate::shared_budget::{Mail, Waiter};
 use crate::{Shared, disk};
 use sending::{Leaving, Round};
@@ -68,7 +68,7 @@ pub struct Request {
     id: u64,
     cap: CapId,
     operation: Operation,
-    /// The version that a follower asks for.
+    /// The version that a following capability asks for.
     version: Option<Key>,
     /// How often the source has had to fetch for it.
     fetches: u8,
@@ -207,7 +207,7 @@ impl Session {
                         match taken {
                             Some(taken) => ready.push_back((request, taken)),
                             None => {
-                                version.into_iter().for_each(|it| shared.followers.expect(it));
+                                version.into_iter().for_each(|it| shared.versions.expect(it));
                                 waiting.insert(Some(request));
                             }
                         }
@@ -228,7 +228,7 @@ impl Session {
                     ToPeer::Ping => connection.writer.push(&FromPeer::Pong {
                         cut_off: budget.is_cut_off(now)
                             || shared.group.is_cut_off()
-                            || shared.followers.is_overdue(),
+                            || shared.versions.is_overdue(),
                         load: shared.load(now),
                         release: countdown_model::Release::THIS,
                     })?,
@@ -276,7 +276,7 @@ impl Session {
         };
         let mut followed = None;
         if let Some(version) = request.version {
-            let Some(root) = self.shared.followers.known_root(version, series_of(unit.terms()))
+            let Some(root) = self.shared.versions.known_root(version, series_of(unit.terms()))
             else {
                 self.confirm(request, unit, version);
                 return Ok(());
@@ -365,7 +365,7 @@ impl Session {
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         let (unnamed, slot) = (replaced(&request.operation), self.waiting.insert(Some(request)));
         tokio::spawn(async move {
-            let taken = match shared.followers.has_named(version).await {
+            let taken = match shared.versions.has_named(version).await {
                 Ok(true) => Ok(unit),
                 answer => {
                     shared.budget.with(|budget, now| budget.put_back(now, unit));
@@ -409,7 +409,8 @@ fn deliver(shared: &Shared, mailbox: &mpsc::UnboundedSender<Mail>, mail: Mail) {
     }
 }
 
-/// A follower's terms for one version. Only the root differs, so no version widens the scope.
+/// A following capability's terms for one version. Only the root differs, so no version widens the
+/// scope.
 fn in_version(unit: &Unit, root: Hash) -> Terms {
     Terms { root, ..unit.terms().clone() }
 }

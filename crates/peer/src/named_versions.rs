@@ -1,7 +1,8 @@
 //! Which versions the capabilities that follow have named. See [`countdown_model::following`].
 //!
-//! One question to the grantors is out at a time. A question about one follower also asks about the
-//! others of its share that have lately read here, so a new version costs a peer about one question.
+//! One question to the grantors is out at a time. A question about one following capability also
+//! asks about the others of its share that have lately read here, so a new version costs a peer
+//! about one question.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,12 +27,12 @@ const MAX_REST: Duration = Duration::from_millis(50);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
-/// The capabilities of a share that number its versions alike: its followers, or else its mirrors'
-/// leaves for fetching.
+/// The capabilities of a share that number its versions alike: its following capabilities, or else
+/// its mirrors' leaves for fetching.
 type Series = (ShareId, bool);
 type Reply = oneshot::Sender<Result<bool, Refusal>>;
 
-pub struct Followers {
+pub struct NamedVersions {
     state: Mutex<State>,
     wanted: Notify,
 }
@@ -54,7 +55,7 @@ pub fn series_of(terms: &Terms) -> Series {
     (terms.share, terms.for_mirror)
 }
 
-impl Followers {
+impl NamedVersions {
     pub fn new() -> Self {
         let roots = LruCache::unbounded_with_hasher(FixedState::default());
         let readers = LruCache::unbounded_with_hasher(FixedState::default());
@@ -185,12 +186,12 @@ mod tests {
     use super::*;
 
     /// Capability 9 is revoked.
-    fn question(followers: &Followers, reads: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
+    fn question(versions: &NamedVersions, reads: &[(u8, u64, ShareId)]) -> Vec<(u8, u64)> {
         for &(cap, number, share) in reads {
-            followers.expect((CapId([cap; 8]), number));
-            followers.known_root((CapId([cap; 8]), number), (share, false));
+            versions.expect((CapId([cap; 8]), number));
+            versions.known_root((CapId([cap; 8]), number), (share, false));
         }
-        let state = &mut followers.state.lock();
+        let state = &mut versions.state.lock();
         let (asked, askers) = state.next_question();
         let roots = asked
             .iter()
@@ -200,10 +201,11 @@ mod tests {
     }
 
     #[test]
-    fn one_question_about_a_new_version_covers_the_other_live_followers_of_its_share() {
-        let (followers, first) = (&Followers::new(), [(1, 5, 0), (2, 5, 0), (3, 8, 1), (9, 5, 0)]);
-        assert_eq!(question(followers, &first), [(1, 5), (2, 5), (3, 8), (9, 5)]);
-        assert_eq!(question(followers, &[(2, 6, 0)]), [(1, 6), (2, 6)]);
-        assert_eq!(question(followers, &[(1, 6, 0)]), []);
+    fn one_question_about_a_new_version_covers_the_other_live_capabilities_of_its_share() {
+        let (versions, first) =
+            (&NamedVersions::new(), [(1, 5, 0), (2, 5, 0), (3, 8, 1), (9, 5, 0)]);
+        assert_eq!(question(versions, &first), [(1, 5), (2, 5), (3, 8), (9, 5)]);
+        assert_eq!(question(versions, &[(2, 6, 0)]), [(1, 6), (2, 6)]);
+        assert_eq!(question(versions, &[(1, 6, 0)]), []);
     }
 }
