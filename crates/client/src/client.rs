@@ -117,7 +117,7 @@ impl Client {
     }
 
     /// For a mirror's questions. A serving peer's own link leads to the leader, where they would wait
-    /// behind every refill. This one keeps to a follower.
+    /// behind every refill. This one keeps to a following capability.
     pub(crate) fn second_link(&self) -> &Group {
         let Inner { group, second_link, .. } = &*self.0;
         let new = || Group::new(group.network().clone(), group.roster()).led_by(group.leader());
