@@ -69,8 +69,8 @@ pub enum Query {
     /// `Audit`: only what concerns the caller unless it is an administrator. Oldest first, except
     /// that a record with `revoked_with` follows its capability's issue.
     Audit { cap: Option<CapId>, device: Option<Name>, cursor: u64 },
-    /// `Roots`: for each follower and number, that version's root if the follower has named it. For
-    /// the peers of its share, and up to a page.
+    /// `Roots`: for each following capability and number, that version's root if the following
+    /// capability has named it. For the peers of its share, and up to a page.
     NamedRoots(Vec<(CapId, u64)>),
     /// `Relays`.
     Relays,
