@@ -7,6 +7,7 @@
 
 mod allowance;
 mod attempt;
+mod calls;
 mod forget;
 mod later_work;
 mod offers;

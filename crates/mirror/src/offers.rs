@@ -20,8 +20,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::calls::{ANSWER_LIMIT, call, lost};
 use crate::store::Store;
-use crate::upkeep::{ANSWER_LIMIT, call, lost};
 use crate::{Replicator, blocking};
 
 /// How many mirrors are dialled. The first that answers is offered the manifest.

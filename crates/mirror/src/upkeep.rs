@@ -1,20 +1,15 @@
 //! What owners ask of a mirror directly. See [`countdown_model::upkeep`].
 
-use std::time::Duration;
-
 use countdown_client::Client;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
-use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Authority, FromMirror, Held, Upkeep};
 use countdown_model::{Name, Refusal, Scope};
 use countdown_wire::Connection;
 use tokio::time::timeout;
 
+use crate::calls::{ANSWER_LIMIT, call, lost};
 use crate::{Replicator, blocking};
-
-/// How long either side waits for the other's next frame.
-pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(9);
 
 /// What `mirror` holds of `share` on demand. With `refresh`, it first reads its appointments and
 /// deletes what they no longer cover. Fails with [`Refusal::NoPeer`] if it is not serving.
@@ -50,24 +45,6 @@ async fn ask(
         FromMirror::Refused(refusal) => Err(refusal),
         answer => Ok(answer),
     }
-}
-
-/// Sends a request on a new connection, and returns the first answer.
-pub(crate) async fn call(
-    connection: &mut Connection,
-    share: &Name,
-    request: Upkeep,
-) -> Result<FromMirror, Refusal> {
-    let exchange = async {
-        connection.writer.send(&ToPeer::Upkeep { share: share.clone(), request }).await?;
-        connection.reader.message().await
-    };
-    let late = |_| Refusal::Unavailable("it has not answered in time".into());
-    timeout(ANSWER_LIMIT, exchange).await.map_err(late)?.map_err(lost)
-}
-
-pub(crate) fn lost<E>(_: E) -> Refusal {
-    Refusal::NoPeer
 }
 
 impl Replicator {
