@@ -22,7 +22,7 @@ pub enum Unserved {
     /// again soon, or as after [`Self::WouldBlock`].
     #[error("the answer is being read from a disk")]
     Loading,
-    /// The source lacks it, and can [fetch](Source::fetch) it.
+    /// The source lacks it, and can [fetch](crate::Source::fetch) it.
     #[error("the answer must be fetched from another peer")]
     Missing,
     #[error(transparent)]
