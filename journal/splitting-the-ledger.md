@@ -39,7 +39,7 @@ The same count gives 4,714 for 097e837.
 |---|---|---|---|---|
 | Lines in `ledger` | 12,248 | 13,699 | 6,487 | |
 | Its largest cycle | | 63 files | None | None |
-| Cycles in the product's crates | | 33 | 18; 15 with the next commit | None |
+| Cycles in the product's crates | | 33 | 18, and 9 after further moves | None |
 | The refill core | 7,093 | 7,500 | 7,831 | 5,000: **missed** |
 | Files that promises 2 and 3 rest on | 2,999 | 3,120 | 3,263 | 2,000: **missed** |
 
@@ -64,7 +64,7 @@ The last row is too noisy to show a change of a tenth either way.
 - What becomes of a fallen leader's credit is still in `ledger`, as it needs appointments and scopes. The amounts are in `counts`.
 - `ledger` still knows formats 3 and 4, whose logs it replays with a few old branches. It also keeps stand-ins, which are stored state that only format 2 leaves.
 - The library's format 1 stayed in `content`. It is read in place, through seven private modules, and is about 230 lines.
-- `testing/layers/tests/known-cycles.txt` names every cycle that is left. The largest in live product code is 13 files of the client, around `Capability`.
+- `testing/layers/tests/known-cycles.txt` names every cycle that is left. The largest in live product code is 13 files of the client, around `Capability`. Ten more are in the testing crates.
   The checker reads text and knows no types, so it can miss a call whose method has a common name.
 
 ## One meaning for each word
