@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Times the commands on small and large inputs, beside b3sum and nginx, and checks every answer.
+"""Times the commands on small and large inputs, beside other tools, and checks every answer.
 
     "$(scripts/python-env)/python" scripts/time-commands.py target/release/countdown [SUITE]...
 
 Each run of a suite has a new cluster on loopback, and so empty caches; the inputs are in the page
-cache. It needs b3sum, curl, nginx, openssl, FUSE, and 15 GiB in the temporary folder.
+cache. It needs b3sum, curl, nginx, openssl, rclone, rsync, FUSE, and 15 GiB in the temporary
+folder.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -35,6 +37,7 @@ REEL = {
 INPUTS = {
     "reel": REEL,
     "small": {"small": REEL["small"]},
+    "shot": {"small": REEL["small"], "frames": (32, 8 * MIB)},
     "rushes": {f"day{day}": (1, GIB) for day in range(4)},
     "million": {f"sq{n // 25:02}/sh{n % 25:02}": (1000, 100) for n in range(1000)},
     "stills": {f"roll{n:02}": (500, 20 * KIB) for n in range(100)},
@@ -77,6 +80,31 @@ def free_space(folder):
     """Keeps small files: ext4 can take ten times longer to create them after many were deleted."""
     run("find", folder, "-type", "f", "-size", "+1M", "-delete")
     run("sync", "-f", folder)
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
+
+
+def make_certificate() -> None:
+    """Writes `cert` and `key`, for a server on loopback."""
+    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key -out cert"
+    subject = "-subj /CN=local -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(f"openssl req -x509 {key} {subject}".split(), check=True, capture_output=True)
+
+
+def wait_for(what: str, ready: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 30
+    while not ready():
+        if time.monotonic() > deadline:
+            sys.exit(f"{what} did not start")
+        time.sleep(0.01)
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 class Bench:
@@ -163,20 +191,35 @@ class Bench:
 
     def nginx(self, root):
         """Gives its URL."""
-        key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key -out cert"
-        subject = "-subj /CN=local -addext subjectAltName=IP:127.0.0.1"
-        subprocess.run(
-            f"openssl req -x509 {key} {subject}".split(), check=True, capture_output=True
-        )
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        make_certificate()
+        port = free_port()
         Path("nginx.conf").write_text(NGINX.format(port=port, root=root))
-        nginx = self.spawn(["nginx", "-p", os.getcwd(), "-e", "stderr", "-c", "nginx.conf"])
-        while not Path("nginx.pid").exists():
-            if nginx.poll() is not None:
-                sys.exit("nginx did not start")
-            time.sleep(0.01)
+        self.spawn(["nginx", "-p", os.getcwd(), "-e", "stderr", "-c", "nginx.conf"])
+        wait_for("nginx", Path("nginx.pid").exists)
         return f"https://127.0.0.1:{port}/"
+
+    def rsync(self, root: Path) -> str:
+        """Starts a daemon, which encrypts nothing, and gives its URL."""
+        port = free_port()
+        user = f"uid = {os.getuid()}\ngid = {os.getgid()}\n" if os.getuid() == 0 else ""
+        module = (
+            f"use chroot = no\nreverse lookup = no\nlog file = /dev/null\n[root]\npath = {root}"
+        )
+        Path("rsyncd.conf").write_text(f"{user}{module}\n")
+        listen = ["--address=127.0.0.1", f"--port={port}", "--config=rsyncd.conf"]
+        self.spawn(["rsync", "--daemon", "--no-detach", *listen])
+        wait_for("rsync", lambda: is_listening(port))
+        return f"rsync://127.0.0.1:{port}/root/"
+
+    def rclone(self, root: Path) -> list[str]:
+        """Starts a WebDAV server with TLS, and gives the command that reads it as `:webdav:`."""
+        make_certificate()
+        port, rclone = free_port(), ["rclone", "--quiet", "--config", os.devnull]
+        listen = ["--addr", f"127.0.0.1:{port}", "--cert", "cert", "--key", "key"]
+        self.spawn([*rclone, "serve", "webdav", root, "--read-only", *listen])
+        wait_for("rclone", lambda: is_listening(port))
+        server = ["--webdav-url", f"https://127.0.0.1:{port}", "--webdav-vendor", "rclone"]
+        return [*rclone, *server, "--ca-cert", "cert", "--webdav-pacer-min-sleep", "0"]
 
     def copied(self, label, source, *command):
         """Times a command that copies the folder `source` into `out`."""
@@ -217,6 +260,41 @@ def transfer(bench, name="reel"):
 def small(bench):
     """The 2,000 small files of `transfer` alone."""
     transfer(bench, "small")
+
+
+def copiers(bench: Bench) -> None:
+    """`get` and the mount beside rsync and rclone, in turn. Only `get` and `--fsync` sync."""
+    shot = bench.input("shot")
+    bench.share(shot, "shot: share")
+    rsync, rclone = bench.rsync(shot), bench.rclone(shot)
+    for folder in INPUTS["shot"]:
+        source = shot / folder
+        get = ["get", bench.grant("shot"), "out", "--path", folder, "--delete"]
+        commands = {
+            "get": bench.command("agent-1", *get),
+            "rsync": ["rsync", "-a", "--delete", rsync + folder, "out"],
+            "rsync --fsync": ["rsync", "-a", "--delete", "--fsync", rsync + folder, "out"],
+            "rclone": [*rclone, "sync", f":webdav:{folder}", f"out/{folder}"],
+        }
+        for tool, command in commands.items():
+            with bench.timed(f"{folder}: {tool}"):
+                run(*command)
+            bench.copied(f"{folder}: {tool}, nothing new", source, *command)
+
+        copy = ["sh", "-c", f"mkdir out && cp -r mnt/{folder} out"]
+        bench.run("agent-1", "mount", bench.grant("shot"), "mnt")
+        try:
+            bench.copied(f"{folder}: mount", source, *copy)
+        finally:
+            bench.run("agent-1", "unmount", "mnt")
+        os.makedirs("mnt", exist_ok=True)
+        mount = bench.spawn([*rclone, "mount", "--read-only", ":webdav:", "mnt"])
+        try:
+            wait_for("rclone's mount", lambda: os.path.ismount("mnt"))
+            bench.copied(f"{folder}: rclone mount", source, *copy)
+        finally:
+            mount.terminate()
+            mount.wait()
 
 
 def disk(bench):
@@ -402,7 +480,20 @@ def library(bench):
         bench.figures[f"{label}, ms"].append(float(milliseconds))
 
 
-ALL = [transfer, small, disk, tools, share, mirror, million, sparse, ledger, archive, library]
+ALL = [
+    transfer,
+    small,
+    copiers,
+    disk,
+    tools,
+    share,
+    mirror,
+    million,
+    sparse,
+    ledger,
+    archive,
+    library,
+]
 SUITES = {suite.__name__: suite for suite in ALL}
 
 
