@@ -6,7 +6,7 @@ a count of recent reads, and runs each process on one shared runtime. Later vers
 ## Against `238ee08`
 
 Three runs each, taking turns, on an otherwise idle 32-core virtual machine of the slow kind (AMD EPYC, family 25). Each commit ran its own
-`countdown-lab`, with the commands in [docs/performance.md](../docs/performance.md). The gain is the ratio of the medians.
+`countdown-lab`, with the commands in [the performance page of that time](performance-before-advances.md). The gain is the ratio of the medians.
 
 | A second | `baseline` | `238ee08` | Gain |
 |---|---|---|---|

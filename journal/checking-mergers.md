@@ -24,6 +24,10 @@ Eight peers with the production budget and link, on a paused clock with 1 ms for
 ## What was found
 
 No promise broke in 2,000 seeds, half of them with mergers, nor in three seeds of the fault audit. All the bugs cost time.
+Seeds 200 to 2,199: 84,128 faults, and no failure. Honest peers served 8.4 million operations. They got 604,053
+advances, and sent 84,815 claims to later leaders. 834,196 batches went through mergers, which failed or lied 7,365 times.
+38,135 revocations were acknowledged; the most that a leaf got
+afterwards was 60. 2,032 grantors were added and 2,794 removed.
 
 | Bug | Mended by |
 |---|---|

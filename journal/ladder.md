@@ -1,6 +1,6 @@
 # Climbing the ladder with mergers
 
-`cooperative.toml` and `failures.toml` on 53 to 884 separate machines. **The full rate was reached with small reads, and the full target was not.** [The manual](../docs/scale.md) has the figures that stand. This has each bottleneck in the
+`cooperative.toml` and `failures.toml` on 53 to 884 separate machines. **The full rate was reached with small reads, and the full target was not.** [The scale page of that release](scale-before-on-demand.md) has the results. This has each bottleneck in the
 order that it appeared. Every figure is from one run. The reports are in `scale/`, without their lists of revocations. Runs before `1618ee5` used builds with the same rules as the commit named, and trial settings at their defaults unless stated.
 
 ## 53 machines

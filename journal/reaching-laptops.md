@@ -77,7 +77,7 @@ take their spare mirrors for dead. It asks about the keys that were served nothi
 
 ## Runs
 
-All are on one shared machine of 32 cores. [Performance](../docs/performance.md#behind-routers) has the table. One run each, at seed 1, with every check passed:
+All are on one shared machine of 32 cores. [The performance page of that release](performance-before-on-demand.md#behind-routers) has the table. One run each, at seed 1, with every check passed:
 
 | Scenario | Read p50; p99, ms | Over 200 ms or refused | Longest stall, ms |
 |---|---|---|---|

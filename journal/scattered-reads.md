@@ -62,6 +62,7 @@ We keep freed memory in those four commands. One heap is a little better for a s
 Fewer threads gain no more than the noise, and would cap a fast link.
 
 Against 727ece5, the finished build took 909 µs for 1,347 in `cat`, 2,361 for 2,676 in `get`, 1,475 for 1,582 in the gateway, and 1,758 for 1,602 in the mount. The last two are within the spread of their runs.
+Those are medians of five, from `scripts/time-readers.py streams`. The new build's ranges were 852 to 950, 2,020 to 2,448, 1,172 to 1,689 and 1,553 to 1,865.
 
 **The mount gains nothing, and we had guessed that it would.** Its faults are the first filling of its cache: 64 a MiB in this run, and more because each thread's heap fills separately.
 It could drop a block once the kernel has all of it. That was not built: it saves about 0.2 s once in a mount's life, and a reader would pay again whenever the kernel dropped its pages.

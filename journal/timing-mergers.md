@@ -1,7 +1,7 @@
 # Timing mergers
 
 Release 097e837 (old) and 1618ee5 (new) were timed alternately, three runs each, on an otherwise idle virtual machine of 32 AMD EPYC cores.
-Each used its own programs and scripts. The commands are in [docs/performance.md](../docs/performance.md). Waits are in ms, and *late* is over 200.
+Each used its own programs and scripts. The commands are in [the performance page of that release](performance-before-on-demand.md). Waits are in ms, and *late* is over 200.
 
 Mergers end the collapse at the full load, and do not reach its p99 of 7 ms. The model still collapsed at twice that load and with hopping agents, until [the changes at the end](#after-the-forecast).
 

@@ -47,7 +47,28 @@ Try again when rustls opens and seals in place.
 
 ## All of it, on a machine of its own
 
-727ece5 and 2239a1f ran in turn, three times. [Performance](../docs/performance.md#the-cost-of-a-read) has the figures. The later commit also has resting units, the readers' score and the new link to the leader.
+727ece5 and 2239a1f ran in turn, three times. The later commit also has resting units, the readers' score and the new link to the leader.
+
+These are runs of `countdown-lab bench` for 4 to 15 s, with the peer on one core. `--rate` gives it two, and `hop` shares four. Times are processor µs for a read.
+*Hits* is `serve --typical --depth 1 --cache-mib 2048`, and *misses* is the same with 64, where 95% miss. nginx 1.22 is `scripts/time-nginx.py` with `--typical` and
+the same cache: `proxy_cache` with `slice` over TLS. All its reads miss in that case.
+
+| Command | Figure | Runs | Beside it | Target |
+|---|---|---|---|---|
+| `serve --typical` | Reply bytes for each useful one | 1.046, 1.045, 1.046 | TLS and the request add about 0.004 | 1.05: met, with no margin |
+| `serve --size 1024 --unaligned` | | 2.38, 2.38, 2.39 | They add about 0.09 | 2.5: met |
+| `serve --size 4096` | Thousands of reads a second | 120, 115, 129 | 727ece5 119, 100, 109 | |
+| `serve --size 65536` | | 14.4, 13.2, 14.7 | 727ece5 16.3, 16.4, 14.5 | |
+| `serve --typical` | | 23, 20, 18 | | |
+| Hits | | 18.7, 21.2, 18.6 | nginx 9.1, 8.0, 9.3; with `--slice 1m` 8.6, 10.5, 11.5 | Twice nginx: met with our 64 KiB, **missed** in one with 1 MiB |
+| Misses, on a busy machine with ext4 | | 2.8, 2.4, 2.1 | nginx 0.5, 0.4, 0.1 | Met |
+| Misses, on a busy machine with tmpfs | | 1.7, 2.7, 2.3 | nginx 0.4, 1.3, 1.8 | **Missed** in one |
+| `hop --typical` | Time at the client; at the peers | 47, 51, 49; 52, 57, 56 | 727ece5 48, 46, 40; 52, 48, 42 | |
+| | The same, as multiples of the floor | 1.8, 2.0, 2.2; 2.0, 2.2, 2.4 | 727ece5 2.2, 1.6, 1.8; 2.2, 1.9, 1.9 | 2.5: **not shown** |
+| `serve --rate 2300` | Time at the peer | 102, 104, 110 | 727ece5 130, 136, 127 | |
+
+The floor took 22 to 29 µs on this host, and under 10 on a calm one, where 727ece5 took 3.4 times the floor.
+So these multiples say little about a calm machine, and `hop` is no cheaper than in 727ece5.
 
 - **`hop --typical` gained nothing.** The client took 47, 51 and 49 µs against 48, 46 and 40, and the peers 52, 57 and 56 against 52, 48 and 42. At 1 KiB the peers took 20, 28 and 25 against 20, 19 and 20.
   Side by side on the busy machine, 038a5d8 cost both ends 9 and 2% more than 3b142d3, between which the library's read path did not change. We did not trace that to a commit.
