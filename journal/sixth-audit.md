@@ -26,15 +26,17 @@ A further check fails a run whose mirrors had no hit or no miss in a fault, whos
 
 ## Runs
 
-Debug builds, two side by side on 32 cores with a load of 70 to 170. Seeds 81 and 84 have five grantors. Each passed all 21 checks.
+Debug builds, two side by side on 32 cores with a load of 50 to 170. Seeds 81, 84 and 87 have five grantors. Each passed all 21 checks.
 
 | Seed | Commit | Served | Mirrors' hits; misses | Receipts | Worst leak | Most without a majority | Fetches after a dismissal, of the receipt's | Reads among failing mirrors; longest, ms | Took |
 |---|---|---|---|---|---|---|---|---|---|
 | 81 | 752a1e6 | 461,009 | 147,207; 55,719 | 1,256 | 42 | 53 | 34 of 308 | 16,204; 1,161 | 5:47 |
 | 82 | 5730fdf | 485,504 | 137,394; 57,926 | 1,251 | 41 | 48 | 79 of 287 | 5,899; 1,321 | 5:00 |
 | 84 | 5730fdf | 531,712 | 171,141; 66,787 | 1,243 | 48 | 48 | 33 of 309 | 16,577; 1,003 | 5:36 |
+| 85 | 71cd80c | 393,891 | 111,051; 47,493 | 1,234 | 51 | 54 | 73 of 303 | 7,261; 1,495 | 4:14 |
+| 87 | 71cd80c | 522,170 | 151,185; 59,744 | 1,240 | 40 | 48 | 48 of 309 | 12,264; 145 | 4:30 |
 
-Where no source slept, a dismissed mirror fetched nothing more. Two earlier runs did not pass:
+Where no source slept, a dismissed mirror fetched at most 2 more. Two earlier runs did not pass:
 
 - **A first run of the new rounds failed the check of roots.** Two revoked capabilities opened the version that was published just after their revocation. They took it from a live capability of the same device, before they heard that they were revoked.
   Every read in it was refused. No device can both keep its capabilities together and know of a revocation at once, and promise 5 is about delivered bytes. So the check now allows such an open.
@@ -46,6 +48,12 @@ The check of lying mergers is milder in one way. A read that asks only an on-dem
 
 One read in seed 81 was refused as `corrupt` where `replaced` was true. Its file was overwritten while the whole group and every peer but one restarted, before any mirror had it.
 The manual allows that: a file that was edited and not yet shared counts as withdrawn.
+
+### A refusal with the wrong name, not mended
+
+At 71cd80c, with every grantor cut from every other for 6.7 s, 3,815 of 3,893 late reads were refused as overloaded, and not for want of a majority. Both exit with 6, and no check judges the name.
+`--only no_majority` shows it. The link's state showed two causes. A leader counts as a sound path even when it says that it has no majority, so the other paths are not asked again.
+More often, the current path was marked as having a majority while the others said that there was none. An answer from the cut-off leader probably does that.
 
 ## It can fail
 
@@ -88,6 +96,8 @@ but would teach them to type `--last-copy`.
 | `make_misses_no_change…` | Stricter: it now holds with no option |
 | Unit tests of congestion, health, the watch's pauses and inode dates | They went with their code. `score.rs`, `crates/link`, `src/watcher` and `dates.rs` have tests of their own. These were not compared case by case |
 | `machines/cooperative.toml` | Its load is harsher, and its targets are the new ones. The p99 may be twice the plain server's, for 1.5 times, and 0.05% late takes the place of the p99.9 |
+| `long_reads_leave_a_slow_path…` | One read milder, and called for: a reader now learns of the full copies only when it needs one |
+| The unit tests in `score.rs` | Their thresholds moved with the tuning: a wait of 70 ms for 45, and 500 for 200. The scenarios, and not these, hold the targets |
 | `the_ladder_fits_its_machines…` | Slightly milder: 30,000 devices may be up to 30,009 |
 
 ## What a pass does not show
