@@ -170,9 +170,7 @@ impl Source for OnDemand {
         let (are_known, duty) = (appointments.are_known(), appointments.duty(terms.share, path));
         if duty != Some(Duty::OnDemand) {
             match own.answer(terms, operation, wait, out) {
-                Err(Unserved::Refused(Refusal::NotHere)) if duty == Some(Duty::Copy) => {
-                    appointments.with_activity(terms.share, |it| it.stands_in.store(true, Relaxed));
-                }
+                Err(Unserved::Refused(Refusal::NotHere)) if duty == Some(Duty::Copy) => {}
                 Err(Unserved::Refused(Refusal::NotHere)) if !are_known => {
                     return Err(Unserved::Missing);
                 }
@@ -201,10 +199,13 @@ impl Source for OnDemand {
         inner.misses.fetch_add(1, Relaxed);
         Box::pin(async move {
             let fetched = async {
-                let is_due =
-                    |it: &Subject| inner.appointments.duty(terms.share, &it.path).is_some();
-                let subject = inner.subject(cap, &terms, &operation).filter(is_due);
-                let subject = subject.ok_or(Refusal::NotHere)?;
+                let subject = inner.subject(cap, &terms, &operation).ok_or(Refusal::NotHere)?;
+                let duty = inner.appointments.duty(terms.share, &subject.path);
+                // Not at every miss: full copies, its own too, ask for what it lacks but fetch nothing.
+                if duty.ok_or(Refusal::NotHere)? == Duty::Copy {
+                    let stand_in = |it: &Activity| it.stands_in.store(true, Relaxed);
+                    inner.appointments.with_activity(terms.share, stand_in);
+                }
                 let reader = inner.readers.get(cap);
                 // The read's own fetch leaves first.
                 let read_ahead =
