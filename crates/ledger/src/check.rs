@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_counts::{Cap, Subtree};
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 use countdown_tables::{Slot, ensure};
@@ -11,6 +12,12 @@ use crate::state::Ledger;
 use crate::state::credit::{AwaitedClaims, Index};
 
 impl Ledger {
+    /// The open lines, but for those of mirrors' leaves for fetching. It looks at every capability.
+    pub fn readers_lines(&self) -> usize {
+        let readers = self.caps.records().filter(|(_, cap)| cap.root != ANY_LIVE);
+        readers.map(|(_, cap)| cap.lines().len()).sum()
+    }
+
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and
     /// that the sums and indexes agree.
     pub fn check(&self) -> Result<(), String> {

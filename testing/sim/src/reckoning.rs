@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_grantor::Grantor;
+use countdown_ledger::Ledger;
 use countdown_model::group::Endpoint;
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{CapId, Outcome, Refusal};
@@ -19,6 +20,8 @@ use crate::{Checked, caches, ensure, versions};
 const POLL: Duration = Duration::from_millis(100);
 /// Promise 4's figure, which with no fault in play every refill must meet.
 const REFILL_LIMIT: Duration = Duration::from_millis(200);
+/// How long a few units rest at a source after a mirror's last fetch from it.
+const FETCH_REST_MS: u64 = 60_000;
 const READS_AT_ONCE: usize = 24;
 
 impl World {
@@ -35,6 +38,10 @@ impl World {
         self.wait_until("every grantor to recover", |world| {
             members.iter().all(|&host| at_work(world.machine_at(host)) == Some(true))
         })?;
+        // A revocation of a holder goes on after its caller gives up, and would take the probes' grants.
+        self.wait_until("every revocation to end", |world| {
+            members.iter().all(|&host| world.holds(host, |ledger| ledger.sweeps() == 0))
+        })?;
         self.bury_copies()?;
         self.wait_until("every peer to serve", |world| {
             holders.cast.peers.iter().all(|&host| world.machine_at(host).is_serving())
@@ -48,11 +55,20 @@ impl World {
         }
         self.perform("idle units to come back", settle(holders.clone()))?;
         self.perform("every unit to be spent", drain(holders.clone()))?;
-        let lines = |grantor: &Grantor| grantor.ledger().map(|(_, ledger)| ledger.totals().lines);
-        self.wait_until("every line to close", |world| {
-            world.machine_at(members[0]).inspect(lines).flatten() == Some(0)
+        let rested = self.now + FETCH_REST_MS;
+        self.wait_until("readers' lines to close", |world| {
+            world.holds(members[0], |ledger| ledger.readers_lines() == 0)
         })?;
+        let all_closed = |world: &Self| world.holds(members[0], |it| it.totals().lines == 0);
+        self.wait_until("fetches' units to rest", |it| all_closed(it) || it.now >= rested)?;
+        self.wait_until("every line to close", all_closed)?;
         self.compare_replicas(&members)
+    }
+
+    /// Whether the grantor on `host` has a ledger, and `is_so` of it.
+    fn holds(&self, host: usize, is_so: impl Fn(&Ledger) -> bool) -> bool {
+        let look = |grantor: &Grantor| grantor.ledger().is_some_and(|(_, ledger)| is_so(&ledger));
+        self.machine_at(host).inspect(look) == Some(true)
     }
 
     /// What a dead copy held stays in the window until a new run on its machine proves it dead.
