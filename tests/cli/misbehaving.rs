@@ -91,6 +91,10 @@ impl Offender {
             loop {
                 match self.misbehave(act, &mut kept).await {
                     Ok(()) => self.done.update(|count| count + 1),
+                    // Its queries queue behind each other, on a slow machine for longer than a call may last.
+                    Err(Refusal::Overloaded) if matches!(act, Act::LoopsOverAudit) => {
+                        self.refused.update(|count| count + 1);
+                    }
                     Err(refusal) => {
                         let is_named =
                             act.limit().is_some_and(|it| refusal.to_string().contains(it));
