@@ -49,4 +49,5 @@ To get the loser, set `SPILL_GAIN` at `feda869` to 8 s.
 
 ## Missed
 
-A server cut to a fifth of its speed lost about half of its reads in 2 s, and 0.38% of all reads were late. The target was that its readers have left in 1 s. The rules above, which calm a cold start, also slow this.
+The readers of a server that is cut to a fifth of its speed should have left in 1 s. On 213 machines it lost about half of its reads in 2 s at `1725c04`. In two runs after `4693e69` it lost none, and a quarter in 7 s.
+The rules that calm a cold start may have cost this, and [the tail in a surge](bytes-to-the-units.md#4-the-surge-not-mended).

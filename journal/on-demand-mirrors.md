@@ -45,7 +45,7 @@ Each unit spent earns at most one region, so a holder cannot flush a cache for f
 | Reads that miss | 7.5 to 10.7% | 1.0 to 1.5% | 0.4 to 0.6% | 0.30 to 0.36% |
 | Fetched by the mean server, MB/s | 29 to 35 | 9.5 to 12 | 3.2 to 3.5 | 2.1 to 2.9 |
 
-The ranges are over five runs with reading ahead. A miss waits 13 to 28 ms at the median after a minute, where a hit waits 3.6 to 6.4.
+The ranges are over five runs with reading ahead. A miss waits 14 to 28 ms at the median after a minute, where a hit waits 3.6 to 6.4.
 
 ## Not built
 
