@@ -37,7 +37,8 @@ struct Export {
 impl Usage {
     pub async fn run(self, context: &Context) -> Result<()> {
         let earlier = self.since.as_deref().map(Export::read).transpose()?;
-        let rows = context.client()?.usage().await?;
+        let mut rows = context.client()?.usage().await?;
+        rows.sort_by(|one, other| (&one.device, &one.share).cmp(&(&other.device, &other.share)));
         let to = time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let mut export = Export { from: None, to, rows };
         earlier.into_iter().try_for_each(|earlier| export.subtract(earlier))?;
