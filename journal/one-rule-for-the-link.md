@@ -149,3 +149,15 @@ With more load on the machine, the first row was 7 and 16%, and the last release
 
 **Followers' reads that waited 3 to 5 s** were not reproduced. With two versions a second and ten overlapping faults in 40 s, the last release had 0.04% late and a longest stall of 208 ms, and this link none and 171 ms.
 A guess from reading: each new version needs a query, and a grantor that was held up inside one used to rest nine times as long.
+
+## The name of a refusal with no majority, not mended
+
+With every grantor cut from every other, most late reads are refused as overloaded. `fault-audit 5 --only no_majority` shows it. A trace of the peers' links found three faults, and we tried mending each. None of it was kept.
+
+| Change, each with those before it | Overloaded | No majority |
+|---|---|---|
+| None | 4,280 | 10 |
+| A cut-off leader still answers batches, so only a commit counts as a sign of a majority | 3,902; 3,108 | 565; 1,233 |
+| Routes are no such sign either, and the current grantor's word overrules the older word of the others | 3,160 | 1,031 |
+
+So most of the wrong names have another source. We have not traced the readers' own links, or the peer that this round restarts.
