@@ -104,3 +104,32 @@ but would teach them to type `--last-copy`.
 
 The [fifth audit's list](fifth-audit.md#what-a-pass-does-not-show) still holds. Mirrors lie and are dismissed only while the group is whole. Each share has one file, so partial appointments, listings under lies and reading ahead
 across files are left to the tests. So are the bound of 16 fetches, `--cache-size`, `share --watch`, and going back a version across processes. Nothing judges how long units rest.
+
+## A second check, after the last fix
+
+Someone who wrote neither the code nor the audit ran it again, in debug builds on 32 shared cores. Seed 93 has five grantors. 4ac5974 differs from 3bd5a0a in code only by the order of `usage`'s rows.
+
+| Seed | Commit | Result | Served | Receipts | Worst leak | Most without a majority |
+|---|---|---|---|---|---|---|
+| 91 | 3bd5a0a | Passed all 21 checks | 608,881 | 1,248 | 36 | 48 |
+| 93 | 3bd5a0a | Passed all 21 checks | 473,859 | 1,249 | 40 | 48 |
+| 93 | 4ac5974 | **Failed `nothing_crashes`**, and passed the other 20 | 385,331 | 1,243 | 45 | 52 |
+
+In the failed run, a peer that the audit had paused 0.6 s earlier was found dead of SIGHUP. Its log has no panic, and neither the product nor the audit sends that signal.
+The shell that had started the audit in the background exited in that second, and a kernel hangs up an orphaned process group that has a stopped member.
+That is the likely cause, but it was not reproduced, and it does not explain why only one process died. The seed was not run again, so **4ac5974 has no clean run**.
+
+The refusal with the wrong name remains. In that run, 4,387 reads were refused as overloaded while no peer had a majority, and 1 for want of a majority.
+
+These changes to tests were judged by reading them. None is as strict as before.
+
+| Change | What it no longer catches |
+|---|---|
+| `misbehaving.rs`: 200 audits in flight may be told that the group is overloaded | A grantor that wrongly refuses or starves all but one of that member's audits. The checks of the honest reader and of the removal stand |
+| The simulation's seed 2027: lines for fetching get their 60 s of rest first | Such a line that closes after 60 to 120 s. Readers' lines keep their limit, and a story in `resting.rs` bounds the rest |
+| Its seed 1536: the final probes wait for sweeps | A probe that is slow or refused while a sweep is left over. Sweeps must now end within 60 s, which is new. The stated cause is incomplete: a sweep spares later grants, as `what_a_holder_is_granted_during_its_sweep_stays_live` tests. A revocation that was logged late would explain it, but the seed was not replayed |
+| `a_slow_laptop…`: under 1.5 times to the mirror, and under 3 in all | Readers that go to the laptop until it has sent 1.5 to 3 times, which misses the target of 1.5. Another test keeps 1.5 in all, for an on-demand mirror with readers in step. None does for a full mirror |
+| The audit: a revoked follower may open a sibling's root | Any such open, however long after the device has heard of the revocation. That excused 392 of 10,645 opens in the last run, up to 220 s after the receipt. Served bytes are judged more strictly than before |
+| The audit: a read that asks only an on-demand mirror may be sent on | Lying mergers that stop all of that mirror's fetches. The two runs of seed 93 used the excuse for none of 12,000 such reads |
+
+The audit judges promises 1, 2, 3 and 5, and promise 4's refusals. It does not judge promise 4's 200 ms, jumps of a clock, scopes, the limit on leaves, or the name of a late refusal.
