@@ -119,6 +119,8 @@ In the failed run, a peer that the audit had paused 0.6 s earlier was found dead
 The shell that had started the audit in the background exited in that second, and a kernel hangs up an orphaned process group that has a stopped member.
 That is the likely cause, but it was not reproduced, and it does not explain why only one process died. The seed was not run again, so **4ac5974 has no clean run**.
 
+To test that, seed 93 was then played once more on the same code, in the foreground. It passed all 21 checks, with 659,636 reads served. That fits the explanation, and does not prove it.
+
 The refusal with the wrong name remains. In that run, 4,387 reads were refused as overloaded while no peer had a majority, and 1 for want of a majority.
 
 These changes to tests were judged by reading them. None is as strict as before.
