@@ -117,7 +117,7 @@ Someone who wrote neither the code nor the audit ran it again, in debug builds o
 
 In the failed run, a peer that the audit had paused 0.6 s earlier was found dead of SIGHUP. Its log has no panic, and neither the product nor the audit sends that signal.
 The shell that had started the audit in the background exited in that second, and a kernel hangs up an orphaned process group that has a stopped member.
-That is the likely cause, but it was not reproduced, and it does not explain why only one process died. The seed was not run again, so **4ac5974 has no clean run**.
+That is the likely cause, but it was not reproduced, and it does not explain why only one process died.
 
 To test that, seed 93 was then played once more on the same code, in the foreground. It passed all 21 checks, with 659,636 reads served. That fits the explanation, and does not prove it.
 
