@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
+use countdown_model::consent::Consent;
+use countdown_model::excludes::ShareExcludes;
 use countdown_model::mirror::{CopyReport, CopyState};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
@@ -151,6 +153,8 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     owner.revoke_holder(name(&leaver)).await?;
     owner.remove_device(name(&leaver), true).await?;
     follow_prune_and_unshare(&owner, &holder, &agent).await?;
+    let cache = format!("{share}-cache");
+    exclude_cache_and_limit(&owner, &join(&cache).await?, &cache, &agent).await?;
 
     let (relay, secret) = (format!("{share}-relay"), *blake3::hash(share.as_bytes()).as_bytes());
     let secret_hash = Hash(blake3::hash(&secret).into());
@@ -176,6 +180,34 @@ async fn follow_prune_and_unshare(owner: &Client, holder: &Client, agent: &str) 
     owner.publish(ended.clone(), version(10)).await?;
     owner.grant(ended.clone(), issue(agent, 3, &[])).await?;
     owner.group().command(Command::Unshare { share: ended, revoke: true }).await?;
+    Ok(())
+}
+
+/// Leaves a share with excludes, a troubled watch and an on-demand mirror, and a device with limits.
+async fn exclude_cache_and_limit(
+    owner: &Client,
+    cache: &Client,
+    peer: &str,
+    agent: &str,
+) -> Result<()> {
+    let (share, peer) = (name(&format!("{agent}-edit")), name(peer));
+    let excludes = ShareExcludes { patterns: vec!["*.tmp".into()], ignore_texts: Vec::new() };
+    let (owners, consent) = (Some(vec![name(agent)]), Consent::Allowed { bytes: Some(1 << 30) });
+    let (basis, scope) = (Box::default(), Scope::everything());
+    for command in [
+        Command::PublishOn { share: share.clone(), basis, version: version(11), excludes },
+        Command::SetConsent { peer: peer.clone(), owners, consent },
+        Command::AppointOnDemand { share: share.clone(), peer, scope },
+        Command::ReportWatch { share: share.clone(), trouble: Some("the disk is away".into()) },
+        Command::SetLimits { device: name(agent), capabilities: Some(500), connections: Some(20) },
+    ] {
+        owner.group().command(command).await?;
+    }
+    cache.group().command(Command::GrantFetches { share: share.clone(), leaves: 1 }).await?;
+    let ended = owner.grant(share.clone(), issue(agent, 14, &["sh030"])).await?;
+    let cap = owner.grant(share.clone(), issue(agent, 15, &[])).await?[0];
+    owner.group().command(Command::AddLeaves { cap, leaves: 2, reads: 1 }).await?;
+    owner.group().command(Command::RevokeGrants { share, only: Some(ended) }).await?;
     Ok(())
 }
 

@@ -27,6 +27,11 @@ pub enum Proposal {
         token: u64,
         at_unix_ms: u64,
     },
+    /// A leader of format 5 took office.
+    Format5Epoch {
+        token: u64,
+        at_unix_ms: u64,
+    },
     /// A leader takes office, and puts this release's rules in force. `token` tells it that the
     /// entry is its own.
     Epoch {

@@ -94,6 +94,11 @@ impl State {
                 ledger.replay_format4_epoch(position);
                 ledger.date_unlogged_rows(position, *at_unix_ms);
             }
+            Proposal::Format5Epoch { at_unix_ms, .. } => {
+                let ledger = self.ledger.upgrade_here();
+                ledger.replay_format5_epoch(position);
+                ledger.date_unlogged_rows(position, *at_unix_ms);
+            }
             Proposal::Epoch { at_unix_ms, .. } => {
                 let ledger = self.ledger.upgrade_here();
                 ledger.begin_epoch(position);

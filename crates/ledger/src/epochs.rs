@@ -10,13 +10,19 @@ use countdown_tables::Slot;
 use crate::call::Effects;
 use crate::credit::within;
 use crate::state::Ledger;
-use crate::state::added::{Format4, Format5};
+use crate::state::added::{Format4, Format5, Format6};
 use crate::state::credit::SealKey;
 
 impl Ledger {
     /// Begins a leader's time in office, with the entry at `position`.
     pub fn begin_epoch(&mut self, position: Epoch) {
         self.leave_earlier_formats();
+        self.replay_format4_epoch(position);
+    }
+
+    /// Begins an epoch as a leader of format 5 did, which puts no later rules in force.
+    pub fn replay_format5_epoch(&mut self, position: Epoch) {
+        self.leave_format4();
         self.replay_format4_epoch(position);
     }
 
@@ -43,6 +49,18 @@ impl Ledger {
     /// Puts the present rules in force, if they are not yet. So it acts once in a group's life, at
     /// the same entry on every replica. A new or restored group runs it before its first entry.
     pub(crate) fn leave_earlier_formats(&mut self) {
+        self.leave_format4();
+        if !self.replays_format5() {
+            return;
+        }
+        self.format6 = Format6::default();
+        self.format6.in_force = true;
+        // No program that could ask for these results can connect.
+        self.requests = Default::default();
+    }
+
+    /// Puts the rules of format 5 in force, if they are not yet.
+    fn leave_format4(&mut self) {
         self.leave_format3();
         if !self.replays_format4() {
             return;

@@ -60,6 +60,7 @@ impl Ledger {
         ledger.scopes.trim();
         ledger.leave_earlier_formats();
         ledger.format5 = self.format5.restored();
+        ledger.format6 = self.format6.restored();
         ledger.format5.past_usage = self.all_usage();
         if self.replays_format4() {
             ledger.presume_consent();

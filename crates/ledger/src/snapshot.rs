@@ -2,19 +2,20 @@
 //!
 //! # Changing the state or a rule
 //!
-//! Snapshots and logs of formats 3 and 4 are read by this same code, so they must come out as they did.
+//! Snapshots and logs of formats 3 to 5 are read by this same code, so they must come out as they did.
 //!
-//! - **New state** is a field of `Format5` in `state/added.rs`, which follows the layout of
-//!   format 4. Its type goes in the crate `catalogue`, unless it is about units. No other
+//! - **New state** is a field of `Format6` in `state/added.rs`, which follows the layout of
+//!   format 5. Its type goes in the crate `catalogue`, unless it is about units. No other
 //!   stored struct may gain, lose or reorder a field. That includes `Command`, `Done` and
 //!   `Refusal`, with all that they hold. A stored enum may gain variants at its end.
-//! - **A changed rule** keeps its old branch under `if self.replays_format4()`. That holds only while
-//!   entries of format 4 or earlier are replayed. A new kind of step or command needs no such branch.
+//! - **A changed rule** keeps its old branch under `if self.replays_format5()`. That holds only while
+//!   entries of format 5 or earlier are replayed. A new kind of step or command needs no such branch.
 //! - **The switch** is the first [`Ledger::begin_epoch`], which every leader logs before anything
-//!   else. It calls `Ledger::leave_earlier_formats`, which starts `Format5` afresh. Fill a new index from
-//!   the older state there. Before the switch `Format5` differs with the snapshot that a replica started
+//!   else. It calls `Ledger::leave_earlier_formats`, which starts `Format6` afresh. Fill a new index from
+//!   the older state there. Before the switch `Format6` differs with the snapshot that a replica started
 //!   from, so no old branch may read it, and replicas compare no digests.
-//! - **A restore** keeps only what `Format5::restored` copies.
+//! - **A restore** keeps only what `Format5::restored` and `Format6::restored` copy. The ledger that
+//!   it starts from may be of any format.
 //! - **Refusals** may be reworded freely: the log holds the leader's words. A check that needs
 //!   Unicode's tables belongs in `screening`, which only the leader runs.
 
@@ -23,11 +24,13 @@ use std::io::{self, BufWriter, Read, Write};
 use serde::de::DeserializeOwned;
 
 use crate::state::Ledger;
-use crate::state::added::{Format4, Format5};
+use crate::state::added::{Format4, Format5, Format6};
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Covers the layout of the state, and every rule that replicas replay from the log.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
+/// Ends before [`Format6`].
+const FORMAT5: u32 = 5;
 /// Ends before [`Format5`].
 const FORMAT4: u32 = 4;
 /// Ends before [`Format4`].
@@ -101,6 +104,9 @@ impl Envelope {
         }
         if [FORMAT3, FORMAT4].contains(&self.version) {
             postcard::to_io(&Format5::default(), &mut self.rest).map_err(io::Error::other)?;
+        }
+        if (FORMAT3..=FORMAT5).contains(&self.version) {
+            postcard::to_io(&Format6::default(), &mut self.rest).map_err(io::Error::other)?;
         }
         // The hash does not cover the version, and a lower one would leave the later state unread.
         match postcard::take_from_bytes(&self.rest) {

@@ -53,8 +53,8 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "8b5a15032d95f2aec2b93104cd7a9991b5855cf411fbdf4262798b334fb5da6c",
-        "the state or a replayed rule has changed. While format 5 is unreleased, pin the new \
+        "85028aec598b1c6f864ca4b84e7695bee84d62d187407b3453ae0ea7e558df04",
+        "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
 }

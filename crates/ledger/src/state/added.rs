@@ -1,4 +1,4 @@
-//! The state that formats 4 and 5 add. See [`crate::snapshot`].
+//! The state that formats 4 to 6 add. See [`crate::snapshot`].
 
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::excludes::Excludes;
@@ -70,5 +70,19 @@ impl Format5 {
             publications: self.publications.clone(),
             ..Self::default()
         }
+    }
+}
+
+/// A snapshot of an earlier format is read with the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Format6 {
+    /// Whether the rules of format 6 are in force.
+    pub in_force: bool,
+}
+
+impl Format6 {
+    /// What a group that is restored from a backup starts with.
+    pub fn restored(&self) -> Self {
+        Self { in_force: true }
     }
 }

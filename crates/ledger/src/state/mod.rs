@@ -18,7 +18,7 @@ use countdown_model::{DeviceId, GroupId};
 use countdown_tables::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::state::added::{Format4, Format5};
+use crate::state::added::{Format4, Format5, Format6};
 use crate::state::credit::Credits;
 use crate::state::recent::Recent;
 use crate::state::runs::{Run, StandIns};
@@ -44,8 +44,9 @@ pub struct Ledger {
     #[serde(skip)]
     pub(crate) recent: Recent,
     pub(crate) added: Format4,
-    /// Stays last. New state goes inside it.
     pub(crate) format5: Format5,
+    /// Stays last. New state goes inside it.
+    pub(crate) format6: Format6,
 }
 
 /// What the group makes of a key.
@@ -100,6 +101,7 @@ impl Ledger {
             recent: Default::default(),
             added: Default::default(),
             format5: Default::default(),
+            format6: Default::default(),
         }
     }
 
@@ -140,8 +142,13 @@ impl Ledger {
         !self.added.in_force
     }
 
-    /// Whether earlier releases wrote every entry so far, so that no rule of format 5 applies yet.
+    /// Whether releases before format 5 wrote every entry so far, so that none of its rules applies yet.
     pub fn replays_format4(&self) -> bool {
         !self.format5.in_force
+    }
+
+    /// Whether earlier releases wrote every entry so far, so that no rule of format 6 applies yet.
+    pub fn replays_format5(&self) -> bool {
+        !self.format6.in_force
     }
 }

@@ -51,14 +51,16 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         let mut flipped = good.clone();
         flipped[at] ^= 1;
         let kind = |bad: &[u8]| Ledger::read_from(bad).err().unwrap().kind();
-        // A flip of the first byte gives format 4.
-        let is_unknown = (9..12).contains(&at);
+        let is_unknown = (8..12).contains(&at);
         let expected = if is_unknown { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
+    let mut older = good.clone();
+    older[8] = 5;
+    assert_eq!(Ledger::read_from(&older[..]).err().unwrap().kind(), ErrorKind::InvalidData);
     let mut newer = good;
-    newer[8] = 6;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 6"));
+    newer[8] = 7;
+    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 7"));
 }
 
 #[test]

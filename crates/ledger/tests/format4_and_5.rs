@@ -1,5 +1,5 @@
-//! Histories that the ledger of format 4 recorded, from the tests that it had. Never record them
-//! again: a rule that changes needs a branch for format 4, as `snapshot.rs` describes.
+//! Histories that the ledgers of formats 4 and 5 recorded, from the tests that they had. Never record
+//! them again: a rule that changes needs a branch for them, as `snapshot.rs` describes.
 
 use countdown_allocator::Allocator;
 use countdown_ledger::{Ledger, Request, Steps};
@@ -16,8 +16,11 @@ enum Recorded {
     Snapshot(Vec<u8>),
 }
 
-fn histories() -> Vec<Vec<Recorded>> {
-    let histories: Vec<_> = postcard::from_bytes(include_bytes!("format4.histories")).unwrap();
+const FORMAT4: &[u8] = include_bytes!("format4.histories");
+const FORMAT5: &[u8] = include_bytes!("format5.histories");
+
+fn histories(format: &[u8]) -> Vec<Vec<Recorded>> {
+    let histories: Vec<_> = postcard::from_bytes(format).unwrap();
     assert!(!histories.is_empty());
     histories
 }
@@ -30,20 +33,29 @@ fn bytes(ledger: &Ledger) -> Vec<u8> {
 
 /// The ledger as this release's first leader would find it.
 fn upgraded(mut ledger: Ledger) -> Vec<u8> {
-    assert!(ledger.replays_format4() && !ledger.replays_format3());
+    assert!(ledger.replays_format5() && !ledger.replays_format3());
     ledger.begin_epoch(Position::MAX);
-    assert!(!ledger.replays_format4());
+    assert!(!ledger.replays_format4() && !ledger.replays_format5());
     bytes(&Ledger::read_from(&bytes(&ledger)[..]).unwrap())
 }
 
 #[test]
-fn replay_from_any_snapshot_reaches_each_later_one() {
-    for (number, history) in histories().iter().enumerate() {
+fn format_4_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT4, Ledger::replay_format4_epoch);
+}
+
+#[test]
+fn format_5_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT5, Ledger::replay_format5_epoch);
+}
+
+fn replay_from_each_snapshot(format: &[u8], begin_epoch: fn(&mut Ledger, Position)) {
+    for (number, history) in histories(format).iter().enumerate() {
         let mut replicas = Vec::<Ledger>::new();
         for (at, recorded) in history.iter().enumerate() {
             match recorded {
                 Recorded::Epoch(position) => {
-                    replicas.iter_mut().for_each(|ledger| ledger.replay_format4_epoch(*position));
+                    replicas.iter_mut().for_each(|ledger| begin_epoch(ledger, *position));
                 }
                 Recorded::Steps(steps) => {
                     replicas.iter_mut().for_each(|ledger| ledger.replay(steps).unwrap());
@@ -64,8 +76,12 @@ fn replay_from_any_snapshot_reaches_each_later_one() {
 
 #[test]
 fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
+    [FORMAT4, FORMAT5].into_iter().for_each(finish_sweeps);
+}
+
+fn finish_sweeps(format: &[u8]) {
     let mut found = 0;
-    for recorded in histories().iter().flatten() {
+    for recorded in histories(format).iter().flatten() {
         let Recorded::Snapshot(stored) = recorded else { continue };
         let mut ledger = Ledger::read_from(&stored[..]).unwrap();
         found += ledger.sweeps();
@@ -83,7 +99,9 @@ fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
 /// Under format 4, a replica that started from a snapshot among two sweeps counted differently.
 #[test]
 fn replicas_whose_sweeps_counted_differently_agree_after_the_upgrade() {
-    let Recorded::Snapshot(first) = &histories()[0][0] else { panic!("a history has a start") };
+    let Recorded::Snapshot(first) = &histories(FORMAT4)[0][0] else {
+        panic!("a history has a start")
+    };
     let mut steady = Ledger::read_from(&first[..]).unwrap();
     steady.set_slice(1);
     let admin = steady.member_rights().remove(0);
@@ -119,7 +137,7 @@ fn replicas_whose_sweeps_counted_differently_agree_after_the_upgrade() {
 #[test]
 fn an_upgraded_mirror_keeps_its_appointments_with_no_limit_on_their_size() {
     let mut kept = 0;
-    for recorded in histories().iter().flatten() {
+    for recorded in histories(FORMAT4).iter().flatten() {
         let Recorded::Snapshot(bytes) = recorded else { continue };
         let old = Ledger::read_from(&bytes[..]).unwrap();
         let new = Ledger::read_from(&upgraded(old.clone())[..]).unwrap();
