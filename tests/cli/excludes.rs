@@ -129,3 +129,23 @@ fn two_hundred_thousand_patterns_fit_in_a_gigabyte() {
     assert_eq!(names(&cluster, ""), ".countdownignore a.key good sh199999/");
     assert_eq!(names(&cluster, "sh199999"), "plate");
 }
+
+#[test]
+fn no_path_leads_a_devices_key_into_a_version() {
+    let cluster = Cluster::new();
+    cluster.share(&[("good", 9), ("tls/device.key", 9)]);
+    cluster.stop("admin");
+    shell(
+        &cluster,
+        "mv homes/admin reel/home && ln -s ../reel/home homes/admin
+        mv reel/home/library library && ln -s $PWD/library reel/home/library",
+    );
+    let (admin, skip) = (cluster.admin(), format!("{SHARE} --skip-unshareable"));
+    assert!(admin.refused(2, &skip).contains("this device's own data"));
+
+    shell(&cluster, "cd reel && ln home/device.key linked && cp home/device.key copied");
+    shell(&cluster, "cp homes/agent-1/device.key reel");
+    let told = admin.refused(2, &format!("{SHARE} --exclude /home"));
+    assert_eq!(told.matches("private key\n").count(), 3, "{told}");
+    assert_eq!(admin.json(&format!("{skip} --exclude /home"))["files"], 2);
+}

@@ -61,7 +61,12 @@ impl Home {
 
     /// The user whose home this is: who owns the key, or else the folder.
     pub fn owner(&self) -> Option<u32> {
-        self.0.join(KEY_FILE).metadata().or_else(|_| self.0.metadata()).ok().map(|it| it.uid())
+        self.key_file().metadata().or_else(|_| self.0.metadata()).ok().map(|it| it.uid())
+    }
+
+    /// The file that holds the device's private key.
+    pub fn key_file(&self) -> PathBuf {
+        self.0.join(KEY_FILE)
     }
 
     /// Where a serving peer keeps manifests and hash trees.
@@ -93,7 +98,7 @@ impl Home {
 
     /// Gives a home that has no key this one.
     pub fn save_identity(&self, identity: &Identity) -> io::Result<()> {
-        files::create(&self.0.join(KEY_FILE), &encode(&Key { ed25519_seed: *identity.seed() })?)
+        files::create(&self.key_file(), &encode(&Key { ed25519_seed: *identity.seed() })?)
     }
 
     /// The group that the device belongs to, if any.

@@ -182,6 +182,7 @@ impl Share {
             excludes: Some(start.rules.excludes.clone()),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink,
+            private: vec![context.home.path().into(), context.home.key_file()],
         };
         let shared =
             block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));

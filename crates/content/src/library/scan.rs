@@ -4,6 +4,7 @@ use std::ffi::{CStr, OsStr};
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use countdown_model::{Scope, SharePath};
@@ -30,6 +31,7 @@ pub(super) struct Scan {
 pub(super) struct ScannedFolder {
     pub path: SharePath,
     pub modified: Modified,
+    pub device_and_inode: (u64, u64),
     /// Sorted by name.
     pub items: Vec<Item>,
 }
@@ -100,8 +102,8 @@ impl Scanner<'_> {
         while !level.is_empty() {
             let listed = level.par_iter().map(|(path, on_disk)| self.list(path, on_disk));
             let listed: Vec<_> = listed.collect::<Result<_, _>>()?;
-            for ((path, _), (modified, seen)) in std::mem::take(&mut level).into_iter().zip(listed)
-            {
+            level.clear();
+            for (folder, seen) in listed {
                 let mut items = Vec::with_capacity(seen.len());
                 for seen in seen {
                     match seen {
@@ -115,29 +117,32 @@ impl Scanner<'_> {
                 let below = items.iter().filter(|item| item.status.kind == FileType::Directory);
                 let below = below.filter(|item| enters(&item.path));
                 level.extend(below.map(|item| (item.path.clone(), item.on_disk().into())));
-                scan.folders.extend(modified.map(|modified| ScannedFolder {
-                    path,
-                    modified,
-                    items,
-                }));
+                scan.folders.extend(folder.map(|folder| ScannedFolder { items, ..folder }));
             }
         }
         scan.left_out.sort();
         Ok(scan)
     }
 
-    /// The folder's time, unless it cannot be listed, and what was seen.
+    /// The folder without its items, unless it cannot be listed, and what was seen.
     fn list(
         &self,
         path: &SharePath,
         on_disk: &str,
-    ) -> Result<(Option<Modified>, Vec<Seen>), LibraryError> {
+    ) -> Result<(Option<ScannedFolder>, Vec<Seen>), LibraryError> {
         let place = self.folder.join(on_disk);
         let open = || -> io::Result<_> {
             let dir = self.tree.entry(on_disk)?;
-            Ok((Status::of(&dir)?.modified, self.names(path, &place, &dir)?, dir))
+            let status = dir.metadata()?;
+            let folder = ScannedFolder {
+                path: path.clone(),
+                modified: Modified::new(status.mtime(), status.mtime_nsec() as u32),
+                device_and_inode: (status.dev(), status.ino()),
+                items: Vec::new(),
+            };
+            Ok((folder, self.names(path, &place, &dir)?, dir))
         };
-        let (modified, (names, mut seen), dir) = match open() {
+        let (folder, (names, mut seen), dir) = match open() {
             Ok(opened) => opened,
             Err(error) if path.is_root() => return Err(LibraryError::unreadable(&place)(error)),
             Err(error) => return Ok((None, vec![failed(&place, error)?])),
@@ -154,7 +159,7 @@ impl Scanner<'_> {
             seen.push(same_name(&place, twins));
         }
         looked.append(&mut seen);
-        Ok((Some(modified), looked))
+        Ok((Some(folder), looked))
     }
 
     /// The names to look at, sorted by their paths, and those that can have no path.

@@ -1,7 +1,9 @@
 //! Makes a version of an owner's folder.
 
+mod private;
+
 use std::collections::{BTreeSet, HashMap};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::command::Version;
@@ -40,6 +42,8 @@ pub struct ShareOptions {
     /// For a caller that will come back for the files that are being written. They then stay as
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
+    /// Folders and files of this device that no version may hold, under any name.
+    pub private: Vec<PathBuf>,
 }
 
 impl Library {
@@ -83,6 +87,8 @@ impl Library {
             Some(excludes) => run.scan(&only, excludes)?,
             None => run.scan(&only, &Excludes::of(&run.folder, &[])?)?,
         };
+        let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
+        private::require_no_folder(&run, &scan, &private)?;
         let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let unmatched = rest.unmatched(&scan).map_err(unusable)?;
         if let Some(newest) = options.newest.filter(|_| !options.allow_shrink) {
@@ -99,6 +105,7 @@ impl Library {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
         let hashed_bytes = hash(&run, &mut scan, &mut rest, options, &progress)?;
+        private::take_out_keys(&run, &mut scan, &private);
 
         let secret = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
         let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, Done::new());
