@@ -63,7 +63,7 @@ def test_a_file_whose_version_is_out_of_reach_raises_and_never_mixes(
             assert copy.read(1) == b"1"
         fs.close()
         file.seek(SIZE - 9)
-        with pytest.raises(ReplacedError):
+        with pytest.raises(ReplacedError, match="this gateway never sent those"):
             file.read()
 
 
@@ -110,7 +110,7 @@ def test_a_pinned_job_stays_where_its_lender_was(
         assert [fs.cat_file(f"{job}/shot", 0, 1) for job in (pinned, following)] == [b"1", b"2"]
 
 
-def test_a_folder_that_changes_while_it_is_copied_raises(
+def test_a_folder_that_changes_while_it_is_copied_arrives_in_one_version(
     show: tuple[str, Publish], fs: CountdownFileSystem, source: Path, tmp_path: Path
 ) -> None:
     cap, publish = show
@@ -125,7 +125,7 @@ def test_a_folder_that_changes_while_it_is_copied_raises(
                 publish(b"3")
             return Callback()
 
-    with pytest.raises(ReplacedError):
-        fs.get(f"{cap}/", copy, recursive=True, callback=PublishesBetweenFiles())
+    fs.get(f"{cap}/", copy, recursive=True, callback=PublishesBetweenFiles())
+    assert [(copy / name).read_bytes()[:1] for name in ("shot", "sound")] == [b"2", b"2"]
     fs.get(f"{cap}/", f"{copy}/", recursive=True)
     assert [(copy / name).read_bytes()[:1] for name in ("shot", "sound")] == [b"3", b"3"]

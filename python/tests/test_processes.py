@@ -1,20 +1,26 @@
 """Gateways and delegations last exactly as long as they should."""
 
+import errno
 import multiprocessing
 import os
 import pickle
+import resource
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from queue import Queue
+from threading import Thread
 
 import pytest
+from conftest import PATIENCE_SECONDS
 
 import countdown
-from countdown import CountdownFileSystem, DeniedError, ExhaustedError, UnavailableError
+from countdown import CountdownFileSystem, DeniedError, ExhaustedError, UnavailableError, _gateway
 
 
 def gateways_of(cap):
@@ -130,3 +136,92 @@ def test_a_proxy_in_the_environment_is_not_used(share, fs, monkeypatch):
         monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.getsockname()[1]}")
         monkeypatch.setenv("no_proxy", "")
         assert fs.cat(f"{cap}/f") == b"x"
+
+
+def states(cluster, cap):
+    rows = cluster.run("agent-1", "audit", cap)
+    children = {row["id"] for row in rows if row["action"] == "delegated"}
+    return [cluster.run("agent-1", "show", child)["state"] for child in children]
+
+
+def test_a_loan_to_two_devices_leaves_neither_a_capability(cluster, share):
+    cap = share({"f": b""}, reads=100)
+    with pytest.raises(ValueError), countdown.delegate(cap, "agent-2,peer-1", reads=1, leaves=1):
+        pytest.fail("the job ran")
+    assert states(cluster, cap) == ["revoked"] * 2
+
+
+def test_a_block_that_uses_up_its_descriptors_still_revokes(cluster, share):
+    cap, limits = share({"f": b""}, reads=100), resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as files, pytest.raises(OSError) as raised:
+        files.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, limits[1]))
+        with countdown.delegate(cap, "agent-2", reads=1):
+            while True:
+                files.enter_context(open(os.devnull))
+    assert (raised.value.errno, states(cluster, cap)) == (errno.EMFILE, ["revoked"])
+
+
+def wrapped(cluster, tmp_path, script):
+    """The program, behind a shell script that runs `script` first."""
+    program = tmp_path / "program"
+    program.write_text(f'#!/bin/sh\n{script}\nexec {shutil.which(cluster.binary)} "$@"\n')
+    program.chmod(0o755)
+    return program
+
+
+def test_an_interrupt_before_the_id_is_known_still_revokes(cluster, share, tmp_path):
+    cap = share({"f": b""}, reads=100)
+    # It interrupts once this process sleeps, which is in the wait for the command.
+    waits = f"until grep -q poll /proc/{os.getpid()}/wchan; do sleep 0.01; done"
+    script = f'case "$*" in *delegate*) {waits}; kill -USR1 {os.getpid()};; esac'
+    lending = countdown.delegate(cap, "agent-2", reads=1, binary=wrapped(cluster, tmp_path, script))
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt), lending:
+            pytest.fail("the job ran")
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert states(cluster, cap) == ["revoked"]
+
+
+def test_a_line_before_the_gateways_address_is_passed_over(cluster, share, tmp_path):
+    fs = CountdownFileSystem(binary=wrapped(cluster, tmp_path, "echo a warning >&2"))
+    path, got = f"{share({'f': b'x'})}/f", Queue()
+    Thread(target=lambda: got.put(fs.cat(path)), daemon=True).start()
+    assert got.get(timeout=PATIENCE_SECONDS) == b"x"
+    fs.close()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_worker_that_is_forked_while_a_gateway_starts_holds_up_no_read(share, fs, monkeypatch):
+    path, got = f"{share({'f': b'x'})}/f", Queue()
+    worker = multiprocessing.get_context("fork").Process(target=signal.pause)
+    pipe, forker, pipes = os.pipe, Thread(target=worker.start), []
+
+    def fork_beside_the_last_pipe():
+        ends = pipe()
+        pipes.append(ends)
+        # `Popen` makes one for the output, and one that tells it of the exec.
+        if len(pipes) == 2:
+            forker.start()
+            # This ends early only if nothing holds the fork back.
+            forker.join(1)
+        return ends
+
+    monkeypatch.setattr(os, "pipe", fork_beside_the_last_pipe)
+    Thread(target=lambda: got.put(fs.cat(path)), daemon=True).start()
+    try:
+        assert got.get(timeout=PATIENCE_SECONDS) == b"x"
+    finally:
+        forker.join()
+        worker.kill()
+
+
+def test_a_gateway_in_use_is_not_stopped_to_make_room(cluster, share, fs, monkeypatch):
+    monkeypatch.setattr(_gateway, "MAX_GATEWAYS", 2)
+    content = os.urandom(3 << 20)
+    caps = [share({"f": content}) for _ in range(8)]
+    with ThreadPoolExecutor(len(caps)) as pool:
+        assert set(pool.map(lambda cap: fs.cat(f"{cap}/f"), caps)) == {content}
+    assert sum(len(gateways_of(cap)) for cap in caps) == 2

@@ -15,6 +15,7 @@ from countdown import (
     ExhaustedError,
     ReplacedError,
     UnavailableError,
+    _http,
 )
 
 MIB = 1 << 20
@@ -141,3 +142,35 @@ def test_a_fault_of_this_machine_keeps_its_own_errno(share, fs):
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert raised.value.errno == errno.EMFILE
+
+
+def test_a_bound_that_is_no_integer_is_refused_and_an_error_is_never_data(share, fs):
+    path = f"{share({'f': b'0123456789'})}/f"
+    with pytest.raises(TypeError):
+        fs.cat_file(path, 0, 1e6)
+    with pytest.raises(TypeError):
+        fs.cat_ranges([path], [0], [1e6])
+    assert [fs.cat_file(path, *bounds) for bounds in [(8, 99), (10, 99), (50,)]] == [
+        b"89",
+        b"",
+        b"",
+    ]
+
+
+@pytest.mark.parametrize("options", [{}, {"cache_type": "readahead"}])
+def test_a_folder_does_not_open_as_an_empty_file(share, fs, options):
+    with pytest.raises(IsADirectoryError):
+        fs.open(f"{share({'a/f': b'x'})}/a", **options)
+
+
+def test_an_interrupted_read_keeps_its_position(share, fs, monkeypatch):
+    content = os.urandom(4 * MIB)
+    with fs.open(f"{share({'f': content})}/f") as file:
+
+        def interrupt(*_):
+            raise KeyboardInterrupt
+
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(_http.Connection, "get", interrupt)
+            file.read()
+        assert file.read() == content

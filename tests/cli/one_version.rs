@@ -123,7 +123,7 @@ fn a_pinned_mount_and_gateway_stay_on_their_version_until_a_revocation() {
 
     assert_eq!(shell(&cluster, "ls mnt"), "scene\ntexture\n");
     assert_eq!(fs::read(cluster.path("mnt/texture")).unwrap(), noise("texture", 9));
-    assert_eq!(curl(&cluster, &["-r", "2-", &url("texture")]).stdout, noise("texture", 9)[2..]);
+    assert_eq!(curl(&cluster, &["-r", "2-8", &url("texture")]).stdout, noise("texture", 9)[2..]);
     assert_eq!(status(&cluster, &[&url("new")]), "404");
     agent.ok("unmount mnt --check");
     cluster.admin().ok(&format!("revoke {cap}"));
@@ -156,8 +156,25 @@ fn a_resumed_download_never_joins_two_versions() {
     assert_eq!(curl(&cluster, &["-C", "-", "-o", "same", &url("same")]).code, 0);
     assert!(fs::read(cluster.path("same")).unwrap() == noise("same", 2 * MIB));
     let tag = format!("If-Range: \"{}\"", blake3::hash(&noise("recut", 3 * MIB)));
-    for words in [&["-r", "1000-1999"][..], &["-r", "9-", "-H", &tag], &["-r9-", "-HIf-Match: *"]] {
+    for words in [&["-r", "0-999"][..], &["-r", "9-", "-H", &tag], &["-r9-", "-HIf-Match: *"]] {
         assert_eq!(status(&cluster, &[words, &[&url("longer")]].concat()), "206", "{words:?}");
+    }
+    // `aria2c -c` asks from the start before it resumes, and another program may have done so too.
+    assert_eq!(status(&cluster, &["-r", "1000-1999", &url("longer")]), "428");
+    assert_eq!(status(&cluster, &["-r", "1000-1999", &url("same")]), "206");
+}
+
+#[test]
+fn a_new_gateway_resumes_no_download_but_its_own() {
+    let cluster = mirrored(&[("f", 2 * MIB)]);
+    for option in ["", "--pin"] {
+        let command = format!("gateway {} {option}", grant_following(&cluster));
+        let gateway = cluster.agent(1).start(command.trim_end());
+        let url = format!("{}f", gateway.first_line);
+        assert_eq!(status(&cluster, &["--head", &url]), "200");
+        assert_eq!(status(&cluster, &["-r", "1000-", &url]), "428", "{option}");
+        assert_eq!(status(&cluster, &["-r", "0-999", &url]), "206");
+        assert_eq!(status(&cluster, &["-r", "1000-", &url]), "206", "{option}");
     }
 }
 
@@ -178,6 +195,9 @@ fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back()
         let has_arrived = || curl(&cluster, &[&url]).stdout == format!("{year}\n").as_bytes();
         eventually("it has moved on", || has_arrived().then_some(()));
         assert_eq!([early, on_time, late].map(since), statuses);
+        let sent = curl(&cluster, &["-o", "body", "-w", "%header{last-modified}", &url]).stdout;
+        let header = format!("If-Unmodified-Since: {}", String::from_utf8(sent).unwrap());
+        assert_eq!(status(&cluster, &["-r", "1-", "-H", &header, &url]), "206", "{header}");
     }
 }
 

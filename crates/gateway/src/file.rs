@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
@@ -18,6 +17,7 @@ use crate::opened::Found;
 use crate::range::Wanted;
 use crate::resuming::{Reader, Sent};
 use crate::shared::Shared;
+use crate::versions::Choice;
 use crate::{body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
@@ -30,13 +30,16 @@ struct Asked<'a> {
     request: &'a Parts,
     wanted: Option<Wanted>,
     is_frame: bool,
-    /// Only if the path may hold other bytes at the next request.
+    /// Whether the path may hold other bytes at the next request.
+    moves: bool,
+    /// Only if it may have held others at an earlier one, perhaps to another gateway.
     sent: Option<&'a Sent>,
 }
 
 /// Sends the file or folder that `path` leads to, all from one version.
 pub async fn reply(
     shared: &Shared,
+    choice: &Choice<'_>,
     path: SharePath,
     hash: Option<Hash>,
     request: &Parts,
@@ -46,18 +49,16 @@ pub async fn reply(
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
     let is_frame = Frame::asked_for(&path, &request.headers).is_some();
     let capability = shared.blocks.capability();
-    let moves = hash.is_none() && capability.version().is_none() && capability.follows().await?;
-    let sent = moves.then_some(&shared.sent);
+    let follows = hash.is_none() && capability.follows().await?;
+    let (moves, sent) =
+        (follows && capability.version().is_none(), follows.then_some(&shared.sent));
     let (asked, permit) =
-        (&Asked { path: &path, hash, request, wanted, is_frame, sent }, &Arc::new(permit));
+        (&Asked { path: &path, hash, request, wanted, is_frame, moves, sent }, &Arc::new(permit));
     if let Some(found) = hash.and_then(|hash| shared.opened.get(&path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
     }
-    let reply = shared.blocks.capability().in_one_version(|fixed| async move {
-        find_and_send(shared, shared.blocks.over(fixed.into_owned()), asked, permit).await
-    });
-    match reply.await {
+    match choice.answer(|blocks| find_and_send(shared, blocks, asked, permit)).await {
         Err(refusal) if is_frame && frames::may_pass(&refusal) => {
             Ok(body::broken(path, refusal).into_response())
         }
@@ -85,18 +86,22 @@ async fn find_and_send(
     if asked.hash.is_some_and(|wanted| Some(wanted) != hash)
         && matches!(found, Ok(_) | Err(Refusal::NoSuchPath(_)))
     {
-        return Err(Refusal::Replaced(asked.path.clone()));
+        let refusal = refusal::reply(Refusal::Mixed(format!(
+            "`{}` has other bytes now, or none, and this gateway never sent those; open it again",
+            asked.path
+        )));
+        return Ok((StatusCode::BAD_GATEWAY, refusal).into_response());
     }
     let (path, kind) = found?;
     let Kind::File(entry) = kind else {
-        let folder = listing::folder(&blocks, &path, request).await?;
+        let folder = listing::folder(blocks, &path, request).await?;
         return Ok(precondition::untagged(&request.headers, folder));
     };
     let found = Found { blocks, path, entry };
     opened.keep(asked.path, &found);
     // ffmpeg sends no validator when it seeks. It does remember a redirect until it closes the file,
     // unless that says `no-store`.
-    if asked.sent.is_some() && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
+    if asked.moves && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
         let here = request.uri.path().trim_start_matches('/');
         let there = Redirect::permanent(&format!("/{here}?hash={}", entry.hash));
         return Ok(([(header::CACHE_CONTROL, "private")], there).into_response());
@@ -128,7 +133,8 @@ async fn send(
             || headers.typed_get::<IfMatch>().is_some()
             || headers.contains_key(header::IF_RANGE);
         let reader = wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
-        sent.admit(asked_for, entry, reader.unwrap_or(Reader::Begins))?;
+        let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
+        sent.admit(asked_for, entry, reader.unwrap_or(plain))?;
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
     let wanted = wanted.as_ref().filter(|_| entry.size > 0 && range_applies(headers, &etag));
@@ -151,8 +157,10 @@ async fn send(
     let mut response =
         (status, common, AppendHeaders(fields), length, pieces.into_body()).into_response();
     // An HTTP date starts in 1970.
-    if let Some(modified) = entry.attributes.modified.filter(|modified| modified.0 >= 0) {
-        response.headers_mut().typed_insert(LastModified::from(SystemTime::from(modified)));
+    if entry.attributes.modified.is_some_and(|modified| modified.0 >= 0)
+        && let Some(unchanged) = unchanged
+    {
+        response.headers_mut().typed_insert(LastModified::from(unchanged));
     }
     Ok(response)
 }

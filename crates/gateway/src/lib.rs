@@ -23,6 +23,7 @@ mod range;
 mod refusal;
 mod resuming;
 mod shared;
+mod versions;
 
 use std::io;
 use std::net::SocketAddr;
@@ -34,7 +35,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use countdown_client::BlockReader;
-use countdown_model::{Refusal, escape};
+use countdown_model::{Refusal, SharePath, escape};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
@@ -42,6 +43,7 @@ use crate::frames::Probes;
 use crate::opened::Opened;
 use crate::resuming::Sent;
 use crate::shared::Shared;
+use crate::versions::{Choice, Versions};
 
 /// Each holds a block in memory.
 const MAX_RESPONSES: usize = 1_024;
@@ -76,8 +78,9 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        let (probes, opened, sent) = (Probes::default(), Opened::new(), Sent::new());
-        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened, sent });
+        let (probes, opened, sent) = (Probes::default(), Opened::new(), Sent::default());
+        let versions = Versions::new();
+        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened, sent, versions });
         Ok(Self { listener, base_url, shared })
     }
 
@@ -93,32 +96,44 @@ impl Gateway {
 }
 
 async fn respond(State(shared): State<Arc<Shared>>, request: Request) -> Response {
-    let mut response = answer(&shared, &request.into_parts().0)
-        .await
-        .inspect_err(|refusal| shared.blocks.learn(refusal))
-        .unwrap_or_else(refusal::reply);
+    let mut response = admit(&shared, &request.into_parts().0).await.unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }
 
-async fn answer(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
+async fn admit(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
     let path = guard::admit(request, &shared.secret)?;
     if !matches!(request.method, Method::GET | Method::HEAD) {
         let refusal = refusal::reply(Refusal::BadInput("the gateway is read-only".into()));
         let allow = [(header::ALLOW, "GET, HEAD")];
         return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, refusal).into_response());
     }
+    let choice = shared.versions.choice(&shared.blocks, request)?;
+    let mut response = answer(shared, &choice, path, request)
+        .await
+        .inspect_err(|refusal| shared.blocks.learn(refusal))
+        .unwrap_or_else(refusal::reply);
+    choice.tell(response.headers_mut());
+    Ok(response)
+}
+
+async fn answer(
+    shared: &Shared,
+    choice: &Choice<'_>,
+    path: SharePath,
+    request: &Parts,
+) -> Result<Response, Refusal> {
     let permit = shared.responses.clone().try_acquire_owned().map_err(|_| {
         Refusal::Unavailable(format!("the gateway has {MAX_RESPONSES} replies open; try later"))
     })?;
     let untagged = |reply| precondition::untagged(&request.headers, reply);
     match request.uri.query().unwrap_or("") {
-        "" => file::reply(shared, path, None, request, permit).await,
+        "" => file::reply(shared, choice, path, None, request, permit).await,
         query if let Some(hash) = query.strip_prefix("hash=") => {
-            file::reply(shared, path, Some(hash.parse()?), request, permit).await
+            file::reply(shared, choice, path, Some(hash.parse()?), request, permit).await
         }
-        "stat" => listing::stat(&shared.blocks, &path).await.map(untagged),
-        "list" => listing::list(&shared.blocks, &path).await.map(untagged),
+        "stat" => choice.answer(|blocks| listing::stat(blocks, &path)).await.map(untagged),
+        "list" => choice.answer(|blocks| listing::list(blocks, &path)).await.map(untagged),
         other => Err(Refusal::BadInput(format!(
             "`?{}` is not `?stat`, `?list` or `?hash=HASH`; write a `?` in a name as %3F",
             escape(other)

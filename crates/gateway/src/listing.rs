@@ -23,14 +23,14 @@ struct Row<'a> {
 }
 
 /// What `path` leads to.
-pub async fn stat(blocks: &BlockReader, path: &SharePath) -> Result<Response, Refusal> {
+pub async fn stat(blocks: BlockReader, path: &SharePath) -> Result<Response, Refusal> {
     blocks.check()?;
     let (_, kind) = blocks.capability().resolve(path).await?;
     Ok(Json(Row::new(path.name(), &kind)).into_response())
 }
 
 /// What `path` leads to, with a folder's entries.
-pub async fn list(blocks: &BlockReader, path: &SharePath) -> Result<Response, Refusal> {
+pub async fn list(blocks: BlockReader, path: &SharePath) -> Result<Response, Refusal> {
     blocks.check()?;
     let listed = blocks.capability().list_through_links(path).await?;
     let kind = listed.kind();
@@ -43,7 +43,7 @@ pub async fn list(blocks: &BlockReader, path: &SharePath) -> Result<Response, Re
 
 /// The reply to a plain request for a folder.
 pub async fn folder(
-    blocks: &BlockReader,
+    blocks: BlockReader,
     path: &SharePath,
     request: &Parts,
 ) -> Result<Response, Refusal> {

@@ -1,75 +1,86 @@
 //! Keeps a reader that does not say which bytes it has from joining the parts of two files.
 //!
-//! `curl -C -` and `wget -c` send only a `Range`. If the capability follows its share, the path may
-//! hold other bytes by then. So the gateway remembers what it has sent of each path, and refuses a
-//! range that may continue anything else.
+//! `curl -C -`, `wget -c` and `aria2c -c` send only a `Range`. If the capability follows its share,
+//! the path may hold other bytes by then, and the gateway cannot tell one reader from another. So
+//! once it has answered for two files at one path, it refuses every such range there.
 
-use std::num::NonZeroUsize;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 
 use countdown_client::{FileEntry, Modified};
 use countdown_model::{Hash, Refusal, SharePath};
-use lru::LruCache;
 use parking_lot::Mutex;
 
-/// A path that is forgotten cannot be resumed.
-const MAX_PATHS: NonZeroUsize = NonZeroUsize::new(65_536).unwrap();
+/// Nothing is ever forgotten, so further paths take no bare range.
+const MAX_PATHS: usize = 1 << 21;
 
-/// What was sent of each path.
-pub struct Sent(Mutex<LruCache<SharePath, Contents>>);
+/// What was sent of each path. Paths and contents are kept as keyed hashes, to save memory.
+#[derive(Default)]
+pub struct Sent {
+    key: RandomState,
+    paths: Mutex<HashMap<u64, Contents>>,
+}
 
 #[derive(Clone, Copy)]
-pub struct Contents {
-    /// What the last reader that began anew got.
-    latest: FileEntry,
+struct Contents {
+    latest: u64,
+    modified: Modified,
     /// If there were other bytes before that, the latest of their times.
     others: Option<Modified>,
+    /// Whether any reader has asked for bytes, and not only for headers.
+    was_read: bool,
 }
 
 /// What a request says of the bytes that its reader has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reader {
-    /// It starts at the first byte, wants none, or names the bytes that it expects.
+    /// It wants only headers.
+    Looks,
+    /// It starts at the first byte, or names the bytes that it expects.
     Begins,
     /// It wants a range, perhaps of a file that it has opened.
     Seeks,
-    /// It wants all from some byte on, and may have got the rest at any time.
+    /// It wants all from some byte on, and may have got the rest from another gateway.
     Resumes,
 }
 
 impl Sent {
-    pub fn new() -> Self {
-        Self(Mutex::new(LruCache::sparse(MAX_PATHS)))
-    }
-
     /// The latest time that was sent with other bytes than those of `hash`.
     pub fn others(&self, path: &SharePath, hash: Hash) -> Option<Modified> {
-        self.0.lock().get(path)?.other_than(hash)
+        self.paths.lock().get(&self.key.hash_one(path))?.other_than(self.key.hash_one(hash))
     }
 
     /// Notes that `entry` is sent, unless `reader` may hold a part of something else.
     pub fn admit(&self, path: &SharePath, entry: FileEntry, reader: Reader) -> Result<(), Refusal> {
-        let mut sent = self.0.lock();
-        let before = sent.get(path).copied();
-        let others = before.and_then(|before| before.other_than(entry.hash));
+        let (key, latest) = (self.key.hash_one(path), self.key.hash_one(entry.hash));
+        let mut paths = self.paths.lock();
+        let before = paths.get(&key).copied();
+        let has_room = before.is_some() || paths.len() < MAX_PATHS;
+        let others = before.and_then(|before| before.other_than(latest));
+        let was_read = before.is_some_and(|before| before.was_read);
         let is_safe = match reader {
-            Reader::Begins => true,
-            Reader::Seeks => before.is_none_or(|before| before.latest.hash == entry.hash),
-            Reader::Resumes => before.is_some() && others.is_none(),
+            Reader::Looks | Reader::Begins => true,
+            Reader::Seeks => others.is_none() && has_room,
+            Reader::Resumes => others.is_none() && was_read,
         };
         if !is_safe {
             return Err(Refusal::Mixed(format!(
-                "`{path}` may have changed since its other parts were read; read it from its \
-                 start, or send its ETag in If-Range or If-Match (`*` takes any version)"
+                "`{path}` may have changed since its other parts were read; download it whole, or \
+                 send its ETag in If-Range or If-Match (`*` takes any version). A tool that can \
+                 only seek needs a new gateway, with --pin"
             )));
         }
-        sent.put(path.clone(), Contents { latest: entry, others });
+        if has_room {
+            let modified = entry.attributes.modified.unwrap_or(Modified(i64::MIN));
+            let was_read = was_read || reader != Reader::Looks;
+            paths.insert(key, Contents { latest, modified, others, was_read });
+        }
         Ok(())
     }
 }
 
 impl Contents {
-    fn other_than(&self, hash: Hash) -> Option<Modified> {
-        let latest = self.latest.attributes.modified.unwrap_or(Modified(i64::MIN));
-        self.others.max((self.latest.hash != hash).then_some(latest))
+    fn other_than(&self, content: u64) -> Option<Modified> {
+        self.others.max((self.latest != content).then_some(self.modified))
     }
 }

@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 use crate::frames::Probes;
 use crate::opened::Opened;
 use crate::resuming::Sent;
+use crate::versions::Versions;
 
 pub(crate) struct Shared {
     pub(crate) blocks: BlockReader,
@@ -17,4 +18,5 @@ pub(crate) struct Shared {
     pub(crate) probes: Probes,
     pub(crate) opened: Opened,
     pub(crate) sent: Sent,
+    pub(crate) versions: Versions,
 }

@@ -1,54 +1,64 @@
-"""What makes a copy true besides its bytes: spellings, links, times and the executable bit."""
+"""Writes true copies: bytes, links, times and the executable bit."""
 
+import errno
 import os
-from collections.abc import Callable
-from dataclasses import dataclass
+import stat
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import IO
 
-Info = dict[str, Any]
+from fsspec.callbacks import Callback
 
-
-@dataclass
-class Folder:
-    """A folder that a ``get`` has made, ``depth`` levels below the one that was asked for."""
-
-    target: Path
-    info: Info
-    depth: int
-    entries: dict[str, Info] | None = None
+from countdown._file import BLOCK_BYTES, CountdownFile
+from countdown._plan import Info, Step
+from countdown._requests import Requests
 
 
-class Folders:
-    """The folders of one ``get``, by their paths in the capability."""
-
-    def __init__(self, ls: Callable[[str], list[Info]]) -> None:
-        self._ls = ls
-        self._made: dict[str, Folder] = {}
-
-    def add(self, path: str, target: Path, info: Info) -> None:
-        above = self._made.get(path.rpartition("/")[0])
-        self._made[path] = Folder(target, info, above.depth + 1 if above else 0)
-
-    def find(self, path: str) -> tuple[Folder, Info] | None:
-        """The folder that ``path`` goes into and its entry there, if this ``get`` made that."""
-        above = path.rpartition("/")[0]
-        folder = self._made.get(above)
-        if folder is None:
-            return None
-        if folder.entries is None:
-            folder.entries = {entry["name"]: entry for entry in self._ls(above)}
-        return (folder, folder.entries[path]) if path in folder.entries else None
-
-    def finish(self) -> None:
-        """Dates the folders, which every new name has changed."""
-        for folder in self._made.values():
-            set_attributes(folder.target, folder.info)
+def send(file: CountdownFile, to: IO[bytes], callback: Callback) -> None:
+    callback.set_size(file.size)
+    while chunk := file.read(BLOCK_BYTES):
+        to.write(chunk)
+        callback.relative_update(len(chunk))
 
 
-def stays_inside(link: Info, folder: Folder) -> bool:
-    """A share's links climb only at their start."""
-    return str(link["destination"]).split("/").count("..") <= folder.depth
+def open_whole(requests: Requests, path: str) -> CountdownFile:
+    return CountdownFile(requests, path, end=None)
+
+
+def place_of(step: Step, within: Path | None) -> Path:
+    """Where ``step`` may write. Only a link that the caller named may lead out of ``within``."""
+    if within is None or step.target == within:
+        return step.target if _is_special(step.target) else step.target.resolve()
+    if not step.target.resolve().is_relative_to(within.resolve()):
+        raise ValueError(f"a link leads {str(step.target)!r} out of the destination; remove it")
+    if _is_special(step.target):
+        raise FileExistsError(errno.EEXIST, "a pipe or a device is in the way", str(step.target))
+    return step.target
+
+
+def write_folder(target: Path) -> None:
+    if target.is_symlink():
+        target.unlink()
+    target.mkdir(parents=True, exist_ok=True)
+
+
+def write_link(target: Path, link: Info) -> None:
+    with _named_when_complete(target) as partial:
+        partial.symlink_to(link["destination"])
+        set_attributes(partial, link)
+
+
+def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback) -> None:
+    if _is_special(target):
+        with target.open("wb") as pipe:
+            send(file, pipe, callback)
+        return
+    with _named_when_complete(target) as partial:
+        with partial.open("xb") as copy:
+            send(file, copy, callback)
+        set_attributes(partial, info)
 
 
 def set_attributes(path: Path, info: Info) -> None:
@@ -57,3 +67,22 @@ def set_attributes(path: Path, info: Info) -> None:
         path.chmod(mode | (mode & 0o444) >> 2)
     if "mtime_ns" in info:
         os.utime(path, ns=(path.lstat().st_atime_ns, info["mtime_ns"]), follow_symlinks=False)
+
+
+@contextmanager
+def _named_when_complete(target: Path) -> Iterator[Path]:
+    target.parent.mkdir(parents=True, exist_ok=True)
+    partial = target.with_name(f".countdown-{uuid.uuid4().hex}")
+    try:
+        yield partial
+        partial.replace(target)
+    finally:
+        partial.unlink(missing_ok=True)
+
+
+def _is_special(path: Path) -> bool:
+    """Whether it leads to a pipe or a device, which no file may replace."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        mode = path.stat().st_mode
+        return not stat.S_ISREG(mode) and not stat.S_ISDIR(mode)
+    return False

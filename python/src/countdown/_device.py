@@ -4,12 +4,14 @@ import json
 import os
 import shutil
 import subprocess
+import threading
 from dataclasses import dataclass
 from typing import Any
 
 from countdown._errors import cannot_run, refusal
 
 StrPath = str | os.PathLike[str]
+Process = subprocess.Popen[bytes]
 
 
 @dataclass(frozen=True)
@@ -30,18 +32,53 @@ class Device:
         home = home or os.environ.get("COUNTDOWN_HOME")
         return cls(os.path.abspath(found), os.path.abspath(home) if home else None)
 
-    def command(self, *words: str) -> list[str]:
-        """The arguments that run a subcommand with JSON output."""
+    def start(self, *words: str, **options: Any) -> Process:
+        """Starts a subcommand with JSON output on a pipe. ``options`` are those of ``Popen``."""
         home = [f"--home={self.home}"] if self.home else []
-        return [self.binary, "--json", *home, *words]
-
-    def run(self, *words: str) -> Any:
-        """Runs a subcommand, and returns its result or raises its refusal."""
-        command = self.command(*words)
         try:
-            ran = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+            with _SPAWNING.lock:
+                return subprocess.Popen(
+                    [self.binary, "--json", *home, *words],
+                    stdin=subprocess.DEVNULL,
+                    stdout=subprocess.PIPE,
+                    # A buffer has a lock, which a fork would copy while another thread holds it.
+                    bufsize=0,
+                    # Ctrl-C at a prompt is not meant for it.
+                    start_new_session=True,
+                    **options,
+                )
         except OSError as error:
             raise cannot_run(error) from error
-        if ran.returncode != 0:
-            raise refusal(ran.stderr)
-        return json.loads(ran.stdout)
+
+
+class Command:
+    """A subcommand that runs to its end, even if the wait for it is interrupted."""
+
+    def __init__(self, device: Device, *words: str) -> None:
+        self._process = device.start(*words, stderr=subprocess.PIPE)
+        self._output: tuple[bytes, bytes] | None = None
+
+    def result(self) -> Any:
+        """Waits for it, and returns its result or raises its refusal. May be called again."""
+        stdout, stderr = self._output = self._output or self._process.communicate()
+        if self._process.returncode != 0:
+            raise refusal(stderr)
+        return json.loads(stdout)
+
+
+class _Spawning:
+    """Keeps a fork from copying the pipes of a process that is starting, which never would end."""
+
+    def __init__(self) -> None:
+        self._start_afresh()
+        os.register_at_fork(
+            before=lambda: self.lock.acquire(),
+            after_in_parent=lambda: self.lock.release(),
+            after_in_child=self._start_afresh,
+        )
+
+    def _start_afresh(self) -> None:
+        self.lock = threading.RLock()
+
+
+_SPAWNING = _Spawning()

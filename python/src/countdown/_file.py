@@ -3,12 +3,12 @@
 import errno
 import io
 import os
-from collections.abc import Callable
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
-from countdown._device import Device
-from countdown._gateway import GATEWAYS, Reply, lost
+from countdown._gateway import Reply, lost
+from countdown._guard import Guard
 from countdown._http import BROKEN
+from countdown._requests import Requests
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -16,8 +16,6 @@ if TYPE_CHECKING:
 # What one unit pays for, and so the cheapest place to end a range.
 BLOCK_BYTES = 1 << 20
 BUFFER_BYTES = 64 << 10
-
-T = TypeVar("T")
 
 
 class CountdownFile(io.BufferedReader):
@@ -29,19 +27,22 @@ class CountdownFile(io.BufferedReader):
 
     def __init__(
         self,
-        device: Device,
+        requests: Requests,
         path: str,
         start: int = 0,
         end: int | None = BLOCK_BYTES,
         content: str | None = None,
+        is_wrapped: bool = False,
     ):
         """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size.
 
-        With ``content``, it opens only the file that has this hash.
+        With ``content``, it opens only the file that has this hash. For ``is_wrapped``, see
+        :class:`Guard`.
         """
-        raw = _Ranges(device, path, start, end, content)
+        raw = _Ranges(requests, path, start, end, content)
         super().__init__(raw, BUFFER_BYTES)
-        self._device = device
+        self._device = requests.device
+        self._guard = Guard(is_wrapped)
         self.path = path
         self.size = raw.size
         self.hash = raw.hash
@@ -51,50 +52,57 @@ class CountdownFile(io.BufferedReader):
         start = self.tell()
         # A range that starts past the end would be refused.
         first = min(start, max(self.size - 1, 0))
-        arguments = (self._device, self.path, first, first + 1, self.hash)
+        arguments = (Requests(self._device), self.path, first, first + 1, self.hash)
         return type(self), arguments, {"position": start}
 
     def __setstate__(self, state: dict[str, int]) -> None:
         self.seek(state["position"])
 
     def read(self, size: int | None = -1, /) -> bytes:
-        start = self.tell()
-        left = max(self.size - start, 0)
+        left = max(self.size - self.tell(), 0)
         size = left if size is None or size < 0 else min(size, left)
-        return self._or_go_back(start, super().read, size)
+        return self._guard.repeatable(self, super().read, size)
 
     def readinto(self, buffer: "WriteableBuffer", /) -> int:
-        view = memoryview(buffer).cast("B")
-        start, filled = self.tell(), 0
-        # The inherited method may answer an error with a short count.
-        while count := self._or_go_back(start, super().readinto1, view[filled:]):
-            filled += count
-        return filled
+        return self._guard.repeatable(self, self._fill, memoryview(buffer).cast("B"))
 
     def readline(self, size: int | None = -1, /) -> bytes:
-        return self._or_go_back(self.tell(), super().readline, size)
+        return self._guard.repeatable(self, super().readline, size)
 
-    def _or_go_back(self, start: int, read: Callable[..., T], argument: object) -> T:
-        try:
-            return read(argument)
-        except OSError:
-            self.seek(start)
-            raise
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
+        return self._guard.repeatable(self, super().readlines, hint)
+
+    def readinto1(self, buffer: "WriteableBuffer", /) -> int:
+        return self._guard.repeatable(self, super().readinto1, buffer)
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self._guard.gathered(self, super().read1, size)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        position = super().seek(offset, whence)
+        self._guard.on_seek()
+        return position
+
+    def _fill(self, view: memoryview) -> int:
+        filled = 0
+        # The inherited `readinto` may answer an error with a short count.
+        while count := super().readinto1(view[filled:]):
+            filled += count
+        return filled
 
 
 class _Ranges(io.RawIOBase):
     mode = "rb"
 
     def __init__(
-        self, device: Device, path: str, start: int, end: int | None, content: str | None
+        self, requests: Requests, path: str, start: int, end: int | None, content: str | None
     ) -> None:
         self.hash = content
-        self._device = device
+        self._requests = requests
         self.name = path
         self._position = self._run_start = start
         self._reply: Reply | None = None
-        self._owner = os.getpid()
-        headers = self._ask(end).connection.headers
+        headers = self._ask(end).headers
         self.size = int(headers.get("content-range", headers["content-length"]).rpartition("/")[2])
         if "etag" not in headers:
             self._hang_up()
@@ -126,14 +134,14 @@ class _Ranges(io.RawIOBase):
             return 0
         # A reply ends with its range, or early at a refusal. Asking again tells which. The second
         # try is for a refusal that came before the new reply's first byte had left.
-        count = self._receive(view)
-        for _ in range(2):
-            if not count:
+        if count := self._receive(view):
+            return count
+        with self._requests.gateway(self.name):
+            for _ in range(2):
                 self._ask(self._range_end(view.nbytes))
-                count = self._receive(view)
-        if not count:
-            raise lost("an empty reply")
-        return count
+                if count := self._receive(view):
+                    return count
+        raise lost("an empty reply")
 
     def close(self) -> None:
         self._hang_up()
@@ -155,16 +163,14 @@ class _Ranges(io.RawIOBase):
         self._hang_up()
         span = f"{self._position}-{'' if end is None else end - 1}"
         query = f"?hash={self.hash}" if self.hash else ""
-        self._reply = GATEWAYS.get(self._device, self.name, query, span)
-        self._owner = os.getpid()
+        self._reply = self._requests.get(self.name, query, span)
         return self._reply
 
     def _receive(self, view: memoryview) -> int:
-        # After a fork, the reply's bytes are the parent's.
-        if self._reply is None or self._owner != os.getpid():
+        if self._reply is None:
             return 0
         try:
-            count = self._reply.connection.readinto(view)
+            count = self._reply.readinto(view)
         except BROKEN:
             self._hang_up()
             return 0

@@ -1,34 +1,51 @@
 """The fsspec filesystem."""
 
 import errno
+import operator
 import os
 import unicodedata
-import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timezone
+from functools import wraps
 from pathlib import Path
-from typing import IO, Any, NoReturn
+from typing import IO, Any, NoReturn, TypeVar, cast
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.core import get_compression
+from fsspec.implementations.local import make_path_posix
+from fsspec.spec import AbstractFileSystem
 
-from countdown._copying import Folders, Info, set_attributes, stays_inside
+from countdown import _copying
+from countdown._cached_file import CachedFile
 from countdown._device import Device, StrPath
-from countdown._errors import ReplacedError
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
+from countdown._plan import Info, Step, plan
+from countdown._requests import OneVersion, Requests
 
 RANGES_AT_ONCE = 8
 
 Bounds = int | None | list[int | None]
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+
+def _in_one_version(method: Method) -> Method:
+    """For every method that may make several requests."""
+
+    @wraps(method)
+    def fixed(fs: "CountdownFileSystem", *arguments: Any, **options: Any) -> Any:
+        return method(fs._fixed(), *arguments, **options)
+
+    return cast(Method, fixed)
 
 
 class CountdownFileSystem(AbstractFileSystem):
     """Read-only access to ``countdown://CAP/path``.
 
     Only real absence makes ``exists`` false or a listing shorter. Every other refusal is raised.
+    Each call reads one version of a share.
 
     Args:
         home: The device to act as. Default: ``COUNTDOWN_HOME``, or else the command's own.
@@ -41,11 +58,11 @@ class CountdownFileSystem(AbstractFileSystem):
         self, home: StrPath | None = None, binary: StrPath | None = None, **options: Any
     ) -> None:
         super().__init__(**options)
-        self._device = Device.find(home, binary)
+        self._requests = Requests(Device.find(home, binary))
 
     def close(self) -> None:
         """Stops this device's gateways and so drops their caches. They restart on demand."""
-        GATEWAYS.stop(self._device)
+        GATEWAYS.stop(self._requests.device)
 
     def info(self, path: str, **_: Any) -> Info:
         """``name``, ``type``, ``size`` and ``mtime`` of what ``path`` leads to.
@@ -53,12 +70,12 @@ class CountdownFileSystem(AbstractFileSystem):
         A file also has its BLAKE3 ``hash``, and ``executable``.
         """
         path = self._strip_protocol(path)
-        return _info(path, GATEWAYS.describe(self._device, path, "?stat"))
+        return _info(path, self._requests.describe(path, "?stat"))
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
         """A folder's entries or a file's own, as :meth:`info` gives them or as paths."""
         path = self._strip_protocol(path)
-        listed = GATEWAYS.describe(self._device, path, "?list")
+        listed = self._requests.describe(path, "?list")
         if "entries" in listed:
             rows = [_entry_info(path, entry) for entry in listed["entries"]]
         else:
@@ -74,6 +91,7 @@ class CountdownFileSystem(AbstractFileSystem):
     def isfile(self, path: str) -> bool:
         return self._type_of(path) == "file"
 
+    @_in_one_version
     def walk(
         self,
         path: str,
@@ -86,6 +104,13 @@ class CountdownFileSystem(AbstractFileSystem):
         on_error = on_error or _raise_unless_absent
         yield from super().walk(path, maxdepth, topdown, on_error, **options)
 
+    du = _in_one_version(AbstractFileSystem.du)
+    expand_path = _in_one_version(AbstractFileSystem.expand_path)
+    find = _in_one_version(AbstractFileSystem.find)
+    glob = _in_one_version(AbstractFileSystem.glob)
+    sizes = _in_one_version(AbstractFileSystem.sizes)
+    tree = _in_one_version(AbstractFileSystem.tree)
+
     def modified(self, path: str) -> datetime:
         info = self.info(path)
         if "mtime" not in info:
@@ -96,21 +121,44 @@ class CountdownFileSystem(AbstractFileSystem):
         """A file's hash, which is the same under every capability."""
         return str(self.info(path).get("hash") or super().ukey(path))
 
+    @_in_one_version
+    def cat(
+        self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
+    ) -> Any:
+        """As in fsspec, but ``on_error`` is only about absence. Any other refusal is raised.
+
+        fsspec's mappings, and so zarr, take every error in the result for a missing key.
+        """
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(paths[0], **options)
+        contents: dict[str, bytes | OSError] = {}
+        for each in paths:
+            try:
+                contents[each] = self.cat_file(each, **options)
+            except (FileNotFoundError, IsADirectoryError) as error:
+                if on_error == "raise":
+                    raise
+                if on_error == "return":
+                    contents[each] = error
+        return contents
+
+    @_in_one_version
     def cat_file(
         self, path: str, start: int | None = None, end: int | None = None, **_: Any
     ) -> bytes:
         """The bytes ``[start:end]``, for a unit for each block that they touch."""
-        path, start = self._strip_protocol(path), start or 0
-        content = None
-        if start < 0 or (end is not None and end <= start):
-            info = self.info(path)
-            start, end, _step = slice(start, end).indices(info["size"])
-            content = info.get("hash")
-            if end <= start:
-                return b""
-        with CountdownFile(self._device, path, start, end, content) as file:
-            return file.read(-1 if end is None else end - start)
+        path, start = self._strip_protocol(path), operator.index(start or 0)
+        end = None if end is None else operator.index(end)
+        with self._requests.gateway(path):
+            if start < 0 or (end is not None and end <= start):
+                start, end, _step = slice(start, end).indices(self._file_info(path)["size"])
+                if end <= start:
+                    return b""
+            with CountdownFile(self._requests, path, start, end) as file:
+                return file.read(-1 if end is None else end - start)
 
+    @_in_one_version
     def cat_ranges(
         self,
         paths: list[str],
@@ -138,6 +186,7 @@ class CountdownFileSystem(AbstractFileSystem):
         with ThreadPoolExecutor(RANGES_AT_ONCE) as pool:
             return list(pool.map(fetch, jobs))
 
+    @_in_one_version
     def get(
         self,
         rpath: Any,
@@ -145,78 +194,51 @@ class CountdownFileSystem(AbstractFileSystem):
         recursive: bool = False,
         callback: Callback = DEFAULT_CALLBACK,
         maxdepth: int | None = None,
-        **options: Any,
+        **_: Any,
     ) -> None:
-        """As in fsspec, but never writes through a link that leads out of ``lpath``.
+        """As in fsspec, but makes a true copy, and writes through no link out of ``lpath``."""
+        within = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
+        steps, folders = plan(self, rpath, lpath, recursive, maxdepth), []
+        callback.set_size(len(steps))
+        for step in callback.wrap(steps):
+            target = _copying.place_of(step, within)
+            with callback.branched(step.source, str(step.target)) as progress:
+                if folder := self._copy(step, target, progress):
+                    folders.append((target, folder))
+        # Every new name has changed their times.
+        for target, folder in folders:
+            _copying.set_attributes(target, folder)
 
-        A recursive copy raises ``ReplacedError`` if a new version changed its source meanwhile.
-        """
-
-        def contents() -> dict[str, Info | None]:
-            """Without the times of folders, as the top's is unknown until it is listed."""
-            return {
-                path: None if info["type"] == "directory" else info
-                for top in (self.expand_path(rpath) if recursive else [])
-                for path, info in self.find(top, maxdepth, withdirs=True, detail=True).items()
-            }
-
-        within = None if isinstance(lpath, list) else Path(lpath).expanduser()
-        lpath = lpath if within is None else os.fspath(lpath)
-        folders, before = Folders(self.ls), contents()
-        options |= {"within": within, "folders": folders}
-        super().get(rpath, lpath, recursive, callback, maxdepth, **options)
-        if contents() != before:
-            raise ReplacedError(errno.EIO, f"{rpath!r} changed meanwhile; get it again")
-        folders.finish()
-
+    @_in_one_version
     def get_file(
         self,
         rpath: str,
         lpath: Any = None,
         callback: Callback = DEFAULT_CALLBACK,
         outfile: IO[bytes] | None = None,
-        within: Path | None = None,
-        folders: Folders | None = None,
         **_: Any,
     ) -> None:
         """Copies one file, which gets its name only when it is complete."""
+        rpath = self._strip_protocol(rpath)
         if outfile is not None or hasattr(lpath, "write"):
-            self._copy(rpath, outfile or lpath, callback)
-            return
-        rpath, target = self._strip_protocol(rpath), Path(lpath)
-        found = folders.find(rpath) if folders else None
-        if found:
-            target = found[0].target / found[1].get("spelling", target.name)
-        if within is not None and not target.resolve().is_relative_to(within.resolve()):
-            raise ValueError(f"a link leads {str(target)!r} out of the destination; remove it")
-        if found and target.is_symlink():
-            target.unlink()
-        target.parent.mkdir(parents=True, exist_ok=True)
-        partial = target.with_name(f".countdown-{uuid.uuid4().hex}")
-        try:
-            if found and found[1]["type"] == "link" and stays_inside(found[1], found[0]):
-                partial.symlink_to(found[1]["destination"])
-                set_attributes(partial, found[1])
-            else:
-                with partial.open("xb") as file:
-                    copied = self._copy(rpath, file, callback)
-                info = self.info(rpath)
-                if info.get("hash") != copied:
-                    raise ReplacedError(errno.EIO, f"{rpath!r} changed meanwhile; get it again")
-                set_attributes(partial, info)
-            partial.replace(target)
-        except IsADirectoryError:
-            if not self.isdir(rpath):
-                raise
-            if found and found[1]["type"] == "link":
-                raise ValueError(
-                    f"{rpath!r} is a link to a folder outside the copy; copy from higher up"
-                ) from None
-            target.mkdir(exist_ok=True)
-            if folders:
-                folders.add(rpath, target, self.info(rpath))
-        finally:
-            partial.unlink(missing_ok=True)
+            with _copying.open_whole(self._requests, rpath) as file:
+                _copying.send(file, outfile or lpath, callback)
+        else:
+            step = Step(rpath, Path(lpath))
+            self._copy(step, _copying.place_of(step, None), callback)
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """As in fsspec. A text or compressed file reads no more once a read has failed midway."""
+        options["is_wrapped"] = get_compression(path, compression) is not None
+        return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def _refuse_to_write(self, *_: Any, **__: Any) -> NoReturn:
         raise OSError(errno.EROFS, "a capability is read-only")
@@ -238,55 +260,55 @@ class CountdownFileSystem(AbstractFileSystem):
         block_size: int | None = None,
         autocommit: bool = True,
         cache_options: dict[str, Any] | None = None,
+        is_wrapped: bool = False,
         **options: Any,
-    ) -> CountdownFile | AbstractBufferedFile:
+    ) -> CountdownFile | CachedFile:
         if mode != "rb":
             self._refuse_to_write()
         if "cache_type" not in options:
-            return CountdownFile(self._device, path)
+            return CountdownFile(self._requests, path, is_wrapped=is_wrapped)
         # The caller wants one of fsspec's own caches.
-        options |= {"cache_options": cache_options}
-        return _CachedFile(self, self.info(path), block_size or BLOCK_BYTES, options)
+        options |= {"block_size": block_size or BLOCK_BYTES, "cache_options": cache_options}
+        fixed = self._fixed()
+        return CachedFile(self, fixed._requests, fixed._file_info(path), is_wrapped, options)
 
-    def _copy(self, path: str, to: IO[bytes], callback: Callback) -> str | None:
-        """Returns the hash of what it copied."""
-        with CountdownFile(self._device, self._strip_protocol(path), end=None) as file:
-            callback.set_size(file.size)
-            while chunk := file.read(BLOCK_BYTES):
-                to.write(chunk)
-                callback.relative_update(len(chunk))
-            return file.hash
+    def _fixed(self) -> "CountdownFileSystem":
+        """This filesystem, staying in the version that it first reads under each capability."""
+        if isinstance(self._requests, OneVersion):
+            return self
+        # `copy` would give the instance that fsspec has cached.
+        fixed = object.__new__(type(self))
+        vars(fixed).update(vars(self), _requests=OneVersion(self._requests.device))
+        return fixed
+
+    def _copy(self, step: Step, target: Path, callback: Callback) -> Info | None:
+        """Returns the entry of a folder, which is dated last."""
+        if step.link:
+            _copying.write_link(target, step.link)
+            return None
+        try:
+            file = _copying.open_whole(self._requests, step.source)
+        except IsADirectoryError:
+            if step.is_link:
+                raise ValueError(
+                    f"{step.source!r} is a link to a folder outside the copy; copy from higher up"
+                ) from None
+            _copying.write_folder(target)
+            return self.info(step.source)
+        with file:
+            _copying.write_file(target, file, self.info(step.source), callback)
+        return None
+
+    def _file_info(self, path: str) -> Info:
+        info = self.info(path)
+        if info["type"] != "file":
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+        return info
 
     def _type_of(self, path: str) -> str | None:
         with suppress(FileNotFoundError):
             return str(self.info(path)["type"])
         return None
-
-
-class _CachedFile(AbstractBufferedFile):
-    """Reads the bytes that its path had when it was opened, and so does a pickled copy."""
-
-    def __init__(
-        self,
-        fs: CountdownFileSystem,
-        info: Info,
-        block_size: int,
-        options: dict[str, Any],
-    ) -> None:
-        self._arguments = (fs, info, block_size, options)
-        self._source = (fs._device, info["name"], info.get("hash"))
-        super().__init__(fs, info["name"], "rb", block_size, **options | {"size": info["size"]})
-        self.details = info
-
-    def __reduce__(self) -> tuple[object, ...]:
-        return type(self), self._arguments, {"loc": self.loc}
-
-    def _fetch_range(self, start: int, end: int) -> bytes:
-        device, path, content = self._source
-        if end <= start:
-            return b""
-        with CountdownFile(device, path, start, end, content) as file:
-            return file.read(end - start)
 
 
 def _info(path: str, entry: Info) -> Info:

@@ -3,36 +3,42 @@
 import errno
 import json
 import os
-import subprocess
 import threading
-from collections import OrderedDict, deque
-from concurrent.futures import Future
-from contextlib import suppress
-from typing import Any
-from urllib.parse import quote, urlsplit
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import Future, wait
+from contextlib import contextmanager, suppress
+from subprocess import STDOUT
+from urllib.parse import SplitResult, urlsplit
 
-from countdown._device import Device
-from countdown._errors import UnavailableError, cannot_run, refusal
-from countdown._http import BROKEN, Connection
+from countdown._device import Device, Process
+from countdown._errors import UnavailableError, refusal
+from countdown._http import BROKEN, SILENCE_SECONDS, Connection
 
-# Past this many, the gateway that was used least recently is stopped. It restarts on demand.
+# Past this many, the idle gateway that was used least recently is stopped.
 MAX_GATEWAYS = 32
 MAX_IDLE_CONNECTIONS = 16
 
 
 class Reply:
-    """A gateway's answer, whose body is still to be read from ``connection``."""
+    """A gateway's answer, whose body is still to be read."""
 
     def __init__(self, gateway: "Gateway", connection: Connection) -> None:
         self._gateway = gateway
-        self.connection = connection
+        self._connection: Connection | None = connection
+        self.status, self.headers = connection.status, connection.headers
+
+    def readinto(self, buffer: memoryview) -> int:
+        """Some of the body. Nothing at its end, once it is closed, or in the child of a fork."""
+        connection = self._gateway.owned() and self._connection
+        return connection.readinto(buffer) if connection else 0
 
     def read(self) -> bytes:
         """The whole body. Closes the reply."""
-        body = rest = memoryview(bytearray(self.connection.unread))
+        body = rest = memoryview(bytearray(int(self.headers["content-length"])))
         try:
-            while rest:
-                rest = rest[self.connection.readinto(rest) :]
+            while rest and self._connection:
+                rest = rest[self._connection.readinto(rest) :]
         except BROKEN as error:
             raise lost(error) from error
         finally:
@@ -41,10 +47,11 @@ class Reply:
 
     def close(self) -> None:
         """Keeps the connection if the body was read. Otherwise hangs up, which stops the cost."""
-        if self.connection.unread == 0 and self._gateway.owned():
-            self._gateway.keep(self.connection)
-        else:
-            self.connection.close()
+        connection, self._connection = self._connection, None
+        if connection and connection.unread == 0 and self._gateway.owned():
+            self._gateway.keep(connection)
+        elif connection:
+            connection.close()
 
 
 class Gateway:
@@ -53,22 +60,25 @@ class Gateway:
     def __init__(self, device: Device, cap: str) -> None:
         self._owner = os.getpid()
         self._idle: list[Connection] = []
-        self._started: Future[tuple[subprocess.Popen[bytes], str, int, str]] = Future()
-        command = device.command("gateway", "--", cap)
+        self._process: Future[Process] = Future()
+        self._url: Future[SplitResult] = Future()
         self._parent_thread = threading.Thread(
-            target=self._run_process, args=[command], daemon=True
+            target=self._run_process, args=[device, cap], daemon=True
         )
         self._parent_thread.start()
 
-    def get(self, target: str, span: str | None) -> Reply:
+    def get(self, target: str, span: str | None, version: str | None) -> Reply:
         """Sends one request, once the process listens. Raises why it could not start."""
-        _, host, port, prefix = self._started.result()
+        if not self._url.done() and not wait([self._url], SILENCE_SECONDS).done:
+            self.stop()
+            raise lost("it did not start")
+        url = self._url.result()
         connection = None
         try:
             with suppress(IndexError):
                 connection = self._idle.pop()
-            connection = connection or Connection(host, port)
-            connection.get(prefix + target, span)
+            connection = connection or Connection(url.hostname or "", url.port or 0)
+            connection.get(url.path + target, span, version)
         except BaseException as error:
             if connection is not None:
                 connection.close()
@@ -91,31 +101,35 @@ class Gateway:
 
     def is_running(self) -> bool:
         """Whether it is starting or serving."""
-        failed = self._started.done() and self._started.exception() is not None
+        failed = self._url.done() and self._url.exception() is not None
         return self._parent_thread.is_alive() and not failed
 
     def stop(self) -> None:
         """Ends the process, which holds nothing but a cache."""
-        if self._started.exception() is None:
-            self._started.result()[0].kill()
+        if self._process.exception() is None:
+            self._process.result().kill()
         self._parent_thread.join()
         with suppress(IndexError):
             while True:
                 self._idle.pop().close()
 
-    def _run_process(self, command: list[str]) -> None:
+    def _run_process(self, device: Device, cap: str) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
+        env = {**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"}
         try:
-            with _spawn(command) as process:
-                assert process.stdout is not None
-                first = process.stdout.readline()
-                if not first.startswith(b'{"url"'):
-                    raise refusal(first + process.stdout.read())
-                url = urlsplit(json.loads(first)["url"])
-                self._started.set_result((process, url.hostname, url.port, url.path))
-                deque(process.stdout, maxlen=0)
+            # It must not keep the folder busy that the interpreter is in for now.
+            with device.start("gateway", "--", cap, stderr=STDOUT, env=env, cwd="/") as process:
+                self._process.set_result(process)
+                line = b""
+                # The loader, or a script that wraps the program, may print lines of its own.
+                for line in process.stdout or []:
+                    if line.startswith(b'{"url"') and not self._url.done():
+                        self._url.set_result(urlsplit(json.loads(line)["url"]))
+            raise refusal(line)
         except Exception as error:
-            self._started.set_exception(error)
+            for future in (self._process, self._url):
+                if not future.done():
+                    future.set_exception(error)
 
 
 class Gateways:
@@ -125,60 +139,46 @@ class Gateways:
         self._start_afresh()
         os.register_at_fork(after_in_child=self._start_afresh)
 
-    def get(self, device: Device, path: str, query: str = "", span: str | None = None) -> Reply:
-        """Asks for ``CAP/path``, and raises a refusal. A span past the end is not one."""
-        cap, _, inside = path.partition("/")
-        if not cap:
-            raise ValueError("a path starts with a capability's id: countdown://CAP/path")
-        reply = self._running_for(device, cap).get(quote(inside) + query, span)
-        if reply.connection.status not in (200, 206, 416):
-            raise refusal(reply.read())
-        return reply
+    @contextmanager
+    def using(self, device: Device, cap: str) -> Iterator[Gateway]:
+        """The gateway for ``cap``, which is not stopped for another's sake during the block.
 
-    def describe(self, device: Device, path: str, query: str) -> Any:
-        """The answer to ``?stat`` or ``?list``."""
-        return json.loads(self.get(device, path, query).read())
+        The block must wait for nothing but that gateway, as others may wait for the block.
+        """
+        key = (device, cap)
+        with self._freed:
+            while key not in self._all and len(self._all) >= MAX_GATEWAYS:
+                if unused := next((it for it in self._all if it not in self._users), None):
+                    self._all.pop(unused).stop()
+                else:
+                    self._freed.wait()
+            gateway = self._all.pop(key, None)
+            if gateway is None or not gateway.is_running():
+                gateway = Gateway(device, cap)
+            self._all[key] = gateway
+            self._users[key] += 1
+        try:
+            yield gateway
+        finally:
+            with self._freed:
+                self._users[key] -= 1
+                if self._users[key] <= 0:
+                    del self._users[key]
+                    self._freed.notify_all()
 
     def stop(self, device: Device) -> None:
         """Stops all of one device's gateways."""
-        with self._lock:
+        with self._freed:
             stopping = [self._all.pop(key) for key in list(self._all) if key[0] == device]
+            self._freed.notify_all()
         for gateway in stopping:
             gateway.stop()
 
-    def _running_for(self, device: Device, cap: str) -> Gateway:
-        with self._lock:
-            gateway = self._all.pop((device, cap), None)
-            if gateway is None or not gateway.is_running():
-                gateway = Gateway(device, cap)
-            self._all[device, cap] = gateway
-            oldest = self._all.popitem(last=False)[1] if len(self._all) > MAX_GATEWAYS else None
-        if oldest is not None:
-            oldest.stop()
-        return gateway
-
     def _start_afresh(self) -> None:
-        self._lock = threading.Lock()
-        self._all: OrderedDict[tuple[Device, str], Gateway] = OrderedDict()
-
-
-def _spawn(command: list[str]) -> "subprocess.Popen[bytes]":
-    try:
-        return subprocess.Popen(
-            command,
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            # A buffer has a lock, which a fork would copy while another thread holds it.
-            bufsize=0,
-            env={**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"},
-            # It must not keep the folder busy that the interpreter is in for now.
-            cwd="/",
-            # Ctrl-C at a prompt is not meant for it.
-            start_new_session=True,
-        )
-    except OSError as error:
-        raise cannot_run(error) from error
+        self._freed = threading.Condition()
+        # The one that was used least recently comes first.
+        self._all: dict[tuple[Device, str], Gateway] = {}
+        self._users: Counter[tuple[Device, str]] = Counter()
 
 
 def lost(cause: object) -> UnavailableError:

@@ -24,11 +24,12 @@ class Connection:
         self.headers: dict[str, str] = {}
         self.unread = 0
 
-    def get(self, target: str, span: str | None) -> None:
+    def get(self, target: str, span: str | None, version: str | None) -> None:
         """Asks for ``target``, which must be quoted, and waits for the headers."""
         # A file's first range may come from any version. Its others name a hash in the target.
         ranged = f"Range: bytes={span}\r\nIf-Match: *\r\n" if span else ""
-        request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}\r\n"
+        fixed = f"Countdown-Version: {version}\r\n" if version else ""
+        request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}{fixed}\r\n"
         self._socket.sendall(request.encode("ascii"))
         received = b""
         while (end := received.find(b"\r\n\r\n")) < 0:

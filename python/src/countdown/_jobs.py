@@ -1,13 +1,17 @@
 """Lending part of a capability to a job."""
 
+import errno
+import os
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
-from countdown._device import Device, StrPath
+from countdown._device import Command, Device, StrPath
 from countdown._errors import UnavailableError
 
 # Each waits several seconds for a majority of the grantors.
 REVOKE_ATTEMPTS = 3
+# Enough to start a process, so that a block which has used up all others can still revoke.
+SPARE_DESCRIPTORS = 8
 
 
 @contextmanager
@@ -43,19 +47,39 @@ def delegate(
         options.append("--pooled")
     if pin:
         options.append("--pin")
-    child: str = device.run("delegate", f"--to={to}", *options, "--", cap)[0]["id"]
-    try:
-        yield child
-    finally:
-        _revoke(device, child, wait)
+    with ExitStack() as spare:
+        for _ in range(SPARE_DESCRIPTORS):
+            spare.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+        issuing = Command(device, "delegate", f"--to={to}", *options, "--", cap)
+        children: list[str] = []
+        try:
+            try:
+                children = _issued(issuing)
+            except BaseException:
+                # After an interrupt the command goes on, and what it issues must be revoked too.
+                children = _issued(issuing)
+                raise
+            if len(children) != 1:
+                raise ValueError(f"{to!r} names {len(children)} devices; lend to one in each block")
+            yield children[0]
+        finally:
+            spare.close()
+            with ExitStack() as revoking:
+                for child in children:
+                    revoking.callback(_revoke, device, child, wait)
+
+
+def _issued(issuing: Command) -> list[str]:
+    return [child["id"] for child in issuing.result()]
 
 
 def _revoke(device: Device, cap: str, wait: bool) -> None:
     for attempts_left in reversed(range(REVOKE_ATTEMPTS)):
         try:
-            device.run("revoke", cap, *(["--wait"] if wait else []))
+            Command(device, "revoke", cap, *(["--wait"] if wait else [])).result()
             return
-        except UnavailableError as error:
+        except (OSError, ValueError) as error:
             if not attempts_left:
-                message = f"{error.strerror}; to finish, run `countdown revoke {cap}`"
-                raise UnavailableError(error.errno, message) from None
+                why = getattr(error, "strerror", None) or error
+                message = f"{why}; to finish, run `countdown revoke {cap}`"
+                raise UnavailableError(errno.EIO, message) from error

@@ -1,0 +1,107 @@
+"""A file with one of fsspec's own caches, which must keep nothing of a read that raised."""
+
+import os
+from typing import Any
+
+from fsspec.caching import BaseCache, MMapCache, caches
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+
+from countdown._file import CountdownFile
+from countdown._guard import Guard
+from countdown._requests import Requests
+
+
+class CachedFile(AbstractBufferedFile):
+    """Reads the bytes that its path had when it was opened, and so does a pickled copy."""
+
+    _cache: BaseCache | None = None
+
+    def __init__(
+        self,
+        fs: AbstractFileSystem,
+        requests: Requests,
+        info: dict[str, Any],
+        is_wrapped: bool,
+        options: dict[str, Any],
+    ) -> None:
+        self._arguments = (fs, requests, info, is_wrapped, options)
+        self._source = (requests, info["name"], info["hash"])
+        self._follows = requests.follows(info["name"])
+        self._options, self._guard = options, Guard(is_wrapped)
+        super().__init__(fs, info["name"], "rb", **options | {"size": info["size"]})
+        self.details = info
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), self._arguments, {"loc": self.loc}
+
+    @property
+    def cache(self) -> Any:
+        return self._cache
+
+    @cache.setter
+    def cache(self, cache: BaseCache | None) -> None:
+        """``blockcache::`` sets a cache of its own here, after the file is open."""
+        if isinstance(cache, MMapCache):
+            if cache.location is not None and self._follows:
+                raise ValueError(
+                    "this cache keeps blocks by path, so it would mix the versions of a capability "
+                    "that follows its share; use `simplecache::`, no cache, or a pinned capability"
+                )
+            cache = _FetchedBlocks(
+                cache.blocksize, self._fetch_range, cache.size, cache.location, cache.blocks
+            )
+        self._cache = cache
+
+    def read(self, length: int | None = -1) -> bytes:
+        return self._guard.repeatable(self, self._read, length)
+
+    def read1(self, length: int = -1) -> bytes:
+        return self._guard.gathered(self, self._read, length)
+
+    def readuntil(self, char: bytes = b"\n", blocks: int | None = None) -> bytes:
+        return bytes(self._guard.repeatable(self, super().readuntil, char, blocks))
+
+    def seek(self, loc: int, whence: int = os.SEEK_SET) -> int:
+        position: int = super().seek(loc, whence)
+        self._guard.on_seek()
+        return position
+
+    def _read(self, length: int | None) -> bytes:
+        # Some of fsspec's caches refuse a range that ends far past the file.
+        left = max(self.size - self.loc, 0)
+        try:
+            return bytes(super().read(left if length is None else min(length, left)))
+        except BaseException:
+            # Some caches remember an error, or have moved on from the bytes that it kept back.
+            if self._cache is not None and not isinstance(self._cache, _FetchedBlocks):
+                self._start_cache_afresh()
+            raise
+
+    def _start_cache_afresh(self) -> None:
+        failed, kind = self._cache, caches[self._options["cache_type"]]
+        options = self._options["cache_options"] or {}
+        self.cache = kind(self.blocksize, self._fetch_range, self.size, **options)
+        getattr(failed, "close", lambda: None)()
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        requests, path, content = self._source
+        if min(end, self.size) <= start:
+            return b""
+        with requests.gateway(path), CountdownFile(requests, path, start, end, content) as file:
+            return file.read(end - start)
+
+
+class _FetchedBlocks(MMapCache):
+    """fsspec's marks a block as held before it has fetched it, and fetches by path."""
+
+    def _fetch(self, start: int | None, end: int | None) -> bytes:
+        start, end = start or 0, min(self.size if end is None else end, self.size)
+        if start >= end:
+            return b""
+        for block in range(start // self.blocksize, (end - 1) // self.blocksize + 1):
+            if block not in self.blocks:
+                first = block * self.blocksize
+                last = min(first + self.blocksize, self.size)
+                self.cache[first:last] = self.fetcher(first, last)
+                self.blocks.add(block)
+        return bytes(self.cache[start:end])

@@ -1,0 +1,137 @@
+"""What a ``get`` copies, and where to. It writes nothing."""
+
+import os
+import posixpath
+import unicodedata
+from dataclasses import dataclass
+from functools import cache
+from glob import has_magic
+from pathlib import Path
+from typing import Any
+
+from fsspec.implementations.local import make_path_posix
+from fsspec.spec import AbstractFileSystem
+from fsspec.utils import other_paths
+
+Info = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Step:
+    """One thing to copy. Without a ``link`` to make, that is whatever ``source`` leads to."""
+
+    source: str
+    target: Path
+    link: Info | None = None
+    # Whether the search found a link here. One that the caller named counts as what it leads to.
+    is_link: bool = False
+
+
+def plan(
+    fs: AbstractFileSystem, rpath: Any, lpath: Any, recursive: bool, maxdepth: int | None
+) -> list[Step]:
+    """The steps for fsspec's ``get``, each folder before what it holds."""
+    if isinstance(rpath, list) and isinstance(lpath, list):
+        pairs = zip(fs._strip_protocol(rpath), map(make_path_posix, lpath), strict=True)
+        return [Step(source, Path(target)) for source, target in pairs]
+    if maxdepth is not None and maxdepth < 1:
+        raise ValueError("maxdepth must be at least 1")
+    patterns = fs._strip_protocol(rpath if isinstance(rpath, list) else [rpath])
+    found: dict[str, Info | None] = {}
+    for pattern in patterns:
+        found |= _expand(fs, pattern, recursive, maxdepth)
+    if not found:
+        raise FileNotFoundError(rpath)
+    if not recursive and not isinstance(rpath, list):
+        found = {path: entry for path, entry in found.items() if not fs.isdir(path)}
+    if not found:
+        return []
+    targets = _targets(fs, rpath, lpath, found)
+    steps = [
+        Step(source, target, _link_to_keep(found[source], targets), _is_link(found[source]))
+        for source, target in targets.items()
+    ]
+    if len({step.target for step in steps}) < len(steps):
+        raise ValueError("two of the sources would get the same name; give a list of destinations")
+    return steps
+
+
+def _expand(
+    fs: AbstractFileSystem, pattern: str, recursive: bool, maxdepth: int | None
+) -> dict[str, Info | None]:
+    """Each path with its entry in its folder, or with none if the caller named it."""
+    found: dict[str, Info | None]
+    if has_magic(pattern):
+        found = fs.glob(pattern, maxdepth=maxdepth, detail=True)
+        tops = [path for path, entry in found.items() if _is_folder(entry)]
+        depth = maxdepth and maxdepth - 1
+    else:
+        found, depth = {pattern: None}, maxdepth
+        tops = [pattern] if recursive and fs.info(pattern)["type"] == "directory" else []
+    if not recursive:
+        return found
+    # The folders whose entries are all there.
+    whole: set[str] = set()
+    for top in tops if depth != 0 else []:
+        if depth is not None or top not in whole:
+            for folder, folders, files in fs.walk(top, depth, detail=True):
+                whole.add(folder)
+                found |= {entry["name"]: entry for entry in (folders | files).values()}
+    # As in fsspec, a folder at `maxdepth` is left out.
+    whole |= {posixpath.dirname(path) for path in found}
+    return {path: it for path, it in found.items() if path in whole or not _is_folder(it)}
+
+
+def _targets(
+    fs: AbstractFileSystem, rpath: Any, lpath: Any, found: dict[str, Info | None]
+) -> dict[str, Path]:
+    """Where fsspec puts each path, in the owner's spelling."""
+    sources, is_list = sorted(found), isinstance(rpath, list)
+    if isinstance(lpath, list):
+        return dict(zip(sources, map(Path, lpath), strict=True))
+    text, top = "" if is_list else os.fspath(rpath), Path(make_path_posix(os.fspath(lpath)))
+    is_folder = os.fspath(lpath).endswith("/") or top.is_dir()
+    keeps_name = len(sources) == 1 if has_magic(text) else is_folder and not text.endswith("/")
+    places = other_paths(sources, str(top), exists=keeps_name and not is_list, flatten=is_list)
+
+    @cache
+    def spellings(folder: str) -> dict[str, str]:
+        """Free, as the search has listed it."""
+        return {it["name"]: it["spelling"] for it in fs.ls(folder) if "spelling" in it}
+
+    def spelled(source: str) -> str:
+        folder, name = posixpath.split(source)
+        return spellings(folder).get(source, name)
+
+    targets: dict[str, Path] = {}
+    for source, place in zip(sources, map(Path, places), strict=True):
+        if (folder := targets.get(posixpath.dirname(source))) is not None:
+            place = folder / spelled(source)
+        elif found[source] is not None:
+            parts, depth = source.split("/"), len(place.relative_to(top).parts)
+            ends = range(len(parts) - depth + 1, len(parts) + 1)
+            place = top.joinpath(*(spelled("/".join(parts[:end])) for end in ends))
+        targets[source] = place
+    return targets
+
+
+def _link_to_keep(entry: Info | None, targets: dict[str, Path]) -> Info | None:
+    """``entry``, if it is a link that leads to the same place in the copy."""
+    if entry is None or not _is_link(entry):
+        return None
+    parts = entry["destination"].split("/")
+    # A share's links climb only at their start.
+    for length in (parts.count(".."), parts.count("..") + 1):
+        source = posixpath.normpath(posixpath.join(entry["name"], "..", *parts[:length]))
+        target = os.path.normpath(targets[entry["name"]].parent.joinpath(*parts[:length]))
+        if targets.get(unicodedata.normalize("NFC", source)) == Path(target):
+            return entry
+    return None
+
+
+def _is_folder(entry: Info | None) -> bool:
+    return entry is not None and entry["type"] == "directory"
+
+
+def _is_link(entry: Info | None) -> bool:
+    return entry is not None and entry["type"] == "link"

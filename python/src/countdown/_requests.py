@@ -1,0 +1,80 @@
+"""Every request to a gateway. Those of one call stay in one version."""
+
+import json
+import threading
+from contextlib import AbstractContextManager
+from typing import Any
+from urllib.parse import quote
+
+from countdown._device import Device
+from countdown._errors import refusal
+from countdown._gateway import GATEWAYS, Gateway, Reply
+
+PAST_THE_END = 416
+
+
+class Requests:
+    """A device's requests. Each gets the newest version of its share."""
+
+    def __init__(self, device: Device) -> None:
+        self.device = device
+
+    def gateway(self, path: str) -> AbstractContextManager[Gateway]:
+        """Keeps the gateway of ``CAP/path`` for a block that waits for nothing else."""
+        cap = path.partition("/")[0]
+        if not cap:
+            raise ValueError("a path starts with a capability's id: countdown://CAP/path")
+        return GATEWAYS.using(self.device, cap)
+
+    def get(self, path: str, query: str = "", span: str | None = None) -> Reply:
+        """Asks for ``CAP/path``, and raises a refusal.
+
+        A span past the end is not one. Its reply is closed, since that body is not the file's.
+        """
+        cap, _, inside = path.partition("/")
+        with self.gateway(path) as gateway:
+            reply = self._send(gateway, cap, quote(inside) + query, span)
+            if reply.status == PAST_THE_END:
+                reply.read()
+            elif reply.status not in (200, 206):
+                raise refusal(reply.read())
+        return reply
+
+    def describe(self, path: str, query: str) -> Any:
+        """The answer to ``?stat`` or ``?list``."""
+        with self.gateway(path):
+            return json.loads(self.get(path, query).read())
+
+    def follows(self, path: str) -> bool:
+        """Whether the capability of ``path`` may follow its share."""
+        return True
+
+    def _send(self, gateway: Gateway, cap: str, target: str, span: str | None) -> Reply:
+        return gateway.get(target, span, None)
+
+
+class OneVersion(Requests):
+    """Requests that stay in the version which the first under each capability was answered from."""
+
+    def __init__(self, device: Device) -> None:
+        super().__init__(device)
+        self._versions: dict[str, str | None] = {}
+        self._choosing = threading.Lock()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.device,), {"_versions": self._versions}
+
+    def follows(self, path: str) -> bool:
+        return self._versions.get(path.partition("/")[0], "") is not None
+
+    def _send(self, gateway: Gateway, cap: str, target: str, span: str | None) -> Reply:
+        if cap not in self._versions:
+            with self._choosing:
+                if cap not in self._versions:
+                    reply = gateway.get(target, span, None)
+                    version = reply.headers.get("countdown-version")
+                    # A pinned capability names none, and neither may a refusal.
+                    if version or reply.status in (200, 206, PAST_THE_END):
+                        self._versions[cap] = version
+                    return reply
+        return gateway.get(target, span, self._versions[cap])

@@ -1,0 +1,65 @@
+"""However `get` is called, its copy is true, and is where the caller said."""
+
+import os
+import stat
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from countdown import CountdownFileSystem
+
+Share = Callable[..., str]
+
+
+def tree(top: Path) -> dict[str, str | bool]:
+    return {str(it.relative_to(top)): it.is_symlink() and os.readlink(it) for it in top.rglob("*")}
+
+
+@pytest.fixture
+def cap(share: Share, source: Path) -> str:
+    (source / "shot/empty").mkdir(parents=True)
+    (source / "shot/latest").symlink_to("v3")
+    files = ["shot/v3/plate", "shot/e\u0301/o\u0308", "shot/notes", "deep/v1/a", "deep/v1/notes"]
+    return share({path: path.encode() for path in files})
+
+
+@pytest.mark.parametrize(
+    ("folder", "end", "options"),
+    [("shot", "/*", {}), ("shot", "/", {"maxdepth": 9}), ("deep", "/", {"maxdepth": 9})],
+)
+def test_a_pattern_or_a_depth_keeps_links_spellings_and_levels(
+    cap: str,
+    fs: CountdownFileSystem,
+    source: Path,
+    tmp_path: Path,
+    folder: str,
+    end: str,
+    options: dict[str, Any],
+) -> None:
+    fs.get(f"{cap}/{folder}{end}", f"{tmp_path}/out/", recursive=True, **options)
+    assert tree(tmp_path / "out") == tree(source / folder)
+
+
+def test_each_source_goes_where_its_list_says(
+    cap: str, fs: CountdownFileSystem, tmp_path: Path
+) -> None:
+    out = tmp_path / "out"
+    fs.get([f"{cap}/shot", f"{cap}/shot/notes"], [f"{out}/shot", f"{out}/notes.txt"])
+    assert sorted(tree(out)) == ["notes.txt", "shot"]
+    with pytest.raises(ValueError, match="same name"):
+        fs.get([f"{cap}/shot/notes", f"{cap}/deep/v1/notes"], f"{out}/")
+
+
+def test_a_pipe_is_written_into_and_never_replaced(
+    cap: str, fs: CountdownFileSystem, tmp_path: Path
+) -> None:
+    pipe = tmp_path / "notes"
+    os.mkfifo(pipe)
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        fs.get(f"{cap}/shot/notes", pipe)
+        assert reader.read() == b"shot/notes"
+    with pytest.raises(FileExistsError):
+        fs.get(f"{cap}/shot/", tmp_path, recursive=True)
+    assert stat.S_ISFIFO(pipe.lstat().st_mode)
