@@ -1,10 +1,10 @@
 //! `get`: downloads a version, or keeps a copy current.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
+use countdown_client::{Capability, Existing, Extras, KeptCopy, Progress, Updated};
 use countdown_model::{Backoff, Outcome, Refusal, Scope, escape};
 use futures::FutureExt;
 use indicatif::HumanBytes;
@@ -37,6 +37,9 @@ pub struct Get {
     /// Keep running, and update the copy to each new version. Your own work stays. For a capability that follows
     #[arg(long, conflicts_with = "dry_run")]
     watch: bool,
+    /// Take over a copy that was moved, has lost its record or is from release 0.4 or before. Files that are or were the share's count as written by get, and others in the way are renamed
+    #[arg(long, conflicts_with_all = ["replace", "watch"])]
+    adopt: bool,
     /// Print files, bytes and reads, and change nothing. Listing still costs a unit a page
     #[arg(long)]
     dry_run: bool,
@@ -53,7 +56,10 @@ impl Get {
         if self.delete {
             self.refuse_home(context)?;
         }
-        if self.replace || self.delete || self.watch {
+        if self.delete || self.watch || self.adopt {
+            self.refuse_shared_folder(context, &capability).await?;
+        }
+        if self.replace || self.delete || self.watch || self.adopt {
             self.copy(asked.scope.clone()).recognise(&capability).await?;
         }
         let scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
@@ -62,9 +68,6 @@ impl Get {
         let listing = out.waiting("listing");
         let inventory = capability.walk(scope.as_ref().filter(|scope| **scope != held)).await?;
         drop(listing);
-        if self.delete || self.watch {
-            self.refuse_shared_folder(context, &capability, &inventory).await?;
-        }
         let mut copy = self.copy(scope);
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
         if !self.watch || asked.scope.is_some() {
@@ -79,24 +82,25 @@ impl Get {
         let stop = stop_signal()?;
         if self.watch {
             drop(inventory);
-            return watch(copy, capability, stop, out).await;
+            return watch(copy, &self.dest, capability, stop, out).await;
         }
         let updated = if self.delete {
             drop(inventory);
-            copy.update(&capability, downloading(out), stop).await?
+            copy.update(&capability, downloading(out), stop).await
         } else {
-            copy.download(&capability, inventory, downloading(out), stop).await?
+            copy.download(&capability, inventory, downloading(out), stop).await
         };
-        updated.shortfall.check()?;
+        let updated = complete(updated, &mut copy, out)?;
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
-        let value = if self.delete { json!(updated) } else { json!(updated.progress) };
+        let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
+        let value = if has_changes { json!(updated) } else { json!(updated.progress) };
         out.result(&value, summary(&updated))
     }
 
     fn copy(&self, scope: Option<Scope>) -> KeptCopy {
         let extras = if self.delete { Extras::Delete } else { Extras::Keep };
         let edits = if self.replace { Existing::Replace } else { Existing::Refuse };
-        KeptCopy::new(self.dest.clone(), scope, extras).with_edits(edits)
+        KeptCopy::new(self.dest.clone(), scope, extras).with_edits(edits).adopting(self.adopt)
     }
 
     fn refuse_home(&self, context: &Context) -> Result<(), Refusal> {
@@ -109,13 +113,8 @@ impl Get {
         }
     }
 
-    /// The originals have the share's bytes, so a copy would take them for its own.
-    async fn refuse_shared_folder(
-        &self,
-        context: &Context,
-        capability: &Capability,
-        inventory: &Inventory,
-    ) -> Result<()> {
+    /// The originals have the share's bytes, so a copy would put other versions in their place.
+    async fn refuse_shared_folder(&self, context: &Context, capability: &Capability) -> Result<()> {
         let (Ok(dest), true) = (self.dest.canonicalize(), context.home.library_dir().is_dir())
         else {
             return Ok(());
@@ -123,17 +122,12 @@ impl Get {
         let (library, terms) = (context.library()?, capability.terms().await?);
         let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
         let roots = [Some(terms.root), newest].into_iter().flatten();
-        let mut tops =
-            roots.flat_map(|root| library.catalog(terms.share, root)).filter_map(|catalog| {
-                inventory.files.iter().find_map(|(path, _)| {
-                    let place = catalog.place_of(path).ok()??;
-                    place.ancestors().nth(path.parts().count())?.canonicalize().ok()
-                })
-            });
+        let catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
+        let mut tops = catalogs.filter_map(|catalog| catalog.folder_on_disk()?.canonicalize().ok());
         if tops.any(|top| dest.starts_with(top)) {
             bail!(Refusal::BadInput(format!(
-                "this device serves the share from `{}`, so --delete and --watch would change the \
-                 originals; choose another destination",
+                "this device serves the share from `{}`, so --delete, --watch and --adopt would \
+                 change the originals; choose another destination",
                 shown(&self.dest)
             )));
         }
@@ -141,9 +135,46 @@ impl Get {
     }
 }
 
+/// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.
+fn complete(
+    updated: Result<Updated, Refusal>,
+    copy: &mut KeptCopy,
+    out: Output,
+) -> Result<Updated, Refusal> {
+    let (deleted, kept, failure) = match &updated {
+        Ok(done) => (done.deleted.clone(), done.kept.clone(), done.shortfall.check().err()),
+        Err(refusal) => {
+            let changes = copy.take_changes();
+            (changes.deleted, changes.kept, Some(refusal.clone()))
+        }
+    };
+    for kept in &kept {
+        let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
+        out.note(format_args!("`{path}` may have been your own, so it is kept as `{kept_as}`"));
+    }
+    if let Some(refusal) = failure {
+        deleted.iter().for_each(|path| out.note(format_args!("deleted `{}`", escape(path))));
+        return Err(refusal);
+    }
+    let updated = updated?;
+    if let Some(path) = updated.left.first() {
+        out.note(format_args!(
+            "{} left the share, such as `{}`. They stay, as get is not known to have written \
+             them; if it did, run it once with --delete --adopt",
+            counted(updated.left.len() as u64, "name"),
+            escape(path)
+        ));
+    }
+    if let Some(why) = &updated.unrecorded {
+        out.note(format_args!("{why}; a later --delete or --watch will need --adopt first"));
+    }
+    Ok(updated)
+}
+
 /// Ends well when it is stopped, and otherwise only at a failure that waiting cannot mend.
 async fn watch(
     mut copy: KeptCopy,
+    dest: &Path,
     mut version: Capability,
     stop: impl Future<Output = ()>,
     out: Output,
@@ -151,14 +182,14 @@ async fn watch(
     let (stop, mut backoff, mut absent) = (stop.shared(), RETRY, Vec::new());
     loop {
         let number = version.version().unwrap_or_default();
-        let updated = match copy.update(&version, downloading(out), stop.clone()).await {
+        let updated = copy.update(&version, downloading(out), stop.clone()).await;
+        let retry = match complete(updated, &mut copy, out) {
             Err(_) if stop.peek().is_some() => return Ok(()),
-            Err(refusal) if matches!(refusal.outcome(), Outcome::Denied | Outcome::BadInput) => {
+            Err(refusal) if refusal.outcome() == Outcome::Denied => bail!(refusal),
+            // Once there is a folder, the trouble is at some name in it, and the user can mend that.
+            Err(refusal) if refusal.outcome() == Outcome::BadInput && !dest.is_dir() => {
                 bail!(refusal)
             }
-            updated => updated.and_then(|it| it.shortfall.check().map(|()| it)),
-        };
-        let retry = match updated {
             Ok(updated) => {
                 let newly_absent =
                     updated.shortfall.absent.iter().filter(|it| !absent.contains(*it));

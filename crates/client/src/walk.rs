@@ -24,6 +24,8 @@ pub struct Inventory {
     pub spellings: BTreeMap<SharePath, Box<str>>,
     /// The units that finding all this costs when nothing is cached.
     pub listing_reads: u64,
+    /// What was listed, if that was not all that the capability covers.
+    pub scope: Option<Scope>,
 }
 
 impl Inventory {
@@ -80,12 +82,12 @@ impl Capability {
     }
 
     async fn walk_version(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
+        let mut inventory = Inventory { scope: scope.cloned(), ..Inventory::default() };
         let scope = scope.cloned().unwrap_or_else(Scope::everything);
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();
         let (mut seen, sequences) = (queue.clone(), scope.sequences().collect::<Vec<_>>());
-        let (mut files, mut inventory) = (BTreeMap::new(), Inventory::default());
-        let mut links = BTreeMap::new();
+        let (mut files, mut links) = (BTreeMap::new(), BTreeMap::new());
         let mut listing = FuturesOrdered::new();
         loop {
             while listing.len() < LISTINGS_AT_ONCE

@@ -10,6 +10,8 @@ use rustix::io::Errno;
 
 /// The smallest hole on most file systems.
 const PAGE_BYTES: usize = 4096;
+/// Some file systems round a file's time down, by up to this many nanoseconds.
+const COARSEST_TIME: i64 = 2_000_000_000;
 /// A download's memory grows with a file's size. Past this, the disk must vouch for that size.
 const MAX_SPARSE_BYTES: u64 = 4 << 40;
 
@@ -19,6 +21,18 @@ pub fn has_attributes(found: &Metadata, attributes: Attributes) -> bool {
         modified == Modified::new(found.mtime(), found.mtime_nsec() as u32)
             && attributes.executable == (found.mode() & 0o100 != 0)
     })
+}
+
+/// Like [`has_attributes`], on a file system that may round times down.
+pub(super) fn is_rounded_from(found: &Metadata, attributes: Attributes) -> bool {
+    let time = Modified::new(found.mtime(), found.mtime_nsec() as u32);
+    attributes.modified.is_none_or(|own| is_rounded(time, own))
+        && has_attributes(found, Attributes { modified: Some(time), ..attributes })
+}
+
+/// Whether a file system that was given the time `own` may show `time`.
+pub(super) fn is_rounded(time: Modified, own: Modified) -> bool {
+    (0..COARSEST_TIME).contains(&own.0.saturating_sub(time.0))
 }
 
 /// Sets the time and the executable bit, as far as the file system keeps them.

@@ -1,7 +1,7 @@
 //! The folder that a download writes to. Every path below it is walked one name at a time from an
 //! open folder, following no link, so that nothing can redirect a write.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -13,30 +13,35 @@ use countdown_content::FileEntry;
 use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with,
-    statat, unlinkat,
-};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat, mkdirat, openat, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::Existing;
-use super::attributes::{has_attributes, set_attributes};
+use super::attributes::{has_attributes, is_rounded_from, set_attributes};
 use super::disk::disk_refusal;
 use super::guard::Guard;
-use super::working::{WORKING_PREFIX, open_in, remove};
+use super::marks::{Identity, Mark};
+use super::working::{WORKING_PREFIX, look, open_in};
 use crate::Inventory;
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
+/// The status time of a file, which every edit moves.
+pub(super) type StatusTime = (i64, i64);
+/// The files that are known to have their final names and the right bytes, and as of when.
+pub(super) type Done = HashMap<SharePath, StatusTime>;
+
 #[derive(Clone)]
 pub(super) struct Destination {
-    top: Arc<OwnedFd>,
+    pub top: Arc<OwnedFd>,
     pub shown: Arc<PathBuf>,
     version: Hash,
     /// Whether a file's partial copy outlasts that version.
     follows: bool,
-    /// The files that are known to have their final names, if somebody wants to know.
-    done: Option<Arc<Mutex<HashSet<SharePath>>>>,
+    /// Only if somebody wants to know.
+    done: Option<Arc<Mutex<Done>>>,
+    /// The first failure that concerned only one name.
+    trouble: Arc<Mutex<Option<Refusal>>>,
     /// The last name of each path that is not spelled in the canonical form.
     pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
     pub existing: Existing,
@@ -64,6 +69,14 @@ pub(super) enum Found {
     Identical,
 }
 
+/// How a file on disk compares with the share's.
+enum Likeness {
+    None,
+    /// Only its time or its executable bit differs.
+    Bytes,
+    Same,
+}
+
 impl Destination {
     /// Creates `folder` if need be. The user named it, so it may be a link itself.
     pub fn open(
@@ -82,6 +95,7 @@ impl Destination {
             version,
             follows: false,
             done: None,
+            trouble: Arc::default(),
             spellings,
             existing,
             guard: None,
@@ -97,12 +111,41 @@ impl Destination {
     }
 
     /// From now on, notes each file that is found or given its name.
-    pub fn note_done(&mut self) -> Arc<Mutex<HashSet<SharePath>>> {
+    pub fn note_done(&mut self) -> Arc<Mutex<Done>> {
         self.done.insert(Arc::default()).clone()
     }
 
-    fn on_done(&self, path: &SharePath) {
-        self.done.iter().for_each(|done| _ = done.lock().insert(path.clone()));
+    /// Notes that `path` has its bytes, as of `stat` or else of now.
+    pub fn on_done(&self, folder: &OwnedFd, path: &SharePath, stat: Option<Stat>) {
+        let Some(done) = &self.done else { return };
+        let stat = stat.or_else(|| look(folder, self.spelled(path).as_ref()).ok()?);
+        done.lock().extend(stat.map(|stat| (path.clone(), status_time(&stat))));
+    }
+
+    /// Puts off a failure that concerns only one name in a user's folder, so that the rest arrives.
+    pub fn excuse<T>(&self, result: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
+        match result {
+            Err(refusal @ Refusal::BadInput(_)) if self.guard.is_some() => {
+                self.trouble.lock().get_or_insert(refusal);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Like [`Self::excuse`], before anything is fetched. That is when a download may refuse.
+    pub fn excuse_early<T>(&self, result: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
+        if self.existing == Existing::Refuse { result.map(Some) } else { self.excuse(result) }
+    }
+
+    /// Fails with the first failure that was put off.
+    pub fn outcome(&self) -> Result<(), Refusal> {
+        self.trouble.lock().clone().map_or(Ok(()), Err)
+    }
+
+    /// Makes the marks of what is about to be named durable.
+    pub fn save_marks(&self) -> Result<(), Refusal> {
+        self.guard.as_ref().map_or(Ok(()), |guard| guard.save())
     }
 
     /// Opens the folder `path`, if there is one.
@@ -129,33 +172,48 @@ impl Destination {
         for (above, name) in path.lineage().skip(1).zip(path.parts()) {
             let name = self.spellings.get(above).map_or(name, |spelling| spelling);
             let open = || openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
-            let make = || match mkdirat(&folder, name, Mode::from_raw_mode(0o777)) {
-                Ok(()) | Err(Errno::EXIST) => open(),
-                Err(error) => Err(error),
+            let opened = match open() {
+                Err(Errno::NOENT) => self.make_folder(&folder, name, above),
+                Err(Errno::LOOP | Errno::NOTDIR) if self.existing == Existing::Replace => self
+                    .free_for_folder(&folder, name, above)
+                    .and_then(|()| self.make_folder(&folder, name, above)),
+                opened => opened.map_err(io::Error::from),
             };
-            let opened = open().or_else(|error| match error {
-                Errno::NOENT => make(),
-                Errno::LOOP | Errno::NOTDIR if self.existing == Existing::Replace => {
-                    let may_replace = |above| self.may_replace(&folder, &above).unwrap_or(false);
-                    if !above.parse().is_ok_and(may_replace) {
-                        return Err(error);
-                    }
-                    match unlinkat(&folder, name, AtFlags::empty()) {
-                        Ok(()) | Err(Errno::NOENT | Errno::ISDIR) => make(),
-                        Err(error) => Err(error),
-                    }
-                }
-                error => Err(error),
-            });
-            folder = Arc::new(opened.map_err(|error| match error {
-                Errno::LOOP | Errno::NOTDIR => Refusal::BadInput(format!(
+            folder = Arc::new(opened.map_err(|error| match Errno::from_io_error(&error) {
+                Some(Errno::LOOP | Errno::NOTDIR) => Refusal::BadInput(format!(
                     "a symbolic link or a file stands in the way of the folder `{path}` in the \
                      destination; move it, or choose another destination"
                 )),
-                error => self.refusal(path, error.into()),
+                _ => self.refusal(path, error),
             })?);
         }
         Ok(folder)
+    }
+
+    fn make_folder(&self, above: &OwnedFd, name: &str, path: &str) -> io::Result<OwnedFd> {
+        let is_new = match mkdirat(above, name, Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => false,
+            made => made.map(|()| true)?,
+        };
+        let folder = open_in(above, name, OFlags::DIRECTORY)?;
+        if let (Some(guard), Ok(path), true) = (&self.guard, SharePath::canonical(path), is_new) {
+            guard.on_placed(&path, Mark::FOLDER.written(Identity::of(&folder)?));
+        }
+        Ok(folder.into())
+    }
+
+    /// Takes away the file or link `name`, if it may be replaced.
+    fn free_for_folder(&self, above: &OwnedFd, name: &str, path: &str) -> io::Result<()> {
+        match (&self.guard, SharePath::canonical(path)) {
+            (None, _) => match unlinkat(above, name, AtFlags::empty()) {
+                Err(Errno::NOENT | Errno::ISDIR) => Ok(()),
+                unlinked => Ok(unlinked?),
+            },
+            (Some(guard), Ok(path)) if guard.may_become_folder(above, name, &path)? => {
+                guard.free_for_folder(above, name, &path)
+            }
+            (Some(_), _) => Ok(()),
+        }
     }
 
     /// Opens the folder that holds the file `path`.
@@ -197,20 +255,25 @@ impl Destination {
         };
         let (kind, other) =
             (FileType::from_raw_mode(stat.st_mode), Found::Other { inode: stat.st_ino });
-        if other != before && kind == FileType::RegularFile && stat.st_size as u64 == entry.size {
+        let (may_differ, mut has_bytes) = (self.existing == Existing::Replace, false);
+        if (other != before || !may_differ)
+            && kind == FileType::RegularFile
+            && stat.st_size as u64 == entry.size
+        {
             let found = open_in(folder, self.spelled(path), OFlags::RDONLY);
-            match found.and_then(|file| self.keep(&file, entry)) {
-                Ok(true) => {
-                    self.on_done(path);
+            match found.and_then(|file| self.keep(&file, path, entry)) {
+                Ok(Likeness::Same) => {
+                    self.on_done(folder, path, Some(stat));
                     return Ok(Found::Identical);
                 }
-                Err(error) if self.existing == Existing::Refuse || !durable::is_lost(&error) => {
-                    return Err(self.refusal(path, error));
-                }
-                _ => {}
+                Ok(Likeness::Bytes) => has_bytes = true,
+                Ok(Likeness::None) => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
+                Err(error) if may_differ && is_unreadable(&error) => {}
+                Err(error) => return Err(self.refusal(path, error)),
             }
         }
-        if self.existing == Existing::Refuse {
+        if !may_differ && !has_bytes {
             return Err(taken(path));
         }
         let may_replace = self.may_replace(folder, path).map_err(|it| self.refusal(path, it))?;
@@ -222,41 +285,31 @@ impl Destination {
         self.guard.as_ref().map_or(Ok(true), |it| it.may_replace(folder, self.spelled(path), path))
     }
 
-    /// Whether `file` can stay as the copy of `entry`. If so, it gets the entry's attributes.
-    fn keep(&self, file: &File, entry: FileEntry) -> io::Result<bool> {
+    /// How `file` compares with `entry`. If it can stay as its copy, it gets the entry's attributes.
+    fn keep(&self, file: &File, path: &SharePath, entry: FileEntry) -> io::Result<Likeness> {
         durable::settle(file)?;
         if FileEntry::of_file(file, entry.size)?.content() != entry.content() {
-            return Ok(false);
+            return Ok(Likeness::None);
+        }
+        if let Some(guard) = &self.guard {
+            guard.on_found(path, Mark::file(entry.hash), file)?;
         }
         let found = file.metadata()?;
         if has_attributes(&found, entry.attributes) {
-            Ok(true)
-        } else if found.nlink() > 1 {
-            // Its other names would change too.
-            Ok(self.existing == Existing::Refuse)
-        } else {
-            set_attributes(file, entry.attributes).map(|()| true)
-        }
-    }
-
-    /// Renames `from` in `folder` to `path`. The guard is asked again, as a download can take hours.
-    pub fn replace(&self, folder: &OwnedFd, from: &str, path: &SharePath) -> Result<(), Refusal> {
-        let (to, failed) = (self.spelled(path), |error| self.refusal(path, error));
-        if !self.may_replace(folder, path).map_err(failed)? {
-            return Err(changed_meanwhile(path));
-        }
-        let mut renamed = renameat(folder, from, folder, to);
-        if renamed == Err(Errno::ISDIR) {
-            let removed = match &self.guard {
-                Some(guard) => guard.remove_own(folder, to.as_ref(), path, true, &mut Vec::new()),
-                None => remove(folder, to.as_ref()).map(|()| true),
-            };
-            if !removed.map_err(failed)? {
-                return Err(changed_meanwhile(path));
+            Ok(Likeness::Same)
+        } else if found.nlink() == 1 {
+            set_attributes(file, entry.attributes)?;
+            // A file system that can only be read syncs nothing.
+            match file.sync_all() {
+                Err(error) if Errno::from_io_error(&error) != Some(Errno::INVAL) => Err(error),
+                _ => Ok(Likeness::Same),
             }
-            renamed = renameat(folder, from, folder, to);
+        } else if self.existing == Existing::Refuse && is_rounded_from(&found, entry.attributes) {
+            Ok(Likeness::Same)
+        } else {
+            // Its other names would change too.
+            Ok(Likeness::Bytes)
         }
-        renamed.map_err(|error| failed(error.into()))
     }
 
     /// The start of the names under which `path` is assembled. It depends on the version's root
@@ -272,48 +325,17 @@ impl Destination {
         working_name(if self.follows { entry.hash } else { self.version }, path)
     }
 
-    /// Gives the file `from` in `folder` its final name. False if it is not needed, because a
-    /// download of another version has meanwhile put the same bytes there.
-    pub fn name(
-        &self,
-        folder: &OwnedFd,
-        from: &str,
-        path: &SharePath,
-        entry: FileEntry,
-    ) -> Result<bool, Refusal> {
-        let to = self.spelled(path);
-        let renamed = match self.existing {
-            Existing::Replace => {
-                self.replace(folder, from, path)?;
-                Ok(())
-            }
-            Existing::Refuse => {
-                match renameat_with(folder, from, folder, to, RenameFlags::NOREPLACE) {
-                    // NFS has no such flag, so there the check is a step of its own.
-                    Err(Errno::INVAL) => match statat(folder, to, AtFlags::SYMLINK_NOFOLLOW) {
-                        Err(Errno::NOENT) => renameat(folder, from, folder, to),
-                        stat => stat.and(Err(Errno::EXIST)),
-                    },
-                    renamed => renamed,
-                }
-            }
-        };
-        match renamed {
-            Ok(()) => {
-                self.on_done(path);
-                Ok(true)
-            }
-            Err(Errno::EXIST) => match self.examine(folder, path, entry, Found::Nothing)? {
-                Found::Identical => Ok(false),
-                _ => Err(taken(path)),
-            },
-            Err(error) => Err(self.refusal(path, error.into())),
-        }
-    }
-
     pub fn refusal(&self, path: &SharePath, error: io::Error) -> Refusal {
         disk_refusal(&self.shown.join(path.as_str()), &error)
     }
+}
+
+pub(super) fn status_time(stat: &Stat) -> StatusTime {
+    (stat.st_ctime, stat.st_ctime_nsec as i64)
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    durable::is_lost(error) || error.kind() == io::ErrorKind::PermissionDenied
 }
 
 fn working_name(key: Hash, path: &SharePath) -> String {
@@ -323,7 +345,7 @@ fn working_name(key: Hash, path: &SharePath) -> String {
 
 /// For a name that the user changed after the download had looked at it.
 pub(super) fn changed_meanwhile(path: &SharePath) -> Refusal {
-    Refusal::LocalFault(format!(
+    Refusal::BadInput(format!(
         "`{path}` was changed in the destination during the download, and is left as it is"
     ))
 }

@@ -45,8 +45,11 @@ pub(crate) fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
         StorageFull | QuotaExceeded => Refusal::LocalFault(format!(
             "the disk is full at `{path}`; free some space and run the download again to resume"
         )),
+        NotFound => Refusal::BadInput(format!(
+            "the way to `{path}` is gone, or was deleted during the download; check it, then try again"
+        )),
         PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
-        | NotFound | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(
+        | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(
             "`{path}` cannot be written: {error}; choose another destination"
         )),
         _ => Refusal::LocalFault(format!(

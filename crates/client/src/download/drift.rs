@@ -5,22 +5,27 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_content::{Entry, Kind, Modified};
+use countdown_content::{Entry, FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{CWD, FileType, Mode, OFlags, openat, readlinkat};
 
-use super::guard::{is_folder, look};
+use super::attributes::is_rounded;
+use super::destination::{StatusTime, status_time};
+use super::working::{is_folder, look, open_in};
 
-/// Some file systems round a file's time down, by up to this many nanoseconds.
-const COARSEST_TIME: i64 = 2_000_000_000;
+/// By folder and name, the status time at which each file was last known to have its bytes.
+pub(super) type Checked = HashMap<SharePath, Mutex<HashMap<String, StatusTime>>>;
 
 /// The paths of `scope` that `folders` list, and that are missing below `top` or have another
-/// kind, size or time. It costs one `stat` for each name, and reads no file.
+/// kind, size, time or content. It costs one `stat` for each name, and reads only the files whose
+/// status time has moved since they were `checked`.
 pub(super) fn drifted(
     top: &Path,
     scope: &Scope,
     folders: &HashMap<SharePath, Arc<[Entry]>>,
+    checked: &Checked,
 ) -> Vec<SharePath> {
     let (mut drifted, mut level) = (Vec::new(), vec![(SharePath::root(), top.to_owned())]);
     while !level.is_empty() {
@@ -32,7 +37,9 @@ pub(super) fn drifted(
                 let is_wanted = if entry.kind.is_folder() { Scope::reveals } else { Scope::covers };
                 path.join(&entry.name).ok().filter(|child| is_wanted(scope, child))
             };
-            let differs = |it: &&Entry| !folder.as_ref().is_some_and(|at| is_as_written(at, it));
+            let times = checked.get(&path);
+            let differs =
+                |it: &&Entry| !folder.as_ref().is_some_and(|at| is_as_written(at, it, times));
             let below = entries.iter().filter(|entry| entry.kind.is_folder());
             let below = below.filter_map(|it| Some((child(it)?, place.join(it.spelled()))));
             let differing: Vec<_> = entries.par_iter().filter(differs).filter_map(child).collect();
@@ -45,7 +52,11 @@ pub(super) fn drifted(
     drifted
 }
 
-fn is_as_written(folder: &OwnedFd, entry: &Entry) -> bool {
+fn is_as_written(
+    folder: &OwnedFd,
+    entry: &Entry,
+    times: Option<&Mutex<HashMap<String, StatusTime>>>,
+) -> bool {
     let found = || look(folder, entry.spelled().as_ref()).ok().flatten();
     match &entry.kind {
         Kind::Folder(_) => found().as_ref().is_some_and(is_folder),
@@ -53,10 +64,22 @@ fn is_as_written(folder: &OwnedFd, entry: &Entry) -> bool {
             .is_ok_and(|target| target.as_bytes() == link.target().as_bytes()),
         Kind::File(file) => found().is_some_and(|found| {
             let time = Modified::new(found.st_mtime, found.st_mtime_nsec as u32);
-            let is_its = |own: Modified| (0..COARSEST_TIME).contains(&own.0.saturating_sub(time.0));
+            let is_unedited = || {
+                let now = status_time(&found);
+                let Some(times) = times else { return true };
+                if times.lock().get(&entry.name).is_none_or(|then| *then == now) {
+                    return true;
+                }
+                let read = open_in(folder, entry.spelled(), OFlags::RDONLY)
+                    .and_then(|it| FileEntry::of_file(&it, file.size));
+                let is_same = read.is_ok_and(|read| read.hash == file.hash);
+                times.lock().extend(is_same.then(|| (entry.name.clone(), now)));
+                is_same
+            };
             FileType::from_raw_mode(found.st_mode) == FileType::RegularFile
                 && found.st_size as u64 == file.size
-                && file.attributes.modified.is_none_or(is_its)
+                && file.attributes.modified.is_none_or(|own| is_rounded(time, own))
+                && is_unedited()
         }),
     }
 }

@@ -1,7 +1,7 @@
 //! Recognises a copy that has no record: one that release 0.3 made, or one that was moved.
 //!
-//! The listings that this device has cached show which bytes the share had at each path. A file
-//! that has just those bytes holds none of the user's work.
+//! The listings that this device has cached show which bytes the share had at each path. That
+//! does not show who wrote a file, so these marks count only once the user adopts the folder.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use countdown_content::{Kind, Listing, Proven, read_own_page};
 use countdown_model::{Refusal, Scope, SharePath};
 
-use super::record::Mark;
+use super::marks::Mark;
 use crate::Capability;
 use crate::disk_cache::DiskCache;
 
@@ -73,7 +73,7 @@ async fn listed(
             if kind.is_folder() && seen.insert(path.clone()) {
                 waiting.push((path.clone(), 0));
             }
-            marks.push((path, Mark::of(&kind)));
+            marks.push((path, Mark::of(&kind).listed()));
         }
     }
     marks

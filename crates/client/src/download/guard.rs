@@ -1,148 +1,219 @@
-//! The one rule of a copy: it changes or deletes only what it wrote itself, and only while that is
-//! still as it wrote it. The bytes decide, so no file's time has to be trusted.
+//! The one rule of a copy: it deletes only what its record says that it wrote, and only while that
+//! is still as it wrote it. What it merely found equal may give way to a new version, but is kept.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
-use countdown_host::durable;
 use countdown_host::writers::is_open_for_writing;
-use countdown_model::SharePath;
+use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
-use rustix::fs::{
-    AtFlags, Dir, FileType, Mode, OFlags, Stat, openat, readlinkat, statat, unlinkat,
-};
-use rustix::io::Errno;
+use rustix::fs::{OFlags, readlinkat};
 
-use super::Existing;
-use super::record::{Mark, Record};
-use super::working::{is_in_use, open_in, working_stem};
+use super::marks::{Claim, Identity, Mark, is_another_users};
+use super::options::Changes;
+use super::record::{Place, Record};
+use super::working::{look, open_in};
+
+/// How often a name is looked at while other downloads keep replacing what it holds.
+const LOOKS: usize = 5;
 
 /// Tells the copy's files from the user's, during one download.
 pub(super) struct Guard {
-    pub record: Arc<Mutex<Record>>,
-    /// What to do about a file or link of the user's that has a wanted name.
-    edits: Existing,
-    /// A file is looked at twice before it is replaced, and this saves hashing it again.
+    record: Arc<Mutex<Record>>,
+    rules: Rules,
+    /// The record's clock when the download began.
+    began: u64,
+    /// A file is looked at twice before it is displaced, and this saves hashing it again.
     hashed: Mutex<HashMap<Stamp, Mark>>,
+    /// The mark of each wanted name that is in place.
+    placed: Mutex<Vec<(Place, Mark)>>,
+    /// The marks of what has been deleted.
+    gone: Mutex<Vec<(Place, Mark)>>,
     /// The wanted names that hold something of the user's.
     pub in_the_way: Mutex<BTreeSet<SharePath>>,
+    pub changes: Arc<Mutex<Changes>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Rules {
+    /// Files and links at wanted names are overwritten, whoever made them.
+    pub overwrites: bool,
+    /// What has been equal to the share's counts as written, and other files at wanted names as found.
+    pub adopts: bool,
+    /// Nothing gets a name unless its mark is saved.
+    pub needs_record: bool,
+    pub ignores_case: bool,
+}
+
+/// What a name holds.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub claim: Claim,
+    pub is_folder: bool,
+    /// The mark that it has if the copy wrote it.
+    pub mark: Option<Mark>,
 }
 
 /// Changes whenever a file does.
-type Stamp = (u64, u64, i64, [(i64, u64); 2]);
+type Stamp = (u64, u64, u64, [(i64, i64); 2]);
 
 impl Guard {
-    pub fn new(record: Arc<Mutex<Record>>, edits: Existing) -> Self {
-        Self { record, edits, hashed: Mutex::default(), in_the_way: Mutex::default() }
+    pub fn new(record: Arc<Mutex<Record>>, rules: Rules, changes: Arc<Mutex<Changes>>) -> Self {
+        let began = record.lock().refresh();
+        let (hashed, placed, gone, in_the_way) = Default::default();
+        Self { record, rules, began, hashed, placed, gone, in_the_way, changes }
     }
 
-    /// Whether what `folder` has under `name`, if anything, may give way to the share's `path`.
-    /// A folder that holds anything of the user's never does.
-    pub fn may_replace(&self, folder: &OwnedFd, name: &str, path: &SharePath) -> io::Result<bool> {
-        let may = match look(folder, name.as_ref())? {
-            None => true,
-            Some(found) if self.edits == Existing::Replace && !is_folder(&found) => true,
-            Some(_) => self.remove_own(folder, name.as_ref(), path, false, &mut Vec::new())?,
-        };
-        if !may {
-            self.in_the_way.lock().insert(path.clone());
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
+    pub fn place(&self, path: &SharePath) -> Place {
+        Place::of(path, self.rules.ignores_case)
+    }
+
+    pub fn knows(&self, path: &SharePath) -> bool {
+        self.record.lock().knows(self.place(path))
+    }
+
+    /// Whether the copy has had a folder at `path`.
+    pub fn has_folder(&self, path: &SharePath) -> bool {
+        self.record.lock().claim(self.place(path), Mark::FOLDER, Identity::default())
+            >= Claim::Found
+    }
+
+    /// Looks at `name`, which stands for `place`. The bytes decide, so no time has to be trusted.
+    pub fn see(&self, folder: &OwnedFd, name: &OsStr, place: Place) -> io::Result<Option<Seen>> {
+        let mut seen = None;
+        for _ in 0..LOOKS {
+            let handle = match open_in(folder, name, OFlags::PATH) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                handle => handle?,
+            };
+            let found = handle.metadata()?;
+            let now = seen.insert(self.judge(folder, name, place, &handle, &found)?);
+            if now.claim == Claim::Written
+                || look(folder, name)?.is_some_and(|now| now.st_ino == found.ino())
+            {
+                break;
+            }
         }
-        Ok(may)
+        Ok(seen)
     }
 
-    /// Finds what is the copy's own at or below `name`, and deletes it if `for_real`. Adds its
-    /// paths to `own`, where a folder stands for all in it. Gives whether that was everything.
-    pub fn remove_own(
+    /// Like [`Self::see`], and trusts nothing that was learned before.
+    pub fn see_afresh(&self, at: &OwnedFd, name: &OsStr, place: Place) -> io::Result<Option<Seen>> {
+        if let Ok(found) = open_in(at, name, OFlags::PATH).and_then(|it| it.metadata()) {
+            self.hashed.lock().remove(&stamp(&found));
+        }
+        self.see(at, name, place)
+    }
+
+    /// Notes that `path` holds the wanted `content`, as `handle`.
+    pub fn on_found(&self, path: &SharePath, content: Mark, handle: &File) -> io::Result<()> {
+        let (place, identity) = (self.place(path), Identity::of(handle)?);
+        self.record.lock().refresh();
+        let is_written = self.rules.adopts
+            || self.record.lock().claim(place, content, identity) == Claim::Written;
+        let mark = if is_written { content.written(identity) } else { content };
+        self.record.lock().add(place, mark);
+        self.placed.lock().push((place, mark));
+        Ok(())
+    }
+
+    /// Marks what is about to be named `path`. [`Self::save`] must come before that.
+    pub fn mark(&self, path: &SharePath, mark: Mark) {
+        self.record.lock().add(self.place(path), mark);
+    }
+
+    /// Notes that `path` now holds what the copy made.
+    pub fn on_placed(&self, path: &SharePath, mark: Mark) {
+        self.mark(path, mark);
+        self.placed.lock().push((self.place(path), mark));
+    }
+
+    pub fn on_deleted(&self, place: Place, seen: Seen) {
+        self.gone.lock().extend(seen.mark.map(|mark| (place, mark)));
+    }
+
+    /// Makes the marks durable. If the download can do without, it only reports a failure.
+    pub fn save(&self) -> Result<(), Refusal> {
+        let saved = self.record.lock().save();
+        if self.rules.needs_record {
+            return saved;
+        }
+        self.changes.lock().unrecorded = saved.err().map(|refusal| refusal.to_string());
+        Ok(())
+    }
+
+    /// Drops the marks of what is gone. The folders must be synced, or a power cut could bring it back.
+    pub fn settle(&self) -> Result<(), Refusal> {
+        let mut record = self.record.lock();
+        record.refresh();
+        self.gone.lock().drain(..).for_each(|(place, mark)| record.remove(place, mark));
+        self.placed.lock().drain(..).for_each(|it| record.settle(it.0, it.1, self.began));
+        drop(record);
+        self.save()
+    }
+
+    fn judge(
         &self,
         folder: &OwnedFd,
         name: &OsStr,
-        path: &SharePath,
-        for_real: bool,
-        own: &mut Vec<SharePath>,
-    ) -> io::Result<bool> {
-        let Some(found) = look(folder, name)? else { return Ok(true) };
+        place: Place,
+        handle: &File,
+        found: &Metadata,
+    ) -> io::Result<Seen> {
+        let users = Seen { claim: Claim::None, is_folder: found.is_dir(), mark: None };
+        // Another download may have marked it just now.
+        self.record.lock().refresh();
         // First, so that nothing is hashed or searched that cannot be the copy's.
-        if !self.record.lock().knows(path) {
-            return Ok(false);
+        if !self.record.lock().knows(place) {
+            return Ok(users);
         }
-        let mark = self.mark_of(folder, name, &found)?;
-        let Some(mark) = mark.filter(|mark| self.record.lock().has(path, *mark)) else {
-            return Ok(false);
+        let (content, at_most) = if found.is_dir() {
+            (Mark::FOLDER, Claim::Written)
+        } else if found.is_symlink() {
+            (Mark::link(readlinkat(handle, "", Vec::new())?.as_bytes()), Claim::Written)
+        } else if let Some(read) = self.read(folder, name, found) {
+            read
+        } else {
+            return Ok(users);
         };
-        let before = own.len();
-        if is_folder(&found) && !self.empty(folder, name, path, for_real, own)? {
-            return Ok(false);
-        }
-        if for_real {
-            let flags = if is_folder(&found) { AtFlags::REMOVEDIR } else { AtFlags::empty() };
-            match unlinkat(folder, name, flags) {
-                Ok(()) | Err(Errno::NOENT) => self.record.lock().remove(path, mark),
-                // The user has just put something in it, or has mounted a disk on it.
-                Err(Errno::NOTEMPTY | Errno::EXIST | Errno::BUSY) => return Ok(false),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        own.truncate(before);
-        own.push(path.clone());
-        Ok(true)
+        let identity = Identity::of(handle)?;
+        let claim = match self.record.lock().claim(place, content, identity) {
+            Claim::Listed | Claim::Found if self.rules.adopts => Claim::Written,
+            Claim::Listed => Claim::None,
+            claim => claim,
+        };
+        Ok(Seen { claim: claim.min(at_most), mark: Some(content.written(identity)), ..users })
     }
 
-    /// [`Self::remove_own`] for everything in the folder `name`.
-    fn empty(
-        &self,
-        above: &OwnedFd,
-        name: &OsStr,
-        path: &SharePath,
-        for_real: bool,
-        own: &mut Vec<SharePath>,
-    ) -> io::Result<bool> {
-        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let folder = openat(above, name, flags, Mode::empty())?;
-        let (before, mut is_all_own) = (own.len(), true);
-        for entry in Dir::read_from(&folder)?.collect::<Result<Vec<_>, _>>()? {
-            let name = OsStr::from_bytes(entry.file_name().to_bytes());
-            is_all_own &= match (name.to_str().and_then(working_stem), child_of(path, name)) {
-                _ if name == "." || name == ".." => true,
-                (Some(stem), _) if is_in_use(&folder, stem) => false,
-                (Some(_), _) => !for_real || unlinkat(&folder, name, AtFlags::empty()).is_ok(),
-                (None, Some(child)) => self.remove_own(&folder, name, &child, for_real, own)?,
-                (None, None) => false,
-            };
-        }
-        if for_real && !is_all_own && own.len() > before {
-            durable::sync_folder(&folder.into())?;
-        }
-        Ok(is_all_own)
-    }
-
+    /// The content of the file that is as `found`, and the most that the copy can claim of it.
     /// `None` for what no copy makes, and for a file that cannot be read or is being written.
-    fn mark_of(&self, folder: &OwnedFd, name: &OsStr, found: &Stat) -> io::Result<Option<Mark>> {
-        match FileType::from_raw_mode(found.st_mode) {
-            FileType::Directory => return Ok(Some(Mark::FOLDER)),
-            FileType::Symlink => {
-                return Ok(Some(Mark::link(readlinkat(folder, name, Vec::new())?.as_bytes())));
-            }
-            FileType::RegularFile => {}
-            _ => return Ok(None),
-        }
-        let Ok(file) = open_in(folder, name, OFlags::RDONLY) else { return Ok(None) };
-        // Whatever that program saved later would go to a file that has no name.
-        if is_open_for_writing(&file) == Some(true) {
-            return Ok(None);
-        }
-        if let Some(&mark) = self.hashed.lock().get(&stamp(found)) {
-            return Ok(Some(mark));
-        }
-        let hashed = FileEntry::of_file(&file, found.st_size as u64);
-        let is_unchanged = look(folder, name)?.is_some_and(|now| stamp(&now) == stamp(found));
-        let mark = hashed.ok().filter(|_| is_unchanged).map(|entry| Mark::file(entry.hash));
-        self.hashed.lock().extend(mark.map(|mark| (stamp(found), mark)));
-        Ok(mark)
+    fn read(&self, folder: &OwnedFd, name: &OsStr, found: &Metadata) -> Option<(Mark, Claim)> {
+        let file = found.is_file().then(|| open_in(folder, name, OFlags::RDONLY).ok())??;
+        let known = self.hashed.lock().get(&stamp(found)).copied();
+        let hash = || Some(Mark::file(FileEntry::of_file(&file, found.len()).ok()?.hash));
+        // Whatever a writer saved later would go to a file that has no name.
+        let is_open = || is_open_for_writing(&file);
+        (is_open() != Some(true)).then_some(())?;
+        let content = known.or_else(hash)?;
+        let at_most = match is_open() {
+            Some(true) => return None,
+            None if is_another_users(&file).ok()? => Claim::Found,
+            _ => Claim::Written,
+        };
+        is_unchanged(&file, found).then(|| {
+            self.hashed.lock().insert(stamp(found), content);
+            (content, at_most)
+        })
     }
 }
 
@@ -151,18 +222,13 @@ pub(super) fn child_of(folder: &SharePath, name: &OsStr) -> Option<SharePath> {
     format!("{}/{}", folder.as_str(), name.to_str()?).parse().ok()
 }
 
-pub(super) fn look(folder: &OwnedFd, name: &OsStr) -> io::Result<Option<Stat>> {
-    match statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-        Err(Errno::NOENT) => Ok(None),
-        found => Ok(Some(found?)),
-    }
+/// Whether `file` is the one that was `found`, with that size and time.
+pub(super) fn is_unchanged(file: &File, found: &Metadata) -> bool {
+    let shape = |it: &Metadata| (it.ino(), it.len(), it.mtime(), it.mtime_nsec());
+    file.metadata().is_ok_and(|now| shape(&now) == shape(found))
 }
 
-pub(super) fn is_folder(found: &Stat) -> bool {
-    FileType::from_raw_mode(found.st_mode) == FileType::Directory
-}
-
-fn stamp(found: &Stat) -> Stamp {
-    let times = [(found.st_mtime, found.st_mtime_nsec), (found.st_ctime, found.st_ctime_nsec)];
-    (found.st_dev, found.st_ino, found.st_size, times)
+fn stamp(found: &Metadata) -> Stamp {
+    let times = [(found.mtime(), found.mtime_nsec()), (found.ctime(), found.ctime_nsec())];
+    (found.dev(), found.ino(), found.len(), times)
 }

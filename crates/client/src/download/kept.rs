@@ -9,21 +9,27 @@ use countdown_content::FileEntry;
 use countdown_model::{Refusal, Scope, SharePath};
 use parking_lot::Mutex;
 
-use super::destination::Destination;
+use super::destination::Done;
 use super::disk::{blocking, disk_refusal};
 use super::drift::drifted;
-use super::guard::Guard;
+use super::folding::ignores_case;
+use super::guard::{Guard, Rules};
 use super::known::{Changed, Known};
-use super::record::{Mark, Record};
+use super::marks::Mark;
+use super::options::{Changes, Kept};
+use super::record::{Place, Record};
 use super::reuse::{LocalCopy, copy_all};
-use super::shortfall::{Scopes, Shortfall, folders_of};
+use super::shortfall::{Scopes, Shortfall, all_folders};
 use super::sweep::Sweep;
-use super::{Existing, MAX_CACHED_BYTES, Progress, check_names, stopped};
+use super::tidy::Tidy;
+use super::visit::Visit;
+use super::{Existing, MAX_CACHED_BYTES, Progress, stopped};
 use crate::disk_cache::DiskCache;
 use crate::{Capability, Inventory};
 
-/// A folder that holds what a capability shows. It changes or deletes only what it wrote itself,
-/// and only while that is still as it wrote it. The record of that is in the client's cache.
+/// A folder that holds what a capability shows. It deletes only what it wrote itself, and only
+/// while that is still as it wrote it. The record of that is in the client's cache. A file that it
+/// only found equal to the share's gives way to a new version, and is kept under another name.
 ///
 /// The first update hashes every file. Later ones list only the folders that changed, and hash only
 /// the files that did, in the share or on disk. Bytes that the copy has under another name are not
@@ -32,8 +38,11 @@ pub struct KeptCopy {
     destination: PathBuf,
     extras: Extras,
     edits: Existing,
+    adopts: bool,
     known: Known,
     record: Option<Arc<Mutex<Record>>>,
+    /// Those that have not been handed out.
+    changes: Arc<Mutex<Changes>>,
     /// The working names of files that failed, and which a later version may not want.
     abandoned: HashSet<String>,
     has_succeeded: bool,
@@ -55,19 +64,26 @@ pub struct Updated {
     pub progress: Progress,
     /// Paths below the destination. A folder stands for all that was in it.
     pub deleted: Vec<String>,
+    /// What gave way to the version, and may be the user's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub kept: Vec<Kept>,
+    /// What the version no longer has, and which stays because the copy only found it there.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub left: Vec<String>,
+    /// Why a [download](KeptCopy::download) could not record what it wrote. An update fails then.
+    #[serde(skip)]
+    pub unrecorded: Option<String>,
     /// The copy is complete only if this passes its [check](Shortfall::check).
     #[serde(skip)]
     pub shortfall: Shortfall,
 }
 
-/// One download into the copy.
-struct Visit {
-    to: Destination,
-    guard: Arc<Guard>,
-    scopes: Scopes,
-    /// What each wanted path is to hold.
-    marks: Vec<(SharePath, Mark)>,
-    dead_links: Vec<(SharePath, String)>,
+/// What a visit to the copy is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Look,
+    Download,
+    Update,
 }
 
 impl KeptCopy {
@@ -77,6 +93,8 @@ impl KeptCopy {
             destination,
             extras,
             edits: Existing::Refuse,
+            adopts: false,
+            changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
             abandoned: HashSet::new(),
@@ -90,25 +108,43 @@ impl KeptCopy {
         Self { edits, ..self }
     }
 
-    /// If the folder has no record yet, takes its files for the copy's own where they match a
-    /// listing that this device has cached. Listing a newer version overwrites those, so call this
-    /// before anything else lists. [`Self::update`] calls it too.
+    /// For a copy that was moved, has lost its record, or is from an earlier release. Until an update
+    /// succeeds, it takes for its own whatever is equal to the share's or is known to have been.
+    /// Any other file or link at a name that the version needs is kept under another name.
+    pub fn adopting(self, adopts: bool) -> Self {
+        Self { adopts, ..self }
+    }
+
+    /// What has been deleted or renamed since the last success, for a caller that gives up.
+    pub fn take_changes(&mut self) -> Changes {
+        let mut changes = std::mem::take(&mut *self.changes.lock());
+        for paths in [&mut changes.deleted, &mut changes.left] {
+            paths.sort();
+            paths.dedup();
+        }
+        changes
+    }
+
+    /// If the folder has no record yet, notes which of its files match a listing that this device
+    /// has cached, in case they are [adopted](Self::adopting). Listing a newer version overwrites
+    /// those, so call this before anything else lists. [`Self::update`] calls it too.
     pub async fn recognise(&mut self, version: &Capability) -> Result<(), Refusal> {
-        let top = SharePath::root();
+        let top = Place::of(&SharePath::root(), false);
         if !self.destination.exists() {
             return Ok(());
         }
         let record = self.record(version).await?;
         self.record = Some(record.clone());
-        if record.lock().has(&top, Mark::SEARCHED) {
+        if record.lock().has(top, Mark::SEARCHED) {
             return Ok(());
         }
         let marks = version.earlier_marks(&self.destination, &self.known.scope).await?;
         blocking(move || {
             let mut record = record.lock();
-            marks.iter().for_each(|(path, mark)| record.add(path, *mark));
-            record.add(&top, Mark::SEARCHED);
-            record.save();
+            marks.iter().for_each(|(path, mark)| record.add(Place::of(path, false), *mark));
+            record.add(top, Mark::SEARCHED);
+            // Whatever needs the record tries again.
+            record.save().ok();
             Ok(())
         })
         .await
@@ -124,7 +160,8 @@ impl KeptCopy {
     }
 
     /// Downloads an `inventory` of its scope, and deletes nothing. It needs no listing of the
-    /// folders above that scope. Unless it may overwrite edits, it refuses any file that differs.
+    /// folders above that scope. Unless it may overwrite edits or adopts, it refuses any file that
+    /// differs.
     pub async fn download(
         &mut self,
         version: &Capability,
@@ -133,9 +170,15 @@ impl KeptCopy {
         stop: impl Future<Output = ()>,
     ) -> Result<Updated, Refusal> {
         let (_, absent) = self.scopes(version).await?.absent(inventory.paths())?;
-        let visit = self.begin(version, self.edits, &mut inventory).await?;
+        let live = all_folders(&inventory);
+        let (folders, live) = (live.iter().cloned().collect(), live.into_iter().collect());
+        let names = all_folders(&inventory).into_iter().chain(inventory.paths().cloned()).collect();
+        let tidy = Tidy { folders, live, within: None, abandoned: HashSet::new() };
+        let visit = self.visit(version, Purpose::Download, &inventory).await?;
+        let visit = visit.begin(&mut inventory, names, tidy).await?;
         let progress = version.download_to(visit.to.clone(), inventory, report, stop).await?;
-        Ok(Updated { progress, deleted: Vec::new(), shortfall: visit.end(absent).await? })
+        let shortfall = visit.end(absent).await?;
+        Ok(self.updated(progress, shortfall))
     }
 
     /// Downloads `version`, which is a [fixed](Capability::fixed) handle of the same capability each
@@ -149,28 +192,27 @@ impl KeptCopy {
     ) -> Result<Updated, Refusal> {
         self.recognise(version).await?;
         let (top, scope) = (self.destination.clone(), self.known.scope.clone());
-        let folders = self.known.folders.clone();
-        self.known.doubt(blocking(move || Ok(drifted(&top, &scope, &folders))).await?);
+        let (folders, checked) = (self.known.folders.clone(), self.known.checked.clone());
+        let drift = blocking(move || Ok(drifted(&top, &scope, &folders, &checked.lock())));
+        self.known.doubt(drift.await?);
         let (changed, inventory) = self.known.compare(version).await?;
         let (absent, shortfall) = self.absent(&self.scopes(version).await?, &changed)?;
-        let mut dates = inventory.dates.clone();
         let (visit, progress) = self.fetch(version, &changed, inventory, report, stop).await?;
 
         let (sweep, folders) = (self.sweep(&visit, absent), changed.clone());
-        let deleted = blocking(move || {
-            let deleted = sweep.run(&folders, true)?;
-            let taken = sweep.guard.in_the_way.lock().clone();
-            dates.retain(|it| sweep.has_work() && !it.0.lineage().any(|up| taken.contains(up)));
-            dates.iter().try_for_each(|(path, time)| sweep.destination.date_folder(path, *time))?;
-            Ok(deleted)
+        let visit = blocking(move || {
+            sweep.map_or(Ok(()), |sweep| sweep.run(&folders, true))?;
+            visit.tidy_up().map(|()| visit)
         });
-        let (deleted, shortfall) = (deleted.await?, visit.end(shortfall).await?);
+        let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
+        self.adopts = false;
         self.known.folders.extend(changed);
         let dead_links = shortfall.dead_links.iter().map(|(link, _)| link);
-        self.known.doubt(shortfall.in_the_way.iter().chain(dead_links).cloned());
+        let unwritten = shortfall.in_the_way.iter().chain(shortfall.clashes.iter().flatten());
+        self.known.doubt(unwritten.chain(dead_links).cloned());
         self.drop_old_listings(version).await?;
-        Ok(Updated { progress, deleted, shortfall })
+        Ok(self.updated(progress, shortfall))
     }
 
     /// What an update to `version` would delete. It changes nothing.
@@ -179,9 +221,17 @@ impl KeptCopy {
             return Ok(Vec::new());
         }
         let (changed, inventory) = self.known.compare(version).await?;
-        let visit = self.visit(version, Existing::Refuse, &inventory).await?;
+        let visit = self.look(version, Purpose::Look, &inventory, Arc::default()).await?;
         let sweep = self.sweep(&visit, self.absent(&visit.scopes, &changed)?.0);
-        blocking(move || sweep.run(&changed, false)).await
+        blocking(move || sweep.map_or(Ok(()), |sweep| sweep.run(&changed, false))).await?;
+        let mut doomed = std::mem::take(&mut visit.guard.changes.lock().deleted);
+        doomed.sort();
+        Ok(doomed)
+    }
+
+    fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
+        let Changes { deleted, kept, left, unrecorded } = self.take_changes();
+        Updated { progress, deleted, kept, left, unrecorded, shortfall }
     }
 
     /// Brings the files of `inventory`, from other names in the copy if it can.
@@ -195,19 +245,25 @@ impl KeptCopy {
     ) -> Result<(Visit, Progress), Refusal> {
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
         let sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
-        self.known.keep_only(changed, &HashSet::new());
+        self.known.keep_only(changed, &Done::new());
         // A further name of a hard-linked file is linked to the one that comes first.
         let linked: Vec<_> =
             wanted.iter().filter(|it| it.1.attributes.hard_linked).cloned().collect();
         let first_names = self.known.holding(&linked, |file| *file, &mut inventory.spellings);
         inventory.files.splice(..0, first_names.iter().map(|(file, path)| (path.clone(), *file)));
-        let mut visit = self.begin(version, Existing::Replace, &mut inventory).await?;
-        let taken = visit.guard.in_the_way.lock().clone();
-        wanted.retain(|(path, _)| !path.lineage().any(|above| taken.contains(above)));
+        let visit = self.visit(version, Purpose::Update, &inventory).await?;
+        let tidy = Tidy {
+            folders: changed.iter().map(|(path, _)| path.clone()).collect(),
+            live: self.known.folders.keys().cloned().collect(),
+            within: (self.extras == Extras::Delete).then(|| visit.scopes.clone()),
+            abandoned: self.abandoned.clone(),
+        };
+        let names = self.known.names_in(changed);
+        let mut visit = visit.begin(&mut inventory, names, tidy).await?;
+        let allowed: HashSet<_> = inventory.files.iter().map(|(path, _)| path).collect();
+        wanted.retain(|(path, _)| allowed.contains(path));
         let (done, mut stop) = (visit.to.note_done(), pin!(stop));
         let (mut from, to) = (visit.to.clone(), visit.to.clone());
-        // First, or a copy could make a twin of a folder that is spelled anew.
-        let inventory = check_names(to.clone(), inventory).await?;
         from.spellings = Arc::new(spellings);
         tokio::select! {
             biased;
@@ -215,65 +271,55 @@ impl KeptCopy {
             copied = copy_all(from, to.clone(), copies(&wanted, &sources, &first_names)) => copied?,
         }
         let progress = version.download_to(to.clone(), inventory, report, stop).await;
+        let done = done.lock();
+        self.known.on_checked(&done);
         let progress = progress.inspect_err(|_| {
-            let done = done.lock();
             self.known.keep_only(changed, &done);
-            let failed = wanted.iter().filter(|(path, _)| !done.contains(path));
+            let failed = wanted.iter().filter(|(path, _)| !done.contains_key(path));
             self.abandoned.extend(failed.map(|(path, entry)| to.partial_name(path, *entry)));
         })?;
         Ok((visit, progress))
     }
 
-    /// Records what is about to be written, and takes out of `inventory` what cannot be.
-    async fn begin(
+    /// Opens the destination to write to it, and makes it if need be.
+    async fn visit(
         &mut self,
         version: &Capability,
-        existing: Existing,
-        inventory: &mut Inventory,
-    ) -> Result<Visit, Refusal> {
-        let is_new = !self.destination.exists();
-        let mut visit = self.visit(version, existing, inventory).await?;
-        if is_new {
-            visit.guard.record.lock().add(&SharePath::root(), Mark::SEARCHED);
-        }
-        self.record = Some(visit.guard.record.clone());
-        let mut rest = std::mem::take(inventory);
-        let begun = blocking(move || {
-            let files = rest.files.iter().map(|(path, it)| (path.clone(), Mark::file(it.hash)));
-            let links =
-                rest.links.iter().map(|it| (it.0.clone(), Mark::link(it.1.target().as_bytes())));
-            visit.marks = files.chain(links).collect();
-            let mut folders = folders_of(&rest);
-            folders.extend(rest.folders.iter().cloned());
-            visit.marks.extend(
-                folders.into_iter().filter(|it| !it.is_root()).map(|it| (it, Mark::FOLDER)),
-            );
-            let mut record = visit.guard.record.lock();
-            visit.marks.iter().for_each(|(path, mark)| record.add(path, *mark));
-            record.save();
-            drop(record);
-            visit.dead_links = visit.to.withhold_dead_links(&mut rest, &visit.scopes);
-            if existing == Existing::Replace {
-                visit.to.skip_taken_names(&mut rest)?;
-            }
-            Ok((visit, rest))
-        });
-        (visit, *inventory) = begun.await?;
-        Ok(visit)
-    }
-
-    async fn visit(
-        &self,
-        version: &Capability,
-        existing: Existing,
+        purpose: Purpose,
         inventory: &Inventory,
     ) -> Result<Visit, Refusal> {
+        if !self.destination.exists() {
+            let top = self.destination.clone();
+            blocking(move || std::fs::create_dir_all(&top).map_err(|it| disk_refusal(&top, &it)))
+                .await?;
+            let record = self.record(version).await?;
+            record.lock().add(Place::of(&SharePath::root(), false), Mark::SEARCHED);
+            self.record = Some(record);
+        }
+        self.record = Some(self.record(version).await?);
+        self.look(version, purpose, inventory, self.changes.clone()).await
+    }
+
+    async fn look(
+        &self,
+        version: &Capability,
+        purpose: Purpose,
+        inventory: &Inventory,
+        changes: Arc<Mutex<Changes>>,
+    ) -> Result<Visit, Refusal> {
+        let (overwrites, adopts) = (self.edits == Existing::Replace, self.adopts);
+        let replaces = purpose == Purpose::Update || overwrites || adopts;
+        let existing = if replaces { Existing::Replace } else { Existing::Refuse };
         let mut to = version.destination(&self.destination, existing, MAX_CACHED_BYTES).await?;
         to.adapt_to(inventory, version.version().is_some());
-        let guard = Arc::new(Guard::new(self.record(version).await?, self.edits));
-        to.guard = Some(guard.clone());
-        let scopes = self.scopes(version).await?;
-        Ok(Visit { to, guard, scopes, marks: Vec::new(), dead_links: Vec::new() })
+        let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
+        blocking(move || {
+            let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
+            let needs_record = purpose == Purpose::Update || adopts;
+            let rules = Rules { overwrites, adopts, needs_record, ignores_case };
+            Ok(Visit::new(to, Guard::new(record, rules, changes), scopes))
+        })
+        .await
     }
 
     /// The destination must exist.
@@ -302,10 +348,10 @@ impl KeptCopy {
         scopes.absent(self.known.paths_in(scopes.parents(), changed).iter())
     }
 
-    fn sweep(&self, visit: &Visit, absent: Vec<Scope>) -> Sweep {
+    fn sweep(&self, visit: &Visit, absent: Vec<Scope>) -> Option<Sweep> {
         let (destination, guard) = (visit.to.clone(), visit.guard.clone());
-        let scopes = (self.extras == Extras::Delete).then(|| visit.scopes.clone());
-        Sweep { destination, guard, scopes, absent, abandoned: self.abandoned.clone() }
+        let scopes = visit.scopes.clone();
+        (self.extras == Extras::Delete).then_some(Sweep { destination, guard, scopes, absent })
     }
 
     /// Deletes the cached listings of folders that are gone. A copy of everything knows all the
@@ -322,26 +368,6 @@ impl KeptCopy {
         blocking(move || {
             cache.thin(paths.iter(), keep);
             Ok(())
-        })
-        .await
-    }
-}
-
-impl Visit {
-    /// Records that what was replaced is gone, and adds to `shortfall` what was not written.
-    async fn end(self, shortfall: Shortfall) -> Result<Shortfall, Refusal> {
-        blocking(move || {
-            let taken = std::mem::take(&mut *self.guard.in_the_way.lock());
-            let dead: HashSet<_> = self.dead_links.iter().map(|(link, _)| link).collect();
-            let mut record = self.guard.record.lock();
-            for (path, mark) in self.marks.iter().filter(|(path, _)| !dead.contains(path)) {
-                if !path.lineage().any(|above| taken.contains(above)) {
-                    record.settle(path, *mark);
-                }
-            }
-            record.save();
-            let in_the_way = taken.into_iter().collect();
-            Ok(Shortfall { in_the_way, dead_links: self.dead_links, ..shortfall })
         })
         .await
     }

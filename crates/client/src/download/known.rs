@@ -8,7 +8,10 @@ use std::sync::Arc;
 use countdown_content::{Entry, FileEntry, Kind};
 use countdown_model::{Refusal, Scope, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
+use super::destination::Done;
+use super::drift::Checked;
 use crate::listing::find;
 use crate::walk::LISTINGS_AT_ONCE;
 use crate::{Capability, Inventory, Listed};
@@ -21,13 +24,14 @@ pub(super) struct Known {
     /// Of each folder, the entries that are known to be on disk as they are here. An entry for a
     /// folder has a digest only if that holds for all below it.
     pub folders: HashMap<SharePath, Arc<[Entry]>>,
+    pub checked: Arc<Mutex<Checked>>,
     /// Folders that have left the share, and whose listings may still be cached.
     pub gone: Vec<SharePath>,
 }
 
 impl Known {
     pub fn new(scope: Scope) -> Self {
-        Self { scope, folders: HashMap::new(), gone: Vec::new() }
+        Self { scope, folders: HashMap::new(), checked: Arc::default(), gone: Vec::new() }
     }
 
     /// Makes the next update look at `paths`, whether or not the share has changed them.
@@ -68,6 +72,15 @@ impl Known {
         paths
     }
 
+    /// All that the scope shows in the `changed` folders.
+    pub fn names_in(&self, changed: &Changed) -> Vec<SharePath> {
+        let shown = |path: &SharePath, entry: &Entry| {
+            let is_shown = if entry.kind.is_folder() { Scope::reveals } else { Scope::covers };
+            path.join(&entry.name).ok().filter(|child| is_shown(&self.scope, child))
+        };
+        changed.iter().flat_map(|(path, all)| all.iter().filter_map(|it| shown(path, it))).collect()
+    }
+
     /// Lists the folders that changed, and gives what is new in them.
     pub async fn compare(&self, version: &Capability) -> Result<(Changed, Inventory), Refusal> {
         let (mut changed, mut inventory) = (Changed::new(), Inventory::default());
@@ -104,8 +117,11 @@ impl Known {
 
     /// Of the `changed` folders, remembers only the entries that stay as they were, and the files
     /// that are `done`. So an update that fails leaves nothing remembered that it may have touched.
-    pub fn keep_only(&mut self, changed: &Changed, done: &HashSet<SharePath>) {
+    pub fn keep_only(&mut self, changed: &Changed, done: &Done) {
         for (path, entries) in changed {
+            if let Some(times) = self.checked.lock().get_mut(path) {
+                times.get_mut().retain(|name, _| find(entries, name).is_some());
+            }
             let before = self.folders.remove(path).unwrap_or_default();
             let child = |entry: &Entry| path.join(&entry.name).ok();
             let is_a_folder =
@@ -117,11 +133,20 @@ impl Known {
                 Kind::Folder(_) => Some(Entry { digest: None, ..entry.clone() }),
                 // A further name may have the right bytes, and not be linked yet.
                 Kind::File(file) if !file.attributes.hard_linked => {
-                    done.contains(&child(entry)?).then(|| entry.clone())
+                    done.contains_key(&child(entry)?).then(|| entry.clone())
                 }
                 Kind::File(_) | Kind::Link(_) => None,
             };
             self.folders.insert(path.clone(), entries.iter().filter_map(keep).collect());
+        }
+    }
+
+    /// Remembers as of when the files that are `done` had their bytes.
+    pub fn on_checked(&mut self, done: &Done) {
+        let mut checked = self.checked.lock();
+        for (path, time) in done {
+            let times = checked.entry(path.parent().unwrap_or_default()).or_default();
+            times.get_mut().insert(path.name().into(), *time);
         }
     }
 
@@ -131,6 +156,7 @@ impl Known {
             let entries = self.folders.remove(&path).unwrap_or_default();
             let below = entries.iter().filter(|entry| entry.kind.is_folder());
             waiting.extend(below.filter_map(|entry| path.join(&entry.name).ok()));
+            self.checked.lock().remove(&path);
             self.gone.push(path);
         }
     }

@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 
 use super::Progress;
+use super::destination::Destination;
 use super::disk::{blocking, sync_all};
 use super::partial::{Partial, Written};
 use crate::cache::interrupted;
@@ -32,6 +33,7 @@ const MAX_GROUP: usize = MAX_UNNAMED / 2;
 const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
 pub(super) struct Lanes<R> {
+    destination: Destination,
     free: Vec<Capability>,
     tasks: JoinSet<Event>,
     unnamed: usize,
@@ -54,8 +56,8 @@ pub(super) struct Lanes<R> {
 enum Event {
     Stored(Capability, SharePath, Result<Stored, Refusal>),
     Synced(Result<(), Refusal>),
-    /// What became of each file of a group.
-    Named(Vec<Result<(), Refusal>>),
+    /// What became of each file of a group. `None` if its failure was put off.
+    Named(Vec<Result<Option<()>, Refusal>>),
 }
 
 /// A file that has all its blocks, and the room that its last takes until it is synced.
@@ -68,10 +70,17 @@ struct Stored {
 }
 
 impl<R: FnMut(&Progress)> Lanes<R> {
-    pub fn new(capability: &Capability, lanes: usize, progress: Progress, report: R) -> Self {
+    pub fn new(
+        capability: &Capability,
+        destination: Destination,
+        lanes: usize,
+        progress: Progress,
+        report: R,
+    ) -> Self {
         let free = (0..lanes).rev().map(|lane| capability.in_lane(lane)).collect();
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
         Self {
+            destination,
             free,
             tasks,
             unnamed: 0,
@@ -163,7 +172,8 @@ impl<R: FnMut(&Progress)> Lanes<R> {
 
     fn start_group(&mut self, group: Vec<Complete>) {
         self.groups += 1;
-        self.tasks.spawn(async { Event::Named(seal_and_name(group).await) });
+        let to = self.destination.clone();
+        self.tasks.spawn(async { Event::Named(seal_and_name(to, group).await) });
     }
 
     fn sync(&mut self, Stored { file, written, room }: Stored) {
@@ -198,19 +208,23 @@ impl<R: FnMut(&Progress)> Lanes<R> {
             Event::Named(files) => {
                 (self.unnamed, self.groups) = (self.unnamed - files.len(), self.groups - 1);
                 self.start_next_group();
-                self.progress.files_done += files.iter().flatten().count() as u64;
-                files.into_iter().collect::<Result<(), _>>()?;
+                self.progress.files_done += files.iter().flatten().flatten().count() as u64;
+                files.into_iter().try_for_each(|named| named.map(drop))?;
             }
         }
         Ok(())
     }
 }
 
-async fn seal_and_name(group: Vec<Complete>) -> Vec<Result<(), Refusal>> {
+async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Option<()>, Refusal>> {
     let count = group.len();
     let named = async {
         let sealed = sync_all(group, |(file, _room)| file.seal()).await?;
-        blocking(|| Ok(sealed.into_iter().map(|file| file?.name()).collect())).await
+        blocking(move || {
+            to.save_marks()?;
+            Ok(sealed.into_iter().map(|file| to.excuse(file?.name())).collect())
+        })
+        .await
     };
     named.await.unwrap_or_else(|refusal| vec![Err(refusal); count])
 }

@@ -2,21 +2,29 @@
 
 mod alongside;
 mod attributes;
+mod clear;
 mod destination;
 mod disk;
+mod displace;
 mod drift;
 mod earlier;
+mod folding;
 mod guard;
+mod hard_links;
 mod kept;
 mod known;
 mod lanes;
+mod marks;
 mod names;
+mod naming;
 mod options;
 mod partial;
 mod record;
 mod reuse;
 mod shortfall;
 mod sweep;
+mod tidy;
+mod visit;
 mod wanted;
 mod working;
 
@@ -26,19 +34,21 @@ use std::future::pending;
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use countdown_model::{Refusal, Scope, SharePath};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
-use self::destination::{Destination, Found, LastFolder};
+use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
+use self::hard_links::HardLinks;
 pub use self::kept::{Extras, KeptCopy, Updated};
 use self::lanes::Lanes;
-use self::names::HardLinks;
-pub use self::options::{Existing, Progress};
+pub use self::options::{Changes, Existing, Kept, Progress};
 use self::partial::{Opened, Partial};
 pub use self::shortfall::Shortfall;
 use self::shortfall::folders_of;
@@ -56,6 +66,15 @@ const BATCH_FOLDERS: usize = 64;
 const MAX_CACHED_BYTES: u64 = 256 << 20;
 /// How often a download looks again at the files that another is writing.
 const BUSY_POLL: Duration = Duration::from_millis(100);
+/// How often a download shows that it still works on the files that it holds, and how long another
+/// waits for that.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+const BUSY_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Files that another download holds, each with its last sign of life.
+type Busy = Vec<(Wanted, StatusTime)>;
+/// The working files that this download has locked.
+type Held = Arc<Mutex<Vec<Weak<Partial>>>>;
 
 /// How many blocks are in flight.
 fn lanes(blocks: u64) -> u64 {
@@ -68,7 +87,8 @@ impl Capability {
     /// It costs the listings that are not cached and one unit for each MiB that is missing, so it
     /// may be run again after any failure. A file gets its name only when it is verified and on
     /// disk. A file with no good copy fails the download only after the others are done. Downloads
-    /// that run side by side into one folder divide the files that they have in common.
+    /// that run side by side into one folder divide the files that they have in common. It fails
+    /// wherever the copy has a [`Shortfall`].
     ///
     /// ```no_run
     /// # async fn example(cap: countdown_client::Capability) -> Result<(), countdown_model::Refusal> {
@@ -87,6 +107,8 @@ impl Capability {
     ) -> Result<Progress, Refusal> {
         let fixed = self.fixed().await?;
         let inventory = fixed.walk(scope).await?;
+        let copy = KeptCopy::new(destination.into(), scope.cloned(), Extras::Keep);
+        copy.require_paths(&fixed, &inventory).await?;
         fixed.download_inventory(destination, inventory, Existing::Refuse, progress).await
     }
 
@@ -112,8 +134,10 @@ impl Capability {
         report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
     ) -> Result<Progress, Refusal> {
-        let destination = self.destination(destination, existing, MAX_CACHED_BYTES).await?;
-        self.download_to(destination, inventory, report, stop).await
+        let copy = KeptCopy::new(destination.into(), inventory.scope.clone(), Extras::Keep);
+        let done = copy.with_edits(existing).download(self, inventory, report, stop).await?;
+        // The caller may have picked from what was listed.
+        Shortfall { needs_absent: false, ..done.shortfall }.check().map(|()| done.progress)
     }
 
     /// Like [`Self::download_inventory`], for a mirror: it replaces files that differ, and leaves
@@ -124,8 +148,11 @@ impl Capability {
         inventory: Inventory,
         report: impl FnMut(&Progress),
     ) -> Result<Progress, Refusal> {
-        let destination = self.destination(destination, Existing::Replace, u64::MAX).await?;
-        self.download_to(destination, inventory, report, pending()).await
+        let mut to = self.destination(destination, Existing::Replace, u64::MAX).await?;
+        to.adapt_to(&inventory, self.version().is_some());
+        let (to, inventory) =
+            blocking(move || to.respell(&inventory).map(|()| (to, inventory))).await?;
+        self.download_to(to, inventory, report, pending()).await
     }
 
     async fn destination(
@@ -140,7 +167,7 @@ impl Capability {
 
     async fn download_to(
         &self,
-        mut destination: Destination,
+        destination: Destination,
         inventory: Inventory,
         mut report: impl FnMut(&Progress),
         stop: impl Future<Output = ()>,
@@ -148,21 +175,18 @@ impl Capability {
         let mut stop = pin!(stop);
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
-        destination.adapt_to(&inventory, self.version().is_some());
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
-        let mut hard_links = HardLinks::default();
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
-        let (missing, further) = tokio::select! {
+        let (missing, hard_links, further) = tokio::select! {
             biased;
             () = &mut stop => return Err(stopped()),
-            found = survey(&destination, inventory, &mut hard_links, &mut progress, &mut report) => found?,
+            found = survey(&destination, inventory, &mut progress, &mut report) => found?,
         };
 
-        let mut lanes = Lanes::new(self, width as usize, progress, report);
+        let mut lanes = Lanes::new(self, destination.clone(), width as usize, progress, report);
         fetch_all(&destination, missing, &mut lanes, stop.as_mut()).await?;
-        // A name that was skipped may hold other bytes.
-        if lanes.outcome().is_ok() && !further.is_empty() {
+        if !further.is_empty() {
             let mut linked: BTreeMap<_, _> =
                 further.iter().map(|it| (it.path.clone(), it.entry)).collect();
             let to = destination.clone();
@@ -173,12 +197,14 @@ impl Capability {
         }
         let to = destination.clone();
         blocking(move || {
-            let mut last = LastFolder::default();
-            links.iter().try_for_each(|(path, link)| to.make_link(path, link, &mut last))?;
-            dates.iter().try_for_each(|(path, modified)| to.date_folder(path, *modified))
+            to.make_links(&links)?;
+            dates
+                .iter()
+                .try_for_each(|(path, time)| to.excuse(to.date_folder(path, *time)).map(drop))
         })
         .await?;
         let finished = lanes.outcome()?;
+        destination.outcome()?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
         synced.into_iter().collect::<Result<(), _>>().map(|()| finished)
@@ -191,13 +217,36 @@ async fn fetch_all(
     lanes: &mut Lanes<impl FnMut(&Progress)>,
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Refusal> {
-    while !files.is_empty() {
-        files = fetch(destination, files, lanes, stop.as_mut()).await?;
-        if !files.is_empty() {
-            sleep(BUSY_POLL).await;
+    let (mut last_signs, mut since) = (Vec::new(), Instant::now());
+    loop {
+        let held = Held::default();
+        let busy = tokio::select! {
+            busy = fetch(destination, files, lanes, &held, stop.as_mut()) => busy?,
+            never = show_life(&held) => match never {},
+        };
+        let signs: Vec<_>;
+        (files, signs) = busy.into_iter().unzip();
+        let Some(Wanted { path, .. }) = files.first() else { return Ok(()) };
+        if signs != last_signs {
+            (last_signs, since) = (signs, Instant::now());
+        } else if since.elapsed() > BUSY_PATIENCE {
+            return Err(Refusal::Unavailable(format!(
+                "another download into this folder holds `{path}`, and has stopped; let it go on \
+                 or end it, then try again"
+            )));
         }
+        sleep(BUSY_POLL).await;
     }
-    Ok(())
+}
+
+async fn show_life(held: &Held) -> std::convert::Infallible {
+    loop {
+        sleep(SIGN_OF_LIFE).await;
+        held.lock().retain(|file| file.strong_count() > 0);
+        let files = held.lock().clone();
+        let show = move || files.iter().filter_map(Weak::upgrade).for_each(|file| file.show_life());
+        tokio::task::spawn_blocking(show).await.ok();
+    }
 }
 
 /// Fetches `files`, and returns those that another download is writing. It waits for none of them
@@ -206,14 +255,15 @@ async fn fetch(
     destination: &Destination,
     files: Files,
     lanes: &mut Lanes<impl FnMut(&Progress)>,
+    held: &Held,
     stop: Pin<&mut impl Future<Output = ()>>,
-) -> Result<Files, Refusal> {
+) -> Result<Busy, Refusal> {
     let wanted = AtomicBool::new(true);
     let files = batches(files).take_while(|_| wanted.load(Ordering::Relaxed));
     let mut prepared = stream::iter(files)
         .map(|batch| {
-            let destination = destination.clone();
-            blocking(move || Ok(prepare(&destination, batch)))
+            let (destination, held) = (destination.clone(), held.clone());
+            blocking(move || Ok(prepare(&destination, batch, &held)))
         })
         .buffered(BATCHES_AHEAD);
     let hand_out = async {
@@ -222,7 +272,7 @@ async fn fetch(
             for file in batch {
                 match file? {
                     Opened::Partial(file, blocks) => lanes.fetch(file, blocks).await?,
-                    Opened::Busy(file) => busy.push(file),
+                    Opened::Busy(file, sign) => busy.push((file, sign)),
                     Opened::Done(entry) => lanes.count(entry),
                 }
             }
@@ -250,14 +300,16 @@ fn stopped() -> Refusal {
 async fn survey(
     destination: &Destination,
     inventory: Inventory,
-    hard_links: &mut HardLinks,
     progress: &mut Progress,
     report: &mut impl FnMut(&Progress),
-) -> Result<(Files, Files), Refusal> {
-    let inventory = check_names(destination.clone(), inventory).await?;
+) -> Result<(Files, HardLinks, Files), Refusal> {
+    let inventory = check_links(destination.clone(), inventory).await?;
     let make = |run: Vec<SharePath>| {
         let destination = destination.clone();
-        blocking(move || run.iter().try_for_each(|path| destination.folder(path).map(drop)))
+        blocking(move || {
+            run.iter()
+                .try_for_each(|path| destination.excuse_early(destination.folder(path)).map(drop))
+        })
     };
     let runs = stream::iter(inventory.folders).chunks(BATCH_FOLDERS);
     runs.map(make).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
@@ -267,54 +319,61 @@ async fn survey(
             let destination = destination.clone();
             let mut last = LastFolder::default();
             let examine = move |file: Wanted| {
-                let folder = destination.folder_of(&file.path, &mut last)?;
-                let found = destination.examine(&folder, &file.path, file.entry, file.found)?;
-                Ok(Wanted { found, ..file })
+                let folder = destination.folder_of(&file.path, &mut last);
+                let found = folder
+                    .and_then(|at| destination.examine(&at, &file.path, file.entry, file.found));
+                Ok(Wanted {
+                    found: destination.excuse_early(found)?.unwrap_or(Found::Foreign),
+                    ..file
+                })
             };
             blocking(move || batch.into_iter().map(examine).collect::<Result<Vec<_>, _>>())
         })
         .buffered(BATCHES_AT_ONCE);
-    let (mut missing, mut further) = (Vec::new(), Vec::new());
-    while let Some(batch) = examined.try_next().await? {
-        for file in batch.into_iter().filter(|file| file.found != Found::Foreign) {
-            if hard_links.is_further_name(&file) {
-                further.push(file);
-                continue;
-            }
-            if file.found != Found::Identical {
-                missing.push(file);
-                continue;
-            }
+    let (mut missing, mut linked) = (Vec::new(), Vec::new());
+    let mut sort = |file: Wanted, progress: &mut Progress| {
+        if file.found == Found::Identical {
             progress.files_done += 1;
             progress.bytes_done += file.entry.size;
+        } else {
+            missing.push(file);
+        }
+    };
+    while let Some(batch) = examined.try_next().await? {
+        for file in batch.into_iter().filter(|file| file.found != Found::Foreign) {
+            if file.entry.attributes.hard_linked { linked.push(file) } else { sort(file, progress) }
         }
         report(progress);
     }
-    Ok((missing, further))
+    let (hard_links, further) = HardLinks::split(&mut linked);
+    linked.into_iter().for_each(|file| sort(file, progress));
+    report(progress);
+    let to = destination.clone();
+    blocking(move || to.save_marks()).await?;
+    Ok((missing, hard_links, further))
 }
 
-async fn check_names(destination: Destination, inventory: Inventory) -> Result<Inventory, Refusal> {
+/// Fails if a link's name is taken, and nothing may be replaced.
+async fn check_links(to: Destination, inventory: Inventory) -> Result<Inventory, Refusal> {
     blocking(move || {
-        // A version without times keeps no spellings either.
-        if destination.existing == Existing::Replace && inventory.is_dated() {
-            destination.respell(inventory.paths().chain(inventory.spellings.keys()))?;
+        let mut last = LastFolder::default();
+        for (path, link) in inventory.links.iter().filter(|_| to.existing == Existing::Refuse) {
+            to.has_link(path, link, &mut last)?;
         }
-        let (links, mut last) = (&inventory.links, LastFolder::default());
-        links
-            .iter()
-            .try_for_each(|(path, link)| destination.has_link(path, link, &mut last).map(drop))?;
         Ok(inventory)
     })
     .await
 }
 
-/// Opens the working files of `batch`, up to and including the first that fails.
-fn prepare(destination: &Destination, batch: Files) -> Vec<Result<Opened, Refusal>> {
+/// Opens the working files of `batch`, up to and including the first whose failure stops the rest.
+fn prepare(to: &Destination, batch: Files, held: &Held) -> Vec<Result<Opened, Refusal>> {
     let (mut prepared, mut last) = (Vec::new(), LastFolder::default());
     for file in batch {
-        prepared.push(Partial::open(destination.clone(), file, &mut last));
-        if prepared.last().is_some_and(Result::is_err) {
-            break;
+        prepared.extend(to.excuse(Partial::open(to.clone(), file, &mut last)).transpose());
+        match prepared.last() {
+            Some(Ok(Opened::Partial(file, _))) => held.lock().push(Arc::downgrade(file)),
+            Some(Err(_)) => break,
+            _ => {}
         }
     }
     prepared

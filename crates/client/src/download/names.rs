@@ -1,71 +1,29 @@
-//! What a download makes without fetching: spellings, links, and the times of folders.
+//! What a download makes without fetching: spellings, symbolic links, and the times of folders.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
-use countdown_content::{FileEntry, Link, Modified};
+use countdown_content::{Link, Modified};
 use countdown_model::{Refusal, SharePath};
-use rustix::fs::{
-    AtFlags, Dir, futimens, linkat, readlinkat, renameat, statat, symlinkat, unlinkat, utimensat,
-};
+use rustix::fs::{AtFlags, OFlags, futimens, readlinkat, symlinkat, utimensat};
 use rustix::io::Errno;
 
 use super::Existing;
 use super::attributes::{timestamps, where_possible};
-use super::destination::{Destination, Found, LastFolder, taken};
-use super::wanted::{Files, Wanted};
-
-/// The first name of each file that has several.
-#[derive(Default)]
-pub(super) struct HardLinks(HashMap<FileEntry, SharePath>);
-
-impl HardLinks {
-    /// Whether the bytes of `file` come under a name that was given here before.
-    pub fn is_further_name(&mut self, file: &Wanted) -> bool {
-        file.entry.attributes.hard_linked
-            && *self.0.entry(file.entry).or_insert_with(|| file.path.clone()) != file.path
-    }
-
-    /// Links each of `files` to its first name, which has its bytes by now. Returns those that the
-    /// file system would not link, which have to be fetched.
-    pub fn make(&self, destination: &Destination, files: Files) -> Result<Files, Refusal> {
-        let (mut unlinked, mut from, mut to) =
-            (Vec::new(), LastFolder::default(), LastFolder::default());
-        for file in files {
-            let (first, path) = (&self.0[&file.entry], &file.path);
-            let (from, to) =
-                (destination.folder_of(first, &mut from)?, destination.folder_of(path, &mut to)?);
-            let inode = |folder, path| {
-                let stat = statat(folder, destination.spelled(path), AtFlags::SYMLINK_NOFOLLOW);
-                stat.ok().map(|stat| (stat.st_dev, stat.st_ino))
-            };
-            let is_there = file.found == Found::Identical;
-            if is_there
-                && (destination.existing == Existing::Refuse
-                    || inode(&from, first) == inode(&to, path))
-            {
-                continue;
-            }
-            let working = format!("{}.link", destination.working_name(path));
-            unlinkat(&to, &working, AtFlags::empty()).ok();
-            if linkat(&from, destination.spelled(first), &to, &working, AtFlags::empty()).is_ok() {
-                let named = destination.name(&to, &working, path, file.entry);
-                unlinkat(&to, &working, AtFlags::empty()).ok();
-                named?;
-            } else if !is_there {
-                unlinked.push(file);
-            }
-        }
-        Ok(unlinked)
-    }
-}
+use super::destination::{Destination, LastFolder, taken};
+use super::marks::{Claim, Mark};
+use super::working::{look, names_in, open_in, rename_if_free};
+use crate::Inventory;
 
 impl Destination {
     /// Renames what an earlier copy spells in another Unicode form, rather than put a twin beside it.
-    pub(super) fn respell<'a>(
-        &self,
-        paths: impl Iterator<Item = &'a SharePath>,
-    ) -> Result<(), Refusal> {
+    /// What holds anything of the user's keeps its name.
+    pub(super) fn respell(&self, inventory: &Inventory) -> Result<(), Refusal> {
+        // A version without times keeps no spellings either.
+        if self.existing == Existing::Refuse || !inventory.is_dated() {
+            return Ok(());
+        }
+        let paths = inventory.paths().chain(inventory.spellings.keys());
         let mut by_folder = BTreeMap::<SharePath, HashMap<&str, &SharePath>>::new();
         for path in paths.filter(|path| !self.spelled(path).is_ascii()) {
             by_folder
@@ -74,16 +32,24 @@ impl Destination {
                 .insert(path.name(), path);
         }
         for (path, wanted) in by_folder {
-            let folder = self.folder(&path)?;
-            let names = Dir::read_from(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            for entry in names.map_err(|error| self.refusal(&path, error.into()))? {
-                let name =
-                    entry.file_name().to_str().ok().and_then(|it| it.parse::<SharePath>().ok());
-                let Some(path) = name.and_then(|name| wanted.get(name.as_str())) else { continue };
-                let to = self.spelled(path);
-                if statat(&folder, to, AtFlags::SYMLINK_NOFOLLOW).err() == Some(Errno::NOENT) {
-                    renameat(&folder, entry.file_name(), &folder, to)
-                        .map_err(|error| self.refusal(path, error.into()))?;
+            self.excuse(self.respell_in(&path, &wanted).map_err(|it| self.refusal(&path, it)))?;
+        }
+        Ok(())
+    }
+
+    fn respell_in(&self, path: &SharePath, wanted: &HashMap<&str, &SharePath>) -> io::Result<()> {
+        let Some(folder) = self.existing_folder(path)? else { return Ok(()) };
+        for name in names_in(&folder)? {
+            let canonical = name.to_str().and_then(|it| it.parse::<SharePath>().ok());
+            let Some(path) = canonical.and_then(|it| wanted.get(it.as_str())) else { continue };
+            let (to, guard) = (self.spelled(path).as_ref(), self.guard.as_ref());
+            let claim =
+                || guard.map_or(Ok(Claim::Written), |it| it.claim_to_all(&folder, &name, path));
+            if look(&folder, to)?.is_none() && claim()? >= Claim::Found {
+                match rename_if_free(&folder, &name, to) {
+                    // Another download was first.
+                    Err(Errno::NOENT | Errno::EXIST) => {}
+                    renamed => renamed?,
                 }
             }
         }
@@ -105,7 +71,22 @@ impl Destination {
         }
     }
 
-    pub(super) fn make_link(
+    pub(super) fn make_links(&self, links: &[(SharePath, Link)]) -> Result<(), Refusal> {
+        let (mut last, mut present) = (LastFolder::default(), Vec::new());
+        for (path, link) in links {
+            let is_there = self.excuse(self.has_link(path, link, &mut last))?;
+            if let (Some(guard), Some(false)) = (&self.guard, is_there) {
+                guard.mark(path, Mark::link(link.target().as_bytes()).intended());
+            }
+            present.extend(is_there.map(|_| (path, link)));
+        }
+        self.save_marks()?;
+        present
+            .iter()
+            .try_for_each(|it| self.excuse(self.make_link(it.0, it.1, &mut last)).map(drop))
+    }
+
+    fn make_link(
         &self,
         path: &SharePath,
         link: &Link,
@@ -122,17 +103,18 @@ impl Destination {
             error => failed(error.into()),
         };
         if !self.has_link(path, link, last)? {
-            let made = symlinkat(link.target(), &folder, name);
-            // It may be another download that has just made it.
-            if made == Err(Errno::EXIST) && !self.has_link(path, link, last)? {
-                let working = format!("{}.link", self.working_name(path));
-                unlinkat(&folder, &working, AtFlags::empty()).ok();
-                symlinkat(link.target(), &folder, &working).map_err(not_made)?;
-                let replaced = self.replace(&folder, &working, path);
-                replaced.inspect_err(|_| _ = unlinkat(&folder, &working, AtFlags::empty()))?;
-            } else if made != Err(Errno::EXIST) {
-                made.map_err(not_made)?;
+            let make = |name: &str| symlinkat(link.target(), &folder, name);
+            match make(name) {
+                // It may be another download that has just made it.
+                Err(Errno::EXIST) if self.has_link(path, link, last)? => {}
+                Err(Errno::EXIST) => self.replace(&folder, path, make)?,
+                made => made.map_err(not_made)?,
             }
+        }
+        if let Some(guard) = &self.guard {
+            let (content, there) =
+                (Mark::link(link.target().as_bytes()), open_in(&folder, name, OFlags::PATH));
+            there.and_then(|there| guard.on_found(path, content, &there)).map_err(failed)?;
         }
         let dated = utimensat(&folder, name, &timestamps(link.modified), AtFlags::SYMLINK_NOFOLLOW);
         where_possible(dated.map_err(io::Error::from)).map_err(failed)

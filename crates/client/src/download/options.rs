@@ -6,8 +6,29 @@ pub enum Existing {
     /// Refuse the download, before any file is fetched.
     #[default]
     Refuse,
-    /// Replace it, a folder with all that is in it. A file waits until its replacement is verified.
+    /// Overwrite a file or link, once its replacement is verified. A folder that holds anything of
+    /// the user's stays, and fails the download after the rest has arrived.
     Replace,
+}
+
+/// What a copy has taken out of its place, or would have. Paths are below the destination, and a
+/// folder stands for all that was in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    pub deleted: Vec<String>,
+    /// What gave way to the version, and may be the user's.
+    pub kept: Vec<Kept>,
+    /// What the version no longer has, and which stays because the copy only found it there.
+    pub left: Vec<String>,
+    /// Why the record of what was written could not be saved.
+    pub unrecorded: Option<String>,
+}
+
+/// Something that was at `path`, and has been renamed.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Kept {
+    pub path: String,
+    pub kept_as: String,
 }
 
 /// How far a download has come.

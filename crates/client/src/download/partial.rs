@@ -19,12 +19,14 @@ use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{
-    Advice, AtFlags, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs, statat, unlinkat,
+    Advice, AtFlags, FallocateFlags, OFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, fadvise,
+    fallocate, fstatvfs, futimens, statat, unlinkat,
 };
 use rustix::io::Errno;
 
 use super::attributes::{is_sparse, set_attributes, write_sparsely};
-use super::destination::{Destination, Found, LastFolder, changed_meanwhile};
+use super::destination::{Destination, Found, LastFolder, StatusTime, changed_meanwhile};
+use super::marks::Mark;
 use super::wanted::Wanted;
 use super::working::open_in;
 use crate::BLOCK_BYTES;
@@ -55,14 +57,14 @@ pub(super) struct Partial {
 pub(super) enum Opened {
     /// With the blocks that are missing.
     Partial(Arc<Partial>, Vec<u64>),
-    /// Another download is writing it.
-    Busy(Wanted),
+    /// Another download is writing it, and last showed a sign of life then.
+    Busy(Wanted, StatusTime),
     /// Another download has finished it.
     Done(FileEntry),
 }
 
 /// A file that is verified and on disk.
-pub(super) struct Sealed(Arc<Partial>);
+pub(super) struct Sealed(Arc<Partial>, Mark);
 
 /// What became of a block.
 pub(super) struct Written {
@@ -90,7 +92,8 @@ impl Partial {
         };
         let (data, working) = (create("part")?, format!("{stem}.part"));
         let Some(found) = lock(&folder, &working, &data).map_err(failed)? else {
-            return Ok(Opened::Busy(wanted));
+            let held = data.metadata().map_err(failed)?;
+            return Ok(Opened::Busy(wanted, (held.ctime(), held.ctime_nsec())));
         };
         let named = match destination.examine(&folder, &path, entry, wanted.found) {
             Ok(Found::Foreign) => Err(changed_meanwhile(&path)),
@@ -149,7 +152,15 @@ impl Partial {
         synced.clone().map(drop)
     }
 
-    /// Checks and syncs the complete file. Only then may it be named, or a crash could leave the
+    /// Moves the working file's status time, which tells a download that waits for it to go on waiting.
+    pub fn show_life(&self) {
+        let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+        let times =
+            Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
+        futimens(&self.data, &times).ok();
+    }
+
+    /// Checks, syncs and marks the complete file. Only then may it be named, or a crash could leave the
     /// name on blocks that never reached the disk.
     pub fn seal(self: Arc<Self>) -> Result<Sealed, Refusal> {
         // The list is only the word of whoever could write here, so the file's own hash decides.
@@ -162,7 +173,8 @@ impl Partial {
         if self.entry.size > 0 {
             self.sync(usize::MAX)?;
         }
-        Ok(Sealed(self))
+        let mark = self.destination.mark(&self.path, self.entry, &self.data)?;
+        Ok(Sealed(self, mark))
     }
 
     fn is_whole(&self) -> Result<bool, Refusal> {
@@ -226,11 +238,11 @@ impl Partial {
 }
 
 impl Sealed {
-    /// Gives the file its name.
+    /// Gives the file its name. Its mark must have been saved.
     pub fn name(self) -> Result<(), Refusal> {
         let file = self.0;
         let working = format!("{}.part", file.stem);
-        if !file.destination.name(&file.folder, &working, &file.path, file.entry)? {
+        if !file.destination.name(&file.folder, &working, &file.path, file.entry, self.1)? {
             file.remove("part");
         }
         file.blank.store(false, Ordering::Relaxed);

@@ -1,22 +1,26 @@
 //! What this device has put in a copy, so that it can tell that from the user's own work.
 //!
-//! A mark says that some path may hold certain bytes, a certain link, or a folder. It is made before
-//! the file is written, and dropped once the file is replaced or deleted. Whatever has no mark is
-//! the user's, so a record that is lost or cut short can only make a copy change less.
+//! A mark says that some path may hold certain bytes, a certain link, or a folder, and how they came
+//! there. It is saved before a file gets its name, and dropped once the file is replaced or deleted.
+//! Whatever has no mark is the user's, so a record that is lost or cut short can only make a copy
+//! change less.
 //!
 //! The record is a log of rows of one size, to which any number of downloads append. It is kept
 //! outside the copy, which then holds nothing but the share's files.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use countdown_content::Kind;
 use countdown_host::files;
-use countdown_model::{Hash, ShareId, SharePath};
+use countdown_model::{Hash, Refusal, ShareId, SharePath, escape};
+
+use super::folding::fold;
+use super::marks::{Claim, Identity, Key, Mark};
 
 const MAGIC: &[u8] = b"countdown copy 1\n";
 const ADD: u8 = b'+';
@@ -26,20 +30,28 @@ const ROW_BYTES: usize = 1 + 2 * size_of::<Key>();
 const SPARE_ROWS: usize = 1024;
 /// A copy that is gone may be on a disk that is not mounted, so this many of their records stay.
 const MAX_ORPHANS: usize = 256;
+/// How often, and how far apart, a download tries for the lock that one which is stopped may hold.
+const LOCKING: (usize, Duration) = (5000, Duration::from_millis(2));
 
-type Key = [u8; 16];
 type Row = (u8, Key, Key);
 
-/// What a name holds, in short.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Mark(Key);
+/// Where the marks of a path are: under the first key, and those of earlier releases under the second.
+#[derive(Clone, Copy)]
+pub(super) struct Place([Key; 2]);
 
 /// The marks of one share in one folder.
 #[derive(Default)]
 pub(super) struct Record {
-    marks: BTreeSet<(Key, Key)>,
+    marks: Marks,
     unsaved: Vec<Row>,
     log: Option<Log>,
+}
+
+/// Each mark by its path, with the count of marks that had been added before it.
+#[derive(Default)]
+struct Marks {
+    all: BTreeMap<(Key, Key), u64>,
+    clock: u64,
 }
 
 struct Log {
@@ -50,25 +62,22 @@ struct Log {
     read: Option<(File, u64)>,
 }
 
-impl Mark {
-    pub const FOLDER: Self = Self([0; 16]);
-    /// On the top folder: the files from before there was a record have been looked for.
-    pub const SEARCHED: Self = Self([1; 16]);
-
-    pub fn of(kind: &Kind) -> Self {
-        match kind {
-            Kind::File(file) => Self::file(file.hash),
-            Kind::Link(link) => Self::link(link.target().as_bytes()),
-            Kind::Folder(_) => Self::FOLDER,
-        }
+impl Place {
+    pub fn of(path: &SharePath, ignores_case: bool) -> Self {
+        let exact = key(path.as_str());
+        Self([if ignores_case { key(&fold(path.as_str())) } else { exact }, exact])
     }
 
-    pub fn file(hash: Hash) -> Self {
-        Self(std::array::from_fn(|at| hash.0[at]))
+    pub fn from_key(key: Key) -> Self {
+        Self([key; 2])
     }
 
-    pub fn link(target: &[u8]) -> Self {
-        Self::file(Hash(blake3::derive_key("countdown copy link", target)))
+    pub fn key(self) -> Key {
+        self.0[0]
+    }
+
+    fn keys(self) -> impl Iterator<Item = Key> {
+        self.0.into_iter().take(if self.0[0] == self.0[1] { 1 } else { 2 })
     }
 }
 
@@ -82,72 +91,110 @@ impl Record {
             read: None,
         });
         let mut record = Self { log, ..Self::default() };
-        record.save();
+        record.refresh();
         record
     }
 
-    pub fn has(&self, path: &SharePath, mark: Mark) -> bool {
-        self.marks.contains(&(key(path), mark.0))
+    pub fn has(&self, place: Place, mark: Mark) -> bool {
+        self.marks_at(place).any(|(_, other, _)| other == mark)
     }
 
-    pub fn knows(&self, path: &SharePath) -> bool {
-        self.marks_at(key(path)).next().is_some()
+    pub fn knows(&self, place: Place) -> bool {
+        self.marks_at(place).next().is_some()
     }
 
-    pub fn add(&mut self, path: &SharePath, mark: Mark) {
-        self.change((ADD, key(path), mark.0));
+    /// How far a thing at `place` with that `content` and `identity` is the copy's.
+    pub fn claim(&self, place: Place, content: Mark, identity: Identity) -> Claim {
+        let claims = self.marks_at(place).map(|(_, mark, _)| mark.claim(content, identity));
+        claims.max().unwrap_or(Claim::None)
     }
 
-    pub fn remove(&mut self, path: &SharePath, mark: Mark) {
-        self.change((DROP, key(path), mark.0));
+    pub fn add(&mut self, place: Place, mark: Mark) {
+        self.change((ADD, place.key(), mark.0));
     }
 
-    /// Drops every mark of `path` but the one that it is now known to have.
-    pub fn settle(&mut self, path: &SharePath, mark: Mark) {
-        let path = key(path);
-        let others: Vec<Key> = self.marks_at(path).filter(|it| *it != mark.0).collect();
-        others.into_iter().for_each(|other| self.change((DROP, path, other)));
+    pub fn remove(&mut self, place: Place, mark: Mark) {
+        self.change((DROP, place.key(), mark.0));
     }
 
-    /// Stores the changes, and takes in those of other downloads. A failure loses no file, so it
-    /// is logged, and the next call tries again.
-    pub fn save(&mut self) {
-        match self.log.as_mut().map_or(Ok(()), |log| log.exchange(&mut self.marks, &self.unsaved)) {
-            Ok(()) => self.unsaved = Vec::new(),
-            Err(error) => tracing::warn!(%error, "the record of a copy was not saved"),
+    /// Leaves `place` the `mark` that it is now known to have. Those from after the clock read
+    /// `began` stay too, as another download may be about to name their files.
+    pub fn settle(&mut self, place: Place, mark: Mark, began: u64) {
+        let is_stale = |(path, other, added): &(Key, Mark, u64)| {
+            (*path, *other) != (place.key(), mark) && (*added < began || *other == mark.intended())
+        };
+        let stale: Vec<_> = self.marks_at(place).filter(is_stale).collect();
+        self.add(place, mark);
+        stale.into_iter().for_each(|(path, other, _)| self.change((DROP, path, other.0)));
+    }
+
+    /// Takes in the changes of other downloads, and gives the clock. What cannot be read leaves
+    /// files to the user, and fails the next [`Self::save`].
+    pub fn refresh(&mut self) -> u64 {
+        if let Some(log) = self.log.as_mut().filter(|log| log.has_news()) {
+            log.read_on(&mut self.marks, false).ok();
         }
+        self.marks.clock
     }
 
-    fn marks_at(&self, path: Key) -> impl Iterator<Item = Key> {
-        self.marks.range((path, [0; 16])..=(path, [u8::MAX; 16])).map(|(_, mark)| *mark)
+    /// Makes the changes durable. After a failure the next call tries again.
+    pub fn save(&mut self) -> Result<(), Refusal> {
+        if let Some(log) = self.log.as_mut().filter(|_| !self.unsaved.is_empty()) {
+            log.exchange(&mut self.marks, &self.unsaved).map_err(|error| {
+                Refusal::LocalFault(format!(
+                    "the record of what was written cannot be saved in `{}`: {error}",
+                    escape(&log.path.parent().unwrap_or(&log.path).to_string_lossy())
+                ))
+            })?;
+        }
+        self.unsaved = Vec::new();
+        Ok(())
+    }
+
+    fn marks_at(&self, place: Place) -> impl Iterator<Item = (Key, Mark, u64)> {
+        let at = |path| self.marks.all.range((path, [0; 16])..=(path, [u8::MAX; 16]));
+        place.keys().flat_map(at).map(|((path, mark), added)| (*path, Mark(*mark), *added))
     }
 
     fn change(&mut self, row: Row) {
-        if apply(&mut self.marks, row) {
+        if self.marks.apply(row) {
             self.unsaved.push(row);
+        }
+    }
+}
+
+impl Marks {
+    /// Whether it changed anything. A power cut can leave rows of zeros.
+    fn apply(&mut self, (change, path, mark): Row) -> bool {
+        match change {
+            ADD if !self.all.contains_key(&(path, mark)) => {
+                self.all.insert((path, mark), self.clock);
+                self.clock += 1;
+                true
+            }
+            DROP => self.all.remove(&(path, mark)).is_some(),
+            _ => false,
         }
     }
 }
 
 impl Log {
     /// Applies to `marks` the rows that others have appended, and then appends `rows`.
-    fn exchange(&mut self, marks: &mut BTreeSet<(Key, Key)>, rows: &[Row]) -> io::Result<()> {
+    fn exchange(&mut self, marks: &mut Marks, rows: &[Row]) -> io::Result<()> {
         let folder = self.path.parent().expect("it is in the cache").to_owned();
         files::private_folder(&folder)?;
-        let lock = File::open(&folder)?;
-        lock.lock()?;
-        let found = self.read_on(marks)?;
-        rows.iter().for_each(|row| _ = apply(marks, *row));
-        let most = (self.header.len() + (2 * marks.len() + SPARE_ROWS) * ROW_BYTES) as u64;
+        let lock = lock(&folder)?;
+        let found = self.read_on(marks, true)?;
+        rows.iter().for_each(|row| _ = marks.apply(*row));
+        let most = (self.header.len() + (2 * marks.all.len() + SPARE_ROWS) * ROW_BYTES) as u64;
         match found {
-            _ if rows.is_empty() => Ok(()),
             Some((file, end)) if end <= most => {
                 file.write_all_at(&encode(rows.iter().copied()), end)?;
                 drop(lock);
                 file.sync_all()
             }
             found => {
-                let all = encode(marks.iter().map(|(path, mark)| (ADD, *path, *mark)));
+                let all = encode(marks.all.keys().map(|(path, mark)| (ADD, *path, *mark)));
                 files::replace(&self.path, &[&self.header[..], &all].concat())?;
                 drop(lock);
                 found.map_or_else(|| prune(&folder), |_| Ok(()))
@@ -155,9 +202,17 @@ impl Log {
         }
     }
 
+    fn has_news(&self) -> bool {
+        let is_read = |now: fs::Metadata| {
+            let (file, end) = self.read.as_ref()?;
+            Some(now.len() == *end && now.ino() == file.metadata().ok()?.ino())
+        };
+        self.path.metadata().is_ok_and(|now| is_read(now) != Some(true))
+    }
+
     /// Gives the file and the end of its last whole row, unless there is no such log.
-    fn read_on(&mut self, marks: &mut BTreeSet<(Key, Key)>) -> io::Result<Option<(File, u64)>> {
-        let mut file = match File::options().read(true).write(true).open(&self.path) {
+    fn read_on(&mut self, marks: &mut Marks, to_write: bool) -> io::Result<Option<(File, u64)>> {
+        let mut file = match File::options().read(true).write(to_write).open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
@@ -175,7 +230,7 @@ impl Log {
         let rows = bytes.as_chunks::<ROW_BYTES>().0;
         for [change, keys @ ..] in rows {
             let keys = keys.as_chunks().0;
-            apply(marks, (*change, keys[0], keys[1]));
+            marks.apply((*change, keys[0], keys[1]));
         }
         let end = start + (rows.len() * ROW_BYTES) as u64;
         self.read = Some((file.try_clone()?, end));
@@ -183,21 +238,23 @@ impl Log {
     }
 }
 
-/// Whether it changed anything. A power cut can leave rows of zeros.
-fn apply(marks: &mut BTreeSet<(Key, Key)>, (change, path, mark): Row) -> bool {
-    match change {
-        ADD => marks.insert((path, mark)),
-        DROP => marks.remove(&(path, mark)),
-        _ => false,
+fn lock(folder: &Path) -> io::Result<File> {
+    let lock = File::open(folder)?;
+    for _ in 0..LOCKING.0 {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCKING.1),
+            locked => return Ok(locked.map(|()| lock)?),
+        }
     }
+    Err(io::Error::other("another download holds it, and may have been stopped"))
 }
 
 fn encode(rows: impl Iterator<Item = Row>) -> Vec<u8> {
     rows.flat_map(|(change, path, mark)| [change].into_iter().chain(path).chain(mark)).collect()
 }
 
-fn key(path: &SharePath) -> Key {
-    Mark::file(Hash(blake3::hash(path.as_str().as_bytes()).into())).0
+fn key(path: &str) -> Key {
+    Mark::file(Hash(blake3::hash(path.as_bytes()).into())).0
 }
 
 /// Deletes the oldest records of copies that are gone.
@@ -226,6 +283,10 @@ mod tests {
         Record::open(Some(cache), "/copy".as_ref(), 7)
     }
 
+    fn place(path: &str) -> Place {
+        Place::of(&path.parse().unwrap(), false)
+    }
+
     fn take(number: usize) -> Mark {
         Mark::link(&number.to_le_bytes())
     }
@@ -238,36 +299,36 @@ mod tests {
     fn downloads_keep_each_others_marks_while_the_log_stays_short() {
         let cache = tempfile::tempdir().unwrap();
         let (mut busy, mut quiet) = (open(cache.path()), open(cache.path()));
-        let (frame, notes) = ("frame".parse().unwrap(), "notes".parse().unwrap());
+        let (frame, notes) = (place("frame"), place("notes"));
         for round in 0..10 {
-            quiet.add(&notes, take(round));
-            quiet.save();
+            quiet.add(notes, take(round));
+            quiet.save().unwrap();
             for number in round * 500..(round + 1) * 500 {
-                busy.add(&frame, take(number));
-                busy.settle(&frame, take(number));
+                busy.add(frame, take(number));
+                busy.settle(frame, take(number), u64::MAX);
             }
-            busy.save();
+            busy.save().unwrap();
         }
         let later = open(cache.path());
-        assert!((0..10).all(|round| later.has(&notes, take(round))));
-        assert!(later.has(&frame, take(4999)) && later.marks.len() == 11);
+        assert!((0..10).all(|round| later.has(notes, take(round))));
+        assert!(later.has(frame, take(4999)) && later.marks.all.len() == 11);
         assert!(log(&later).metadata().unwrap().len() < (3 * SPARE_ROWS * ROW_BYTES) as u64);
     }
 
     #[test]
     fn a_row_that_is_cut_short_costs_only_its_own_mark() {
         let cache = tempfile::tempdir().unwrap();
-        let (mut record, frame) = (open(cache.path()), "frame".parse().unwrap());
+        let (mut record, frame) = (open(cache.path()), place("frame"));
         for number in 0..2 {
-            record.add(&frame, take(number));
-            record.save();
+            record.add(frame, take(number));
+            record.save().unwrap();
         }
         let file = File::options().write(true).open(log(&record)).unwrap();
         file.set_len(file.metadata().unwrap().len() - 5).unwrap();
         let mut record = open(cache.path());
-        record.add(&frame, take(2));
-        record.save();
+        record.add(frame, take(2));
+        record.save().unwrap();
         let record = open(cache.path());
-        assert_eq!([0, 1, 2].map(|number| record.has(&frame, take(number))), [true, false, true]);
+        assert_eq!([0, 1, 2].map(|number| record.has(frame, take(number))), [true, false, true]);
     }
 }

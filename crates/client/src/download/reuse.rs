@@ -47,9 +47,12 @@ impl LocalCopy {
         let working = format!("{}.part", to.partial_name(&self.to, self.entry));
         let copy = open_in(&folder, &working, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).ok()?;
         copy.try_lock().ok()?;
-        let named = self.fill(&copy, source).is_ok()
-            && to.name(&folder, &working, &self.to, self.entry).is_ok();
-        if !named {
+        let name = || {
+            let mark = to.mark(&self.to, self.entry, &copy)?;
+            to.save_marks()?;
+            to.name(&folder, &working, &self.to, self.entry, mark)
+        };
+        if self.fill(&copy, source).is_err() || name() != Ok(true) {
             unlinkat(&folder, working, AtFlags::empty()).ok();
         }
         Some(())

@@ -3,10 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use countdown_content::Link;
 use countdown_model::{Frames, Refusal, Scope, SharePath, escape};
+use rustix::fs::{OFlags, readlinkat};
 
+use super::Existing;
 use super::destination::Destination;
-use super::guard::{is_folder, look};
+use super::folding::{ignores_case, look_alike};
+use super::guard::Guard;
+use super::marks::Mark;
+use super::working::open_in;
 use crate::Inventory;
 
 /// What a copy lacks of its version. Everything else has arrived.
@@ -14,6 +20,8 @@ use crate::Inventory;
 pub struct Shortfall {
     /// Names that hold something which the copy did not write, and which was left as it is.
     pub in_the_way: Vec<SharePath>,
+    /// Groups of names that the destination's disk takes for one. None of them was written.
+    pub clashes: Vec<Vec<SharePath>>,
     /// Links that were not made, each with its target, which lies outside the paths that are fetched.
     pub dead_links: Vec<(SharePath, String)>,
     /// Paths and frames that the version does not have, as they are typed. The copy keeps what it
@@ -40,8 +48,16 @@ impl Shortfall {
         if let Some(path) = self.in_the_way.first() {
             return Err(Refusal::BadInput(format!(
                 "`{path}`{} in the destination is not as the copy left it, or is open for writing, so it \
-                 stays; move it away, or add --replace to overwrite files",
+                 stays; move it away, or add --replace to overwrite files, or --adopt if this is a \
+                 copy that was moved or has lost its record",
                 others(self.in_the_way.len())
+            )));
+        }
+        if let Some([one, other, ..]) = self.clashes.first().map(Vec::as_slice) {
+            return Err(Refusal::BadInput(format!(
+                "`{one}` and `{other}`{} are one name on the destination's disk, which ignores case, \
+                 so neither was written; choose a destination on another disk",
+                others(self.clashes.len())
             )));
         }
         if let Some(item) = self.absent.first().filter(|_| self.needs_absent) {
@@ -135,25 +151,45 @@ impl Destination {
         dead
     }
 
-    /// Takes out of `inventory` each folder and link whose name holds something of the user's, with
-    /// all below it. Files are looked at later, on many threads.
-    pub(super) fn skip_taken_names(&self, inventory: &mut Inventory) -> Result<(), Refusal> {
-        let folders = folders_of(inventory).into_iter().skip(1).map(|path| (path, true));
-        let links = inventory.links.iter().map(|(path, _)| (path.clone(), false));
-        let mut taken = BTreeSet::new();
-        for (path, wants_folder) in folders.chain(links) {
-            let is_free = || -> io::Result<bool> {
-                let above = self.existing_folder(&path.parent().unwrap_or_default())?;
-                let Some(above) = above else { return Ok(true) };
-                let found = look(&above, self.spelled(&path).as_ref())?;
-                Ok((wants_folder && found.as_ref().is_some_and(is_folder))
-                    || self.may_replace(&above, &path)?)
-            };
-            if !is_free().map_err(|error| self.refusal(&path, error))? {
-                taken.insert(path);
+    /// The groups of `paths` that would be one name here.
+    pub(super) fn clashes<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a SharePath>,
+    ) -> Vec<Vec<SharePath>> {
+        let (mut groups, mut answers) = (look_alike(paths), BTreeMap::new());
+        let is_blind = |folder: &SharePath| {
+            let mut upwards = std::iter::successors(Some(folder.clone()), SharePath::parent);
+            let nearest = upwards.find_map(|it| self.existing_folder(&it).ok()?);
+            nearest.is_some_and(|folder| ignores_case(&folder, true).unwrap_or(false))
+        };
+        groups.retain(|it| {
+            *answers.entry(it[0].parent().unwrap_or_default()).or_insert_with_key(is_blind)
+        });
+        groups.sort();
+        groups
+    }
+
+    /// Marks the folders of `inventory`. Takes out of it all that is at or below a name that is
+    /// `barred`, or a folder's or link's name that holds something of the user's. Files are looked at
+    /// later, on many threads.
+    pub(super) fn skip_taken_names(
+        &self,
+        guard: &Guard,
+        inventory: &mut Inventory,
+        mut barred: BTreeSet<SharePath>,
+    ) -> Result<(), Refusal> {
+        let folders = all_folders(inventory).into_iter().skip(1).map(|path| (path, None));
+        let links = inventory.links.iter().map(|(path, link)| (path.clone(), Some(link)));
+        for (path, link) in folders.chain(links) {
+            if path.lineage().any(|above| barred.contains(above)) {
+                continue;
+            }
+            let is_free = self.is_free(guard, &path, link).map_err(|it| self.refusal(&path, it));
+            if self.excuse_early(is_free)? != Some(true) {
+                barred.insert(path);
             }
         }
-        let is_free = |path: &SharePath| !path.lineage().any(|above| taken.contains(above));
+        let is_free = |path: &SharePath| !path.lineage().any(|above| barred.contains(above));
         inventory.files.retain(|(path, _)| is_free(path));
         inventory.links.retain(|(path, _)| is_free(path));
         inventory.dates.retain(|(path, _)| is_free(path));
@@ -161,6 +197,42 @@ impl Destination {
         inventory.folders.retain(is_free);
         Ok(())
     }
+
+    /// Whether `path` can become `link`, or else a folder. A download that replaces nothing
+    /// refuses later, with a message of its own.
+    fn is_free(&self, guard: &Guard, path: &SharePath, link: Option<&Link>) -> io::Result<bool> {
+        let (name, may_replace) = (self.spelled(path), self.existing == Existing::Replace);
+        let above = self.existing_folder(&path.parent().unwrap_or_default())?;
+        if let Some(link) = link {
+            let Some(above) = above.filter(|_| may_replace) else { return Ok(true) };
+            let target = readlinkat(&above, name, Vec::new());
+            return Ok(target.is_ok_and(|it| it.as_bytes() == link.target().as_bytes())
+                || guard.may_replace(&above, name, path)?);
+        }
+        let there = || match above.as_ref().map(|above| open_in(above, name, OFlags::PATH)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            there => there.transpose(),
+        };
+        let is_free = match (&above, there()?) {
+            (Some(above), Some(_)) => may_replace && guard.may_become_folder(above, name, path)?,
+            _ => true,
+        };
+        if is_free {
+            guard.mark(path, Mark::FOLDER.intended());
+            return Ok(true);
+        }
+        match there()? {
+            Some(folder) if folder.metadata()?.is_dir() => {
+                guard.on_found(path, Mark::FOLDER, &folder).map(|()| true)
+            }
+            _ => Ok(!may_replace),
+        }
+    }
+}
+
+/// [`folders_of`], and the empty ones.
+pub(super) fn all_folders(inventory: &Inventory) -> BTreeSet<SharePath> {
+    folders_of(inventory).into_iter().chain(inventory.folders.iter().cloned()).collect()
 }
 
 /// Every folder that holds a name from `inventory`, or lies on the way to one.

@@ -1,102 +1,119 @@
 //! Deletes from a destination what a version does not have, if the copy put it there.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use countdown_content::Entry;
 use countdown_model::{Refusal, Scope, SharePath};
-use rustix::fs::{AtFlags, Dir, statat};
 
+use super::clear::Cleared;
 use super::destination::Destination;
+use super::folding::fold;
 use super::guard::{Guard, child_of};
+use super::marks::Claim;
 use super::shortfall::Scopes;
-use super::working::{is_in_use, remove, working_stem};
+use super::working::{is_folder, look, names_in};
 use crate::listing::find;
 
 pub(super) struct Sweep {
     pub destination: Destination,
     pub guard: Arc<Guard>,
     /// Only what these cover is deleted. Another capability may have brought the rest.
-    pub scopes: Option<Scopes>,
+    pub scopes: Scopes,
     /// The items of those scopes that the version lacks. Nothing is deleted there.
     pub absent: Vec<Scope>,
-    /// Working names that go in any case.
-    pub abandoned: HashSet<String>,
 }
 
 impl Sweep {
-    pub fn has_work(&self) -> bool {
-        self.scopes.is_some() || !self.abandoned.is_empty()
-    }
-
-    /// Gives the copy's own paths in `folders` that are not among their entries, and deletes them
-    /// if `for_real`.
+    /// Reports the copy's own paths in `folders` that are not among their entries, and deletes them
+    /// if `for_real`. Trouble at one name stops no other.
     pub fn run(
         &self,
         folders: &[(SharePath, Arc<[Entry]>)],
         for_real: bool,
-    ) -> Result<Vec<String>, Refusal> {
-        let mut extras = Vec::new();
-        for (path, wanted) in folders.iter().filter(|_| self.has_work()) {
-            let swept = self.sweep(path, wanted, for_real, &mut extras);
-            if swept.map_err(|error| self.destination.refusal(path, error))? && for_real {
-                self.destination.sync_folder(path)?;
+    ) -> Result<(), Refusal> {
+        let to = &self.destination;
+        for (path, wanted) in folders {
+            let mut cleared = Cleared::default();
+            let swept = self.sweep(path, wanted, for_real, &mut cleared);
+            let has_deleted = for_real && !cleared.deleted.is_empty();
+            self.guard.report_deleted(cleared.deleted);
+            let left = cleared.left.iter().map(|path| path.as_str().into());
+            self.guard.changes.lock().left.extend(left);
+            to.excuse(swept)?;
+            if has_deleted {
+                to.excuse(to.sync_folder(path))?;
             }
         }
-        extras.sort();
-        Ok(extras.iter().map(|path| path.as_str().into()).collect())
+        to.outcome()
     }
 
-    /// Gives whether the folder had anything to delete.
     fn sweep(
         &self,
         path: &SharePath,
         wanted: &[Entry],
         for_real: bool,
-        extras: &mut Vec<SharePath>,
-    ) -> io::Result<bool> {
-        let Some(folder) = self.destination.existing_folder(path)? else { return Ok(false) };
-        let (mut has_deleted, folded) = (false, LazyCell::new(|| by_lower_case(wanted)));
-        for entry in Dir::read_from(&folder)?.collect::<Result<Vec<_>, _>>()? {
-            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+        out: &mut Cleared,
+    ) -> Result<(), Refusal> {
+        let to = &self.destination;
+        let folder = to.existing_folder(path).map_err(|error| to.refusal(path, error))?;
+        let Some(folder) = folder else { return Ok(()) };
+        let names = names_in(&folder).map_err(|error| to.refusal(path, error))?;
+        let respelled = LazyCell::new(|| found_otherwise(&folder, &names, wanted));
+        for name in &names {
             let Some(child) = child_of(path, name).filter(|child| child != path) else { continue };
-            let is_wanted = find(wanted, child.name()).is_some_and(|entry| name == entry.spelled())
-                || folded
-                    .get(&child.name().to_lowercase())
-                    .is_some_and(|other| is_one_file(&folder, name, other));
-            if is_wanted {
+            if !self.scopes.cover(&child) || self.absent.iter().any(|item| item.covers(&child)) {
                 continue;
             }
-            let is_extra = self.scopes.as_ref().is_some_and(|scopes| scopes.cover(&child))
-                && !self.absent.iter().any(|item| item.covers(&child));
-            match name.to_str().and_then(working_stem) {
-                Some(stem) if !is_extra && !self.abandoned.contains(stem) => {}
-                Some(stem) if for_real && !is_in_use(&folder, stem) => {
-                    remove(&folder, name)?;
-                    has_deleted = true;
-                }
-                None if is_extra => {
-                    has_deleted |=
-                        self.guard.remove_own(&folder, name, &child, for_real, extras)?;
-                }
-                _ => {}
-            }
+            let cleared = match find(wanted, child.name()).filter(|it| name == it.spelled()) {
+                Some(_) if for_real => continue,
+                Some(entry) => self.foresee(&folder, name, &child, entry, out),
+                None if respelled.contains(&fold(child.name())) => continue,
+                None => self.guard.clear(&folder, name, &child, for_real, out).map(drop),
+            };
+            to.excuse(cleared.map_err(|error| to.refusal(&child, error)))?;
         }
-        Ok(has_deleted)
+        Ok(())
+    }
+
+    /// Adds what would be deleted because `name` is to become a folder, or to stop being one.
+    fn foresee(
+        &self,
+        folder: &OwnedFd,
+        name: &OsStr,
+        path: &SharePath,
+        entry: &Entry,
+        out: &mut Cleared,
+    ) -> io::Result<()> {
+        let is_one = look(folder, name)?.as_ref().is_some_and(is_folder);
+        if is_one == entry.kind.is_folder() {
+            return Ok(());
+        }
+        let mut cleared = Cleared::default();
+        if !is_one && self.guard.rules().overwrites {
+            out.deleted.push(path.clone());
+        } else if self.guard.clear(folder, name, path, false, &mut cleared)? >= Claim::Found {
+            out.deleted.append(&mut cleared.deleted);
+        }
+        Ok(())
     }
 }
 
-/// A file system that ignores case or Unicode form may have a wanted file under another spelling.
-fn by_lower_case(wanted: &[Entry]) -> HashMap<String, &str> {
-    wanted.iter().map(|entry| (entry.name.to_lowercase(), entry.spelled())).collect()
-}
-
-fn is_one_file(folder: &OwnedFd, name: &OsStr, other: &str) -> bool {
-    let inode = |name: &OsStr| statat(folder, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| it.st_ino);
-    inode(name) == inode(other.as_ref())
+/// The folded names of the `wanted` entries that `folder` finds, though they are not among its
+/// `names`. It ignores case or Unicode form, and has them under another spelling.
+fn found_otherwise(
+    folder: &OwnedFd,
+    names: &[impl AsRef<OsStr>],
+    wanted: &[Entry],
+) -> HashSet<String> {
+    let names: HashSet<&OsStr> = names.iter().map(AsRef::as_ref).collect();
+    let is_hidden = |entry: &&Entry| {
+        let name = OsStr::new(entry.spelled());
+        !names.contains(name) && !matches!(look(folder, name), Ok(None))
+    };
+    wanted.iter().filter(is_hidden).map(|entry| fold(&entry.name)).collect()
 }

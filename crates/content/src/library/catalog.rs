@@ -86,6 +86,12 @@ impl Catalog {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
 
+    /// The top of the folder in which this device has the version's first file, if it has any.
+    pub fn folder_on_disk(&self) -> Option<PathBuf> {
+        let mut files = self.0.files(0, |_, address| address.may_have_copies());
+        files.find_map(|file| Some(file.ok()?.1?.spot.site.folder.to_path_buf()))
+    }
+
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
         result
             .map_err(|fault| LibraryError::unusable(&self.0.share_dir.version(self.0.root), fault))

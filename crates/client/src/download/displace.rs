@@ -1,0 +1,188 @@
+//! Takes one file or link out of its name. It is first moved aside, where no later save can reach
+//! it, and is looked at again there. So a save that came after the last look is never lost.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use countdown_model::SharePath;
+use rustix::fs::{AtFlags, OFlags, RenameFlags, renameat, renameat_with, unlinkat};
+use rustix::io::Errno;
+
+use super::guard::{Guard, child_of};
+use super::marks::{Claim, Key};
+use super::options::Kept;
+use super::record::Place;
+use super::working::{WORKING_PREFIX, names_in, open_in, rename_if_free};
+
+const ASIDE: &str = ".aside";
+/// Leaves room for the ending of a kept name, where names have at most 255 bytes.
+const MAX_KEPT_STEM: usize = 240;
+
+/// A hidden name in a folder. It has the key of the path's marks, for a later run to judge what a
+/// kill has left there.
+struct Aside {
+    name: String,
+    /// Tells other downloads that this is no leftover.
+    _busy: File,
+}
+
+impl Aside {
+    fn new(folder: &OwnedFd, place: Place) -> io::Result<Self> {
+        let busy = open_in(folder, ".", OFlags::DIRECTORY)?;
+        busy.try_lock_shared().ok();
+        let (key, unique) = (hex::encode(place.key()), rand::random::<u64>());
+        Ok(Self { name: format!("{WORKING_PREFIX}{key}-{unique:016x}{ASIDE}"), _busy: busy })
+    }
+}
+
+/// The place that `name` stands for, if something was moved aside to it.
+pub(super) fn aside_for(name: &OsStr) -> Option<Place> {
+    let middle = name.to_str()?.strip_prefix(WORKING_PREFIX)?.strip_suffix(ASIDE)?;
+    Some(Place::from_key(Key::try_from(hex::decode(middle.split_once('-')?.0).ok()?).ok()?))
+}
+
+impl Guard {
+    /// Gives `name` to what `make` puts under the name that it is told, in place of a file or link.
+    pub fn replace(
+        &self,
+        folder: &OwnedFd,
+        name: &str,
+        path: &SharePath,
+        make: impl FnOnce(&str) -> Result<(), Errno>,
+    ) -> io::Result<()> {
+        let place = self.place(path);
+        let aside = Aside::new(folder, place)?;
+        make(&aside.name)?;
+        let replaced = if self.rules().overwrites {
+            renameat(folder, &aside.name, folder, name).map_err(io::Error::from)
+        } else {
+            match renameat_with(folder, &aside.name, folder, name, RenameFlags::EXCHANGE) {
+                Ok(()) => return self.dispose(folder, aside.name.as_ref(), place, path),
+                // The name is free again, or the file system cannot exchange two.
+                Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => {
+                    self.replace_in_two_steps(folder, &aside.name, name, path)
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        replaced.inspect_err(|_| _ = unlinkat(folder, &aside.name, AtFlags::empty()))
+    }
+
+    /// Deletes the file or link `name` if the copy wrote it, and gives whether the name is free.
+    /// With a claim of at least `movable` it is kept under another name.
+    pub fn take_away(
+        &self,
+        folder: &OwnedFd,
+        name: &OsStr,
+        path: &SharePath,
+        movable: Claim,
+    ) -> io::Result<bool> {
+        let place = self.place(path);
+        let aside = Aside::new(folder, place)?;
+        let hidden = OsStr::new(&aside.name);
+        match renameat(folder, name, folder, hidden) {
+            Err(Errno::NOENT) => return Ok(true),
+            moved => moved?,
+        }
+        let seen = self.see_afresh(folder, hidden, place);
+        match seen {
+            Ok(None) => {}
+            Ok(Some(seen)) if seen.claim == Claim::Written && !seen.is_folder => {
+                unlinkat(folder, hidden, AtFlags::empty())?;
+                self.on_deleted(place, seen);
+            }
+            Ok(Some(seen)) if seen.claim >= movable && !seen.is_folder => {
+                self.keep(folder, hidden, path)?;
+            }
+            _ => {
+                if rename_if_free(folder, hidden, name).is_err() {
+                    self.keep(folder, hidden, path)?;
+                }
+                return seen.map(|_| false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Gives `name`, which was at `path`, a visible name beside that, and reports it.
+    pub fn keep(&self, folder: &OwnedFd, name: &OsStr, path: &SharePath) -> io::Result<()> {
+        let stem = &path.name()[..path.name().floor_char_boundary(MAX_KEPT_STEM)];
+        for number in 1.. {
+            let kept = format!("{stem}.kept-{number}");
+            match rename_if_free(folder, name, kept.as_ref()) {
+                Err(Errno::EXIST) => continue,
+                renamed => renamed?,
+            }
+            let above = &path.as_str()[..path.as_str().len() - path.name().len()];
+            let kept = Kept { path: path.as_str().into(), kept_as: format!("{above}{kept}") };
+            self.changes.lock().kept.push(kept);
+            break;
+        }
+        Ok(())
+    }
+
+    /// Deals with what killed downloads have left aside in the folder `path`, which has `names`.
+    pub fn finish_asides(
+        &self,
+        folder: &OwnedFd,
+        path: &SharePath,
+        names: &[impl AsRef<OsStr>],
+    ) -> io::Result<()> {
+        let mut asides =
+            names.iter().filter_map(|it| Some((it, aside_for(it.as_ref())?))).peekable();
+        if asides.peek().is_none() || open_in(folder, ".", OFlags::DIRECTORY)?.try_lock().is_err() {
+            return Ok(());
+        }
+        // Nobody was at work, so whatever is still there of those names is a leftover.
+        let beside = names_in(folder)?;
+        let beside: Vec<_> = beside.iter().filter_map(|name| child_of(path, name)).collect();
+        for (name, place) in asides {
+            let was = beside.iter().find(|it| self.place(it).key() == place.key()).cloned();
+            let Some(was) = was.or_else(|| child_of(path, "file".as_ref())) else { continue };
+            match self.dispose(folder, name.as_ref(), place, &was) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                disposed => disposed?,
+            }
+        }
+        Ok(())
+    }
+
+    fn replace_in_two_steps(
+        &self,
+        folder: &OwnedFd,
+        new: &str,
+        name: &str,
+        path: &SharePath,
+    ) -> io::Result<()> {
+        let place = self.place(path);
+        let old = Aside::new(folder, place)?;
+        match renameat(folder, name, folder, &old.name) {
+            Ok(()) | Err(Errno::NOENT) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let named = rename_if_free(folder, new.as_ref(), name.as_ref());
+        if named.is_ok() || rename_if_free(folder, old.name.as_ref(), name.as_ref()).is_err() {
+            self.dispose(folder, old.name.as_ref(), place, path)?;
+        }
+        Ok(named?)
+    }
+
+    /// Deletes what was moved `aside` from `path` if the copy wrote it, and otherwise keeps it.
+    fn dispose(
+        &self,
+        folder: &OwnedFd,
+        aside: &OsStr,
+        place: Place,
+        path: &SharePath,
+    ) -> io::Result<()> {
+        match self.see_afresh(folder, aside, place) {
+            Ok(None) => Ok(()),
+            Ok(Some(seen)) if seen.claim == Claim::Written && !seen.is_folder => {
+                Ok(unlinkat(folder, aside, AtFlags::empty())?)
+            }
+            _ => self.keep(folder, aside, path),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a record says about one name, and how far that makes the thing there the copy's.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use countdown_content::Kind;
+use countdown_model::Hash;
+use rustix::fs::fstatfs;
+
+pub(super) type Key = [u8; 16];
+
+/// The bytes of a mark that stand for the content. The others say how it came there.
+const CONTENT_BYTES: usize = 10;
+/// FAT, exFAT, FUSE, CIFS and SMB2, which may number a file anew each time that they load it.
+const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
+const NFS: u32 = 0x6969;
+
+/// What a name holds, in short. As it is made, it says only that this was found there. That is also
+/// all that the marks of release 0.4 prove.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Mark(pub Key);
+
+/// Tells a file from another with the same bytes, as far as its file system can.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Identity(Option<(u64, u128)>);
+
+/// How far something is the copy's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claim {
+    /// It is the user's.
+    None,
+    /// A cached listing has it under that name.
+    Listed,
+    /// It has been equal to the share's, but the user may have made it.
+    Found,
+    Written,
+}
+
+impl Mark {
+    pub const FOLDER: Self = Self([0; 16]);
+    /// On the top folder: the files from before there was a record have been looked for.
+    pub const SEARCHED: Self = Self([1; 16]);
+
+    pub fn of(kind: &Kind) -> Self {
+        match kind {
+            Kind::File(file) => Self::file(file.hash),
+            Kind::Link(link) => Self::link(link.target().as_bytes()),
+            Kind::Folder(_) => Self::FOLDER,
+        }
+    }
+
+    pub fn file(hash: Hash) -> Self {
+        Self(std::array::from_fn(|at| hash.0[at]))
+    }
+
+    pub fn link(target: &[u8]) -> Self {
+        Self::file(Hash(blake3::derive_key("countdown copy link", target)))
+    }
+
+    /// The copy wrote this content as that very file.
+    pub fn written(self, Identity(identity): Identity) -> Self {
+        let (inode, born) = identity.unwrap_or_default();
+        self.with(&[&inode.to_le_bytes()[..], &born.to_le_bytes()].concat())
+    }
+
+    /// The copy is about to make this link or folder, which has no identity yet.
+    pub fn intended(self) -> Self {
+        self.with(b"intended")
+    }
+
+    pub fn listed(self) -> Self {
+        self.with(b"listed")
+    }
+
+    /// What this mark says of a thing that has `content` and `identity`.
+    pub fn claim(self, content: Self, identity: Identity) -> Claim {
+        if self.0[..CONTENT_BYTES] != content.0[..CONTENT_BYTES] {
+            Claim::None
+        } else if self == content.written(identity) || self == content.intended() {
+            Claim::Written
+        } else if self == content.listed() {
+            Claim::Listed
+        } else {
+            Claim::Found
+        }
+    }
+
+    fn with(mut self, origin: &[u8]) -> Self {
+        let tail = &mut self.0[CONTENT_BYTES..];
+        tail.copy_from_slice(&blake3::hash(origin).as_bytes()[..tail.len()]);
+        self
+    }
+}
+
+impl Identity {
+    /// The inode's number and its time of birth, as a number is given out again at once.
+    pub fn of(file: &File) -> io::Result<Self> {
+        let found = file.metadata()?;
+        let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let identity = (found.ino(), born.unwrap_or_default().as_nanos());
+        Ok(Self((!RENUMBERING.contains(&file_system(file)?)).then_some(identity)))
+    }
+}
+
+/// Whether `file` is another user's. Some file systems show every file as someone else's.
+pub(super) fn is_another_users(file: &File) -> io::Result<bool> {
+    let kind = file_system(file)?;
+    Ok(file.metadata()?.uid() != rustix::process::geteuid().as_raw()
+        && kind != NFS
+        && !RENUMBERING.contains(&kind))
+}
+
+fn file_system(file: &File) -> io::Result<u32> {
+    Ok(fstatfs(file)?.f_type as u32)
+}
