@@ -249,8 +249,11 @@ fn a_watched_copy_outlasts_an_empty_count_and_a_file_that_is_overwritten_and_cha
     publish(&cluster, "echo changed > a/first; : > b");
     await_line(&cluster, "version 2 is not complete yet");
     assert!(fs::read(cluster.path("out/a/movie")).unwrap() == noise("a/movie", 2 * MIB));
-    // Whichever files the count paid for, these must not be taken for Monday's.
-    write(cluster.path("out/a/first"), "changed\n");
+    // Enough for the first file but not the movie. What has arrived must not be taken for Monday's.
+    cluster.admin().ok(&format!("top-up {cap} --reads 5"));
+    eventually("the first file is new", || {
+        (fs::read(cluster.path("out/a/first")).unwrap() == b"changed\n").then_some(())
+    });
 
     publish(&cluster, "rm b; cp -a ../monday/. .");
     cluster.admin().ok(&format!("top-up {cap} --reads 100"));

@@ -168,7 +168,10 @@ fn a_copy_that_has_no_record_goes_on_and_keeps_its_edits() {
     write(cluster.path("out/sh1/edited"), "mine\n");
     publish(&cluster, "cd sh1; rm cut edited; echo retake > redone");
     let cap = grant_following(&cluster, "--reads 99");
-    assert_eq!(agent.json(&format!("get {cap} out --delete"))["deleted"], json!(["sh1/cut"]));
+    assert!(agent.refused(2, &format!("get {cap} out --delete")).contains("--adopt"));
+    assert_eq!(shell(&cluster, "cd out/sh1; cat cut redone | wc -c"), "10\n");
+    let done = agent.json(&format!("get {cap} out --delete --adopt"));
+    assert_eq!((&done["deleted"], &done["kept"]), (&json!(["sh1/cut"]), &json!(null)));
     assert_eq!(shell(&cluster, "cd out/sh1; cat redone edited"), "retake\nmine\n");
 
     // With no listings either, only the files that are up to date can be recognised.
@@ -176,9 +179,11 @@ fn a_copy_that_has_no_record_goes_on_and_keeps_its_edits() {
     publish(&cluster, "echo third > sh1/redone");
     agent.refused(2, &format!("get {cap} out --delete"));
     publish(&cluster, "rm sh1/same");
-    let done = agent.json(&format!("get {cap} out --delete --replace"));
+    let done = agent.json(&format!("get {cap} out --delete --adopt"));
     assert_eq!(done["deleted"], json!(["sh1/same"]));
-    assert_eq!(shell(&cluster, "cd out/sh1; cat redone edited"), "third\nmine\n");
+    assert_eq!(done["kept"], json!([{"path": "sh1/redone", "kept_as": "sh1/redone.kept-1"}]));
+    let texts = shell(&cluster, "cd out/sh1; cat redone redone.kept-1 edited");
+    assert_eq!(texts, "third\nretake\nmine\n");
 }
 
 #[test]
