@@ -5,6 +5,7 @@ mod common;
 mod awkward_inputs;
 mod busy_mirrors;
 mod capabilities;
+mod copies;
 mod damage;
 mod divergence;
 mod excludes;

@@ -61,8 +61,8 @@ pub use commands::Revoked;
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use described::Described;
 pub use download::{
-    Alongside, Existing, Extras, KeptCopy, Progress, Reply, Shortfall, Updated, has_attributes,
-    set_attributes, timestamps, write_sparsely,
+    Alongside, Changes, Existing, Extras, Kept, KeptCopy, Progress, Reply, Shortfall, Updated,
+    has_attributes, set_attributes, timestamps, write_sparsely,
 };
 pub use fetcher::Fetcher;
 pub use invitation::Invitation;

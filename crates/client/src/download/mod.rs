@@ -48,7 +48,7 @@ use self::disk::{blocking, sync_all};
 use self::hard_links::HardLinks;
 pub use self::kept::{Extras, KeptCopy, Updated};
 use self::lanes::Lanes;
-pub use self::options::{Existing, Progress};
+pub use self::options::{Changes, Existing, Kept, Progress};
 use self::partial::{Opened, Partial};
 pub use self::shortfall::Shortfall;
 use self::shortfall::folders_of;
