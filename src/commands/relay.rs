@@ -52,6 +52,7 @@ impl Relay {
         let relay = tokio::select! {
             biased;
             () = &mut stopped => return Ok(()),
+            refusal = context.group_replaced(&group) => bail!(refusal),
             relay = countdown_relay::Relay::start(config) => relay?,
         };
         context.home.save(daemon::RELAY_FILE, &listening)?;
@@ -65,6 +66,7 @@ impl Relay {
             biased;
             () = stopped => Ok(()),
             refusal = relay.ended() => bail!(refusal),
+            refusal = context.group_replaced(client.group()) => bail!(refusal),
             () = scrapes.answer(page, health) => Ok(()),
         }
     }

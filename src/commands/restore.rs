@@ -26,6 +26,9 @@ pub struct Restore {
     /// State that nobody was removed or dismissed since the backup
     #[arg(long, conflicts_with = "trust")]
     trust_all: bool,
+    /// Take this device out of its present group, although that still works
+    #[arg(long)]
+    leave_group: bool,
     /// List the backup's devices and what each would keep, and make no group
     #[arg(long)]
     dry_run: bool,
@@ -59,11 +62,38 @@ impl Restore {
             return Ok(None);
         }
         let members = full_size(self.members)?;
+        let left = context.home.roster().ok().flatten().filter(|it| !is_of(it, &members));
+        if left.is_some() && !self.leave_group {
+            require_group_lost(context).await?;
+        }
         let roster = countdown_grantor::restore(network, members, &backup, is_trusted).await?;
+        if let Some(left) = left.filter(|left| left.group != roster.group) {
+            let file = format!("group-{}.json", left.group);
+            context.home.save(&file, &left)?;
+            context.out.note(format_args!("the former `group.json` is kept as `{file}`"));
+        }
         lines.into_iter().for_each(|line| context.out.note(line));
         context.out.note("these are members; `countdown remove` any that left after the backup");
         Ok(Some(roster))
     }
+}
+
+/// Whether `roster` is what an earlier run of the same restore has left.
+fn is_of(roster: &Roster, members: &[Endpoint]) -> bool {
+    roster.members.len() == members.len() && members.iter().all(|it| roster.members.contains(it))
+}
+
+/// Otherwise this device's next `revoke` or `remove` would succeed, and end nobody's access.
+async fn require_group_lost(context: &Context) -> Result<()> {
+    let _waiting = context.out.waiting("asking the present group");
+    if let Ok(_) | Err(Refusal::Overloaded) = context.client()?.myself().await {
+        bail!(Refusal::BadInput(
+            "this device's group still works, and a restore would take the device out of it; \
+             rehearse with a copy of this home, and add --leave-group there"
+                .into()
+        ));
+    }
+    Ok(())
 }
 
 fn row(device: &MemberRights, trusted: bool) -> Vec<String> {

@@ -94,6 +94,7 @@ impl Serve {
         let peer = tokio::select! {
             biased;
             () = &mut stopped => return Ok(()),
+            refusal = context.group_replaced(&group) => bail!(refusal),
             peer = Peer::start_on(config, refills.handle()) => peer,
         };
         let ended = async |refusal: Refusal| -> Result<()> {
@@ -136,6 +137,7 @@ impl Serve {
                 biased;
                 () = &mut stopped => Ok(()),
                 refusal = peer.ended() => ended(refusal).await,
+                refusal = context.group_replaced(&group) => Err(refusal.into()),
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
                 () = replicator.run(nudged) => Ok(()),

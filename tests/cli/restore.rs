@@ -1,5 +1,7 @@
 //! A group restored from a backup that is older than what its devices know.
 
+mod moving_over;
+
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 

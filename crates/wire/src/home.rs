@@ -166,7 +166,11 @@ impl GroupStore for Home {
     }
 
     fn keep_roster(&self, roster: &Roster) -> io::Result<()> {
-        self.save_roster(roster)
+        match self.roster() {
+            // A restore has moved the home, and this link is from before.
+            Ok(Some(kept)) if kept.group != roster.group => Ok(()),
+            _ => self.save_roster(roster),
+        }
     }
 
     fn keep_seen(&self, group: GroupId, position: Position) -> io::Result<()> {
