@@ -122,6 +122,23 @@ fn prune_makes_room_on_a_mirror_that_cannot_hold_two_versions() {
 }
 
 #[test]
+fn a_full_mirror_keeps_the_only_whole_version_for_a_publisher_that_has_lost_its_files() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, peer)) = (cluster.admin(), small_mirror(&cluster));
+    drop(peer);
+    disk.leave(9 * MIB as u64);
+    cluster.share(&[("shot", 21 * MIB)]);
+    admin.refused(6, "prune reel --keep 1");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    let _peer = Process::start(&mut disk.command("small", "serve"));
+    eventually("the mirror has tried", || {
+        (admin.json("mirror list")[0]["state"] == "failing").then_some(())
+    });
+    let kept = fs::read(disk.outside.join("mirrors/reel/newest/shot")).unwrap();
+    assert!(kept == crate::common::noise("shot", 20 * MIB));
+}
+
+#[test]
 fn unshare_frees_a_mirror_that_cannot_make_even_an_empty_file() {
     let cluster = Cluster::with(1, 1);
     let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
+use countdown_model::upkeep::Leave;
 use rustix::process::Signal;
 
 use crate::common::{Cluster, MIB, Ran, eventually, noise};
@@ -277,16 +278,13 @@ fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
     let second = publish(&cluster, "mv renamed kept; echo new > replaced");
     let home = countdown_wire::Home::new(cluster.path("homes/peer-1"));
     let library = countdown_content::Library::open(home.library_dir()).unwrap();
-    let forget = |root: &str| {
-        countdown_mirror::forget(
-            &home,
-            &library,
-            &"reel".parse().unwrap(),
-            0,
-            &[root.parse().unwrap()],
-        )
+    let forget = |root: &str, leave| {
+        let (name, all) = ("reel".parse().unwrap(), countdown_model::Scope::everything());
+        let roots = [root.parse().unwrap()];
+        let freed = countdown_mirror::forget(&home, &library, (&name, 0), &all, &roots, leave);
+        freed.unwrap().bytes as usize / MIB
     };
-    assert_eq!(forget(&first).unwrap() as usize / MIB, 3);
+    assert_eq!(forget(&first, Leave::None), 3);
     let cap = cluster.grant(10);
     cluster.stop("admin");
     assert!(
@@ -295,6 +293,8 @@ fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
     );
     assert_true_copy(&cluster, TREE);
     cluster.stop("peer-1");
-    assert_eq!(forget(&second).unwrap() as usize / MIB, 2);
+    assert_eq!(forget(&second, Leave::None), 0, "it may be the last copy");
+    assert_true_copy(&cluster, TREE);
+    assert_eq!(forget(&second, Leave::Everything), 2);
     assert!(!cluster.path("homes/peer-1/mirrors/reel").exists());
 }

@@ -31,6 +31,7 @@ struct Inner {
     second_link: OnceLock<Group>,
     pool: Arc<Pool>,
     cache_dir: Option<PathBuf>,
+    home: OnceLock<Home>,
     capabilities: Mutex<Lru<CapId, Capability>>,
 }
 
@@ -49,6 +50,7 @@ impl Client {
             second_link: OnceLock::new(),
             pool,
             cache_dir,
+            home: OnceLock::new(),
             capabilities: Mutex::new(lru()),
         }))
     }
@@ -62,7 +64,9 @@ impl Client {
     /// Like [`Self::open`], over a network of the caller's.
     pub fn open_over(home: &Home, network: Arc<dyn Network>) -> Result<Self, Refusal> {
         let options = Options { cache_dir: Some(home.cache_dir()), ..Options::default() };
-        Ok(Self::with(home.group(network)?, options))
+        let client = Self::with(home.group(network)?, options);
+        client.0.home.get_or_init(|| home.clone());
+        Ok(client)
     }
 
     /// Admits the device whose home is `home`, making its key if need be, and returns its name.
@@ -105,6 +109,11 @@ impl Client {
     /// The link to the grantors.
     pub fn group(&self) -> &Group {
         &self.0.group
+    }
+
+    /// `None` unless the client was opened in one.
+    pub(crate) fn home(&self) -> Option<&Home> {
+        self.0.home.get()
     }
 
     /// A handle for reading under `id`. It costs nothing, and checks nothing until it is used.

@@ -159,18 +159,6 @@ impl Client {
         self.plain(Command::ReportCopy { share, report }).await
     }
 
-    /// Keeps only the newest `keep` versions of a share and those that a live capability names. Its
-    /// mirrors then delete the rest.
-    pub async fn prune(&self, share: Name, keep: u64) -> Result<(), Refusal> {
-        self.plain(Command::Prune { share, keep }).await
-    }
-
-    /// Ends a share, whose mirrors then delete their copies. Without `revoke`, it is refused while a
-    /// grant is live.
-    pub async fn unshare(&self, share: Name, revoke: bool) -> Result<Receipt, Refusal> {
-        self.revoking(Command::Unshare { share, revoke }).await
-    }
-
     /// Asks a mirror to hash its whole copy, and repair it, before it next reports it complete.
     pub async fn verify_copy(&self, share: Name, peer: Name) -> Result<(), Refusal> {
         self.plain(Command::VerifyCopy { share, peer }).await
@@ -293,7 +281,7 @@ impl Client {
         }
     }
 
-    async fn plain(&self, command: Command) -> Result<(), Refusal> {
+    pub(crate) async fn plain(&self, command: Command) -> Result<(), Refusal> {
         self.group().command(command).await.map(drop)
     }
 

@@ -26,6 +26,7 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
+mod deletion;
 mod described;
 mod disk_cache;
 mod download;
@@ -50,6 +51,7 @@ mod routes;
 mod spill;
 mod status;
 mod timing;
+mod upkeep;
 mod walk;
 
 use countdown_model::Refusal;
@@ -59,6 +61,7 @@ pub use capability::Capability;
 pub use client::Client;
 pub use commands::Revoked;
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use deletion::{Cleared, Deletion};
 pub use described::Described;
 pub use download::{
     Alongside, Changes, Existing, Extras, Kept, KeptCopy, Progress, Reply, Shortfall, Updated,
@@ -70,6 +73,7 @@ pub use listing::Listed;
 pub use open_file::OpenFile;
 pub use options::{Exchange, Observer, Options};
 pub use raw::RawPeer;
+pub use upkeep::ANSWER_LIMIT;
 pub use walk::Inventory;
 
 /// What one unit reads.

@@ -147,6 +147,7 @@ impl Ledger {
             share,
             is_owner: device.is_some_and(|it| self.shares[share].is_owner(it)),
             is_admin: device.is_some_and(|it| self.devices[it].admin),
+            is_mirror: device.is_some_and(|it| self.shares.appointment(share, it).is_some()),
         }
     }
 

@@ -1,15 +1,11 @@
 //! One question to a mirror, and its answer.
 
-use std::time::Duration;
-
+use countdown_client::ANSWER_LIMIT;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
 use countdown_wire::Connection;
 use tokio::time::timeout;
-
-/// How long either side waits for the other's next frame.
-pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(9);
 
 /// Sends a request on a new connection, and returns the first answer.
 pub(crate) async fn call(

@@ -1,4 +1,7 @@
-//! Deletes versions from a device, with the files that a mirror fetched only for them.
+//! The gate that every deletion of a version's content passes.
+//!
+//! Without a [`Leave`], a device deletes only what it can see that nothing needs. It keeps its latest
+//! whole version, and each file whose bytes a remaining version has and could not otherwise find.
 
 use std::collections::HashSet;
 use std::fs;
@@ -6,15 +9,25 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{Library, LibraryError};
-use countdown_model::{Hash, Name, Refusal, ShareId};
+use countdown_content::{Library, LibraryError, Needed};
+use countdown_model::upkeep::Leave;
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::local;
-use crate::store::Store;
+use crate::store::{Store, content_among};
+use crate::{local, tree};
 
-/// Deletes all that this device keeps only for the versions `roots` of the share `name`, whose
-/// number is `share`. Returns the bytes of disk that came back. It waits for the disk.
+/// What came of a deletion.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Freed {
+    /// The disk that came back.
+    pub bytes: u64,
+    /// Whether something stayed because it may be the last copy.
+    pub has_withheld: bool,
+}
+
+/// Deletes what this device keeps only for the versions `roots` of the share `name`, whose number is
+/// `share` and of which it should hold `scope`, as far as `leave` allows. It waits for the disk.
 ///
 /// It is for owners and mirrors alike, and never touches a shared or adopted folder. It is safe to
 /// kill and to repeat, also beside `share` and `serve`. The caller decides that no capability names
@@ -22,21 +35,63 @@ use crate::store::Store;
 pub fn forget(
     home: &Home,
     library: &Library,
-    name: &Name,
-    share: ShareId,
+    (name, share): (&Name, ShareId),
+    scope: &Scope,
     roots: &[Hash],
-) -> Result<u64, Refusal> {
-    let sweep = |used: &HashSet<PathBuf>| {
-        let (folder, kept) = (Store(home).share(name), library.versions(share)?);
-        sweep(&folder, &kept, used).map_err(|error| LibraryError::from(local(error)))
+    leave: Leave,
+) -> Result<Freed, Refusal> {
+    let (folder, versions) = (Store(home).share(name), library.versions(share)?);
+    let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
+    let adopted = Store(home).all_adopted()?;
+    let takes_all = versions.iter().all(|root| roots.contains(root));
+    let has_files = has_files(&folder).map_err(local)?;
+    if takes_all && (leave == Leave::Everything || !has_files) {
+        // The files first: a repeat needs the records, to show again that another copy is whole.
+        freed = sweep(&folder, &[], &Needed::default(), false, &adopted).map_err(local)?;
+    } else if has_files && (leave == Leave::None || takes_all) {
+        let whole = versions.iter().find(|root| library.holds(share, **root, scope));
+        let staying = [whole, versions.first().filter(|_| takes_all)];
+        let count = roots.len();
+        roots.retain(|root| !staying.contains(&Some(root)));
+        freed.has_withheld = takes_all || roots.len() < count;
+        if versions.is_empty() {
+            return Ok(freed);
+        }
+    }
+    let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
+    let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
+    let sweep = |needed: &Needed| {
+        let kept = library.versions(share)?;
+        // Another process may have deleted the versions that were to stay.
+        if kept.is_empty() {
+            return Ok(0);
+        }
+        let swept = sweep(&folder, &kept, needed, spares, &adopted);
+        let swept = swept.map_err(|error| LibraryError::from(local(error)))?;
+        freed.has_withheld |= swept.has_withheld;
+        Ok(swept.bytes)
     };
-    Ok(library.forget(name, share, roots, sweep)?)
+    let bytes = library.forget(name, share, &roots, elsewhere, sweep)?;
+    Ok(Freed { bytes: freed.bytes + bytes, ..freed })
 }
 
-/// The folders of `kept` versions stay whole, as a download may be under way in them.
-fn sweep(folder: &Path, kept: &[Hash], used: &HashSet<PathBuf>) -> io::Result<u64> {
+/// Deletes a mirror's tree, which may be its only whole version, to make room for the version
+/// `newest`. False if there was none, or `leave` does not allow it.
+pub(crate) fn give_up_tree(folder: &Path, newest: Hash, leave: Leave) -> Result<bool, Refusal> {
+    Ok([Leave::LastCopy, Leave::Elsewhere(newest)].contains(&leave) && tree::delete(folder)?)
+}
+
+/// The folders of `kept` versions stay whole, as a download may be under way in them. With `spares`,
+/// so do the files that have needed bytes.
+fn sweep(
+    folder: &Path,
+    kept: &[Hash],
+    needed: &Needed,
+    spares: bool,
+    adopted: &[PathBuf],
+) -> io::Result<Freed> {
     let folder = match folder.canonicalize() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Freed::default()),
         folder => folder?,
     };
     let mut waiting = Vec::new();
@@ -47,20 +102,48 @@ fn sweep(folder: &Path, kept: &[Hash], used: &HashSet<PathBuf>) -> io::Result<u6
             waiting.push(entry.path());
         }
     }
-    let (mut freed, mut folders) = (0, vec![folder]);
+    // Releases before 0.5 let another share adopt a folder in here.
+    waiting.retain(|_| !adopted.contains(&folder));
+    let sizes: HashSet<_> = needed.bytes.iter().filter(|_| spares).map(|(size, _)| *size).collect();
+    let (mut freed, mut folders) = (Freed::default(), vec![folder]);
     while let Some(path) = waiting.pop() {
         let found = path.symlink_metadata()?;
+        if adopted.contains(&path) || needed.files.contains(&path) {
+            continue;
+        }
         if found.is_dir() {
             for entry in fs::read_dir(&path)? {
                 waiting.push(entry?.path());
             }
             folders.push(path);
-        } else if !used.contains(&path) {
-            fs::remove_file(&path)?;
-            freed += if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
+            continue;
         }
+        let is_needed = |content: &_| needed.bytes.contains(content);
+        // One that cannot be read just now may have any bytes.
+        if found.is_file()
+            && !matches!(content_among(&path, found.len(), &sizes, is_needed), Ok(None))
+        {
+            freed.has_withheld = true;
+            continue;
+        }
+        fs::remove_file(&path)?;
+        freed.bytes += if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
     }
     // Only those that are empty by now go.
     folders.iter().rev().for_each(|folder| drop(fs::remove_dir(folder)));
     Ok(freed)
+}
+
+fn has_files(folder: &Path) -> io::Result<bool> {
+    let mut waiting = Vec::from_iter(folder.try_exists()?.then(|| folder.to_owned()));
+    while let Some(folder) = waiting.pop() {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                return Ok(true);
+            }
+            waiting.push(entry.path());
+        }
+    }
+    Ok(false)
 }

@@ -9,8 +9,10 @@ mod allowance;
 mod attempt;
 mod calls;
 mod forget;
+mod freeing;
 mod later_work;
 mod offers;
+mod permits;
 mod pruning;
 mod records;
 mod replicator;
@@ -26,14 +28,13 @@ use std::sync::Arc;
 
 use countdown_model::Refusal;
 
-pub use forget::forget;
+pub use forget::{Freed, forget};
 pub use offers::offer;
 pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
-pub use store::is_a_mirrors_own;
-pub use upkeep::{ask_what_is_held, publisher_has_newest};
-use wait::is_publisher_serving;
+pub use store::{fetched_folder, is_a_mirrors_own};
+pub use upkeep::ask_what_is_held;
 pub use wait::{Wanted, nudge, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

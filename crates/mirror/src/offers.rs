@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_client::Client;
+use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::{Adoption, Library, Manifest, ManifestCopy, Source, Wait};
 use countdown_model::mirror::Appointment;
 use countdown_model::read::Operation;
@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::calls::{ANSWER_LIMIT, call, lost};
+use crate::calls::{call, lost};
 use crate::store::Store;
 use crate::{Replicator, blocking};
 

@@ -7,22 +7,25 @@ use std::sync::Arc;
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_host::files;
-use countdown_model::{Hash, Name, Refusal, ShareId};
+use countdown_model::upkeep::Leave;
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::{blocking, forget, local};
+use crate::{Freed, blocking, forget, local};
 
 const LOCKS: &str = "publishing";
 
-/// Deletes what this device has only for versions of the share that are not kept, and returns the
-/// bytes of disk that came back. Safe to kill and to repeat. [`crate::ShareRecords::record`] comes first.
+/// Deletes what this device has only for versions of the share that are not kept, as far as
+/// `leave` allows. `scope` is what it should hold. Safe to kill and to repeat.
+/// [`crate::ShareRecords::record`] comes first.
 pub async fn prune(
     client: &Client,
     home: &Home,
     library: Arc<Library>,
-    name: &Name,
-    share: ShareId,
-) -> Result<u64, Refusal> {
+    (name, share): (&Name, ShareId),
+    scope: Scope,
+    leave: Leave,
+) -> Result<Freed, Refusal> {
     let alone = match lock(home, name, File::lock).await {
         // A `share` that was under way would have made the file.
         Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
@@ -30,19 +33,29 @@ pub async fn prune(
     };
     let versions = client.kept_versions(name.clone()).await?;
     let mut kept: Vec<Hash> = versions.iter().map(|version| version.root).collect();
+    // The share may have been published again since the leave was given.
+    let leave = if leave == Leave::Everything && !kept.is_empty() { Leave::None } else { leave };
+    let is_awaited = kept.is_empty() && is_awaited(client, name).await?;
     let (home, name) = (home.clone(), name.clone());
     blocking(move || {
         let _alone = alone;
         // The next version builds on this one, and a killed `share` may yet have published it.
-        if !kept.is_empty() {
+        // After an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
+        if !kept.is_empty() || is_awaited {
             kept.extend(library.newest(share)?.map(|version| version.root));
         }
         kept.sort_unstable();
         let mut roots = library.versions(share)?;
         roots.retain(|root| kept.binary_search(root).is_err());
-        forget(&home, &library, &name, share, &roots)
+        forget(&home, &library, (&name, share), &scope, &roots, leave)
     })
     .await
+}
+
+/// Whether this device is the publisher of a share that still has mirrors.
+async fn is_awaited(client: &Client, name: &Name) -> Result<bool, Refusal> {
+    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+    Ok(share.publisher == myself.name && !client.mirrors(name.clone()).await?.is_empty())
 }
 
 /// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is

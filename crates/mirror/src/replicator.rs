@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::allowance::Turns;
 use crate::attempt::Attempt;
-use crate::store::Store;
+use crate::permits::Permits;
+use crate::store::{Store, is_a_mirrors_own};
 use crate::tended::{Ended, FIRST_RETRY, ROUND, Start, Tended};
 use crate::{ShareRecords, blocking, nudge, scrub};
 
@@ -37,6 +38,7 @@ pub struct Replicator {
     pub(crate) home: Home,
     /// What answers this device's readers while a copy is under way.
     pub(crate) stand_in: Option<OnDemand>,
+    pub(crate) permits: Permits,
 }
 
 /// How many files of an appointment a peer has.
@@ -57,7 +59,7 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        Self { client, library, home, stand_in: None }
+        Self { client, library, home, stand_in: None, permits: Permits::default() }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -81,6 +83,13 @@ impl Replicator {
         folder: PathBuf,
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Option<Holdings>, Refusal> {
+        if is_a_mirrors_own(&self.home, &folder) {
+            return Err(Refusal::BadInput(format!(
+                "`{}` is among this device's copies as a mirror, which it changes and deletes; \
+                 adopt a copy made with `cp -al`, which takes no more disk",
+                folder.display()
+            )));
+        }
         self.record_share(share).await?;
         Store(&self.home).set_adopted(share, Some(folder.clone()))?;
         let appointments = self.client.appointments().await?;

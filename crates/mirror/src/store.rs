@@ -1,10 +1,11 @@
 //! Where a mirror's files are: those that it fetched, and those that it was told of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use countdown_content::STORES;
 use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
@@ -28,6 +29,25 @@ pub fn is_a_mirrors_own(home: &Home, folder: &Path) -> bool {
     top.is_ok_and(|top| folder.is_ok_and(|folder| folder.starts_with(top)))
 }
 
+/// The folder with what the device has fetched of `share`, if it is or was a mirror of that.
+pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
+    Some(Store(home).share(share)).filter(|folder| folder.exists())
+}
+
+/// Whether a file has one of the sizes and hashes in `wanted`, and then which. `sizes` has their sizes.
+pub(crate) fn content_among(
+    file: &Path,
+    size: u64,
+    sizes: &HashSet<u64>,
+    is_wanted: impl Fn(&(u64, Hash)) -> bool,
+) -> io::Result<Option<(u64, Hash)>> {
+    if !sizes.contains(&size) {
+        return Ok(None);
+    }
+    let hash = blake3::Hasher::new().update_reader(fs::File::open(file)?)?.finalize();
+    Ok(Some((size, Hash(*hash.as_bytes()))).filter(is_wanted))
+}
+
 impl Store<'_> {
     /// The folder that holds all that was fetched of a share.
     pub fn share(&self, share: &Name) -> PathBuf {
@@ -42,6 +62,11 @@ impl Store<'_> {
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
         Ok(self.copies()?.folders.remove(share))
+    }
+
+    /// The folders that were adopted for any share.
+    pub fn all_adopted(&self) -> Result<Vec<PathBuf>, Refusal> {
+        Ok(self.copies()?.folders.into_values().collect())
     }
 
     pub fn set_adopted(&self, share: &Name, folder: Option<PathBuf>) -> Result<(), Refusal> {
@@ -98,6 +123,6 @@ impl Store<'_> {
     }
 
     fn top(&self) -> PathBuf {
-        self.0.path().join("mirrors")
+        self.0.path().join(STORES)
     }
 }

@@ -1,15 +1,17 @@
 //! What owners ask of a mirror directly. See [`countdown_model::upkeep`].
 
-use countdown_client::Client;
-use countdown_model::group::Endpoint;
-use countdown_model::mirror::Appointment;
-use countdown_model::upkeep::{Authority, FromMirror, Held, Upkeep};
-use countdown_model::{Name, Refusal, Scope};
-use countdown_wire::Connection;
-use tokio::time::timeout;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crate::calls::{ANSWER_LIMIT, call, lost};
-use crate::{Replicator, blocking};
+use countdown_client::{ANSWER_LIMIT, Client};
+use countdown_model::group::Endpoint;
+use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
+use countdown_model::{Name, Refusal, ShareId};
+use countdown_wire::Connection;
+use tokio::time::{sleep, timeout};
+
+use crate::calls::lost;
+use crate::{Replicator, while_awaited};
 
 /// What `mirror` holds of `share` on demand. With `refresh`, it first reads its appointments and
 /// deletes what they no longer cover. Fails with [`Refusal::NoPeer`] if it is not serving.
@@ -20,30 +22,9 @@ pub async fn ask_what_is_held(
     refresh: bool,
 ) -> Result<Held, Refusal> {
     let request = if refresh { Upkeep::Refresh } else { Upkeep::Report };
-    match ask(client, mirror, share, request).await? {
+    match client.ask_peer(mirror, share, request).await? {
         FromMirror::Holds(held) => Ok(held),
         _ => Err(Refusal::NoPeer),
-    }
-}
-
-/// Whether the publisher of `mirror`'s share still has every file of the newest version. Only an
-/// owner may ask. Fails with [`Refusal::NoPeer`] if the publisher is not serving.
-pub async fn publisher_has_newest(client: &Client, mirror: &Appointment) -> Result<bool, Refusal> {
-    let publisher = mirror.publisher.as_ref().ok_or(Refusal::NoPeer)?;
-    let answer = ask(client, publisher, &mirror.share, Upkeep::Check(mirror.newest.root)).await?;
-    Ok(answer == FromMirror::Checked(true))
-}
-
-async fn ask(
-    client: &Client,
-    peer: &Endpoint,
-    share: &Name,
-    request: Upkeep,
-) -> Result<FromMirror, Refusal> {
-    let dialled = timeout(ANSWER_LIMIT, client.group().network().dial(peer)).await;
-    match call(&mut dialled.map_err(lost)?.map_err(lost)?, share, request).await? {
-        FromMirror::Refused(refusal) => Err(refusal),
-        answer => Ok(answer),
     }
 }
 
@@ -61,17 +42,19 @@ impl Replicator {
         name: Name,
         request: Upkeep,
     ) -> Result<FromMirror, Refusal> {
-        let Authority { share, is_owner, is_admin } =
+        let Authority { share, is_owner, is_admin, is_mirror } =
             self.client.authority(name.clone(), connection.remote).await?;
         let is_itself = connection.remote == self.client.group().network().device();
         match request {
             Upkeep::Offer(root) if is_owner => {
                 self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
             }
-            Upkeep::Check(root) if is_owner => {
-                let library = self.library.clone();
-                let holds = move || Ok(library.holds(share, root, &Scope::everything()));
-                blocking(holds).await.map(FromMirror::Checked)
+            Upkeep::Check(check) if is_owner || is_mirror => {
+                self.check(connection, share, check).await.map(FromMirror::Checked)
+            }
+            Upkeep::Permit { asked, leave } if is_owner => {
+                self.permits.note(share, asked, leave);
+                Ok(FromMirror::Permitted)
             }
             Upkeep::Report | Upkeep::Refresh if is_owner || is_admin || is_itself => {
                 let cache = self.stand_in.as_ref().ok_or(Refusal::NotHere)?;
@@ -81,6 +64,33 @@ impl Replicator {
                 Ok(FromMirror::Holds(cache.held(share)))
             }
             _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
+        }
+    }
+
+    /// The asker waits for as long as it hears of progress.
+    async fn check(
+        &self,
+        connection: &mut Connection,
+        share: ShareId,
+        check: Check,
+    ) -> Result<bool, Refusal> {
+        let (library, has_gained) = (self.library.clone(), Arc::new(AtomicBool::new(false)));
+        let gain = has_gained.clone();
+        let mut work = std::pin::pin!(while_awaited(move |awaited| {
+            library.confirms(share, &check, || {
+                gain.store(true, Relaxed);
+                awaited()
+            })
+        }));
+        loop {
+            tokio::select! {
+                biased;
+                is_confirmed = &mut work => return Ok(is_confirmed),
+                () = sleep(ANSWER_LIMIT / 4) => {}
+            }
+            if has_gained.swap(false, Relaxed) {
+                connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
+            }
         }
     }
 }

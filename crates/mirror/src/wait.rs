@@ -33,12 +33,6 @@ pub async fn nudge(client: &Client, mirror: &Appointment) -> Result<(), Refusal>
     client.nudge(mirror.endpoint.as_ref().ok_or(Refusal::NoPeer)?).await
 }
 
-/// Whether the device that published the mirror's share is serving now.
-pub async fn is_publisher_serving(client: &Client, mirror: &Appointment) -> bool {
-    let Some(publisher) = &mirror.publisher else { return false };
-    client.nudge(publisher).await.is_ok()
-}
-
 /// Returns once each mirror has checked its disk since it was last appointed and since the share
 /// was last published, and has found its copy complete. Otherwise it waits for those that can
 /// finish, and names the rest. `progress` is given the mirrors that are still at work.

@@ -3,10 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Refusal, ShareId};
+use crate::{Hash, Refusal, Scope, ShareId};
 
 /// A request about one share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Upkeep {
     /// Asks what the mirror holds on demand. For owners, administrators and the mirror itself.
     Report,
@@ -14,8 +14,35 @@ pub enum Upkeep {
     Refresh,
     /// An owner is about to publish the version with this root, and offers its manifest.
     Offer(Hash),
-    /// An owner asks whether the publisher's folder still has every file of the version with this root.
-    Check(Hash),
+    /// An owner or a mirror that is about to delete asks whether this peer has a copy.
+    Check(Check),
+    /// An owner passes on what its own check has just found. It is for the request that
+    /// [`crate::mirror::Appointment::asked`] names.
+    Permit { asked: u64, leave: Leave },
+}
+
+/// The copy that a deletion would count on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Check {
+    /// Every file in `scope` is there as it was hashed, and none is withdrawn. A prune that keeps the
+    /// version leaves such a copy.
+    Held { root: Hash, scope: Scope },
+    /// Every file lies outside what the peer has fetched as a mirror, and hashes rightly from the
+    /// disk. Ending the share leaves such a copy.
+    Outside { root: Hash },
+}
+
+/// What a deletion may take although the device cannot tell by itself that this is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leave {
+    /// Nothing. The device keeps its last whole version, and all bytes that a kept version names.
+    None,
+    /// Another copy of this version is whole, and stays.
+    Elsewhere(Hash),
+    /// All that the kept versions do not use: the owner pruned with `--last-copy`.
+    LastCopy,
+    /// All of an ended share: a whole copy lies outside the mirrors, or the owner gave `--last-copy`.
+    Everything,
 }
 
 /// One frame from the mirror.
@@ -29,8 +56,10 @@ pub enum FromMirror {
     /// It has stored the manifest, and can serve the files that it had before.
     Stored,
     Refused(Refusal),
-    /// Whether every file is there, with the size and times that it had when it was hashed.
+    /// Its check has gone further, and is not done.
+    Checking,
     Checked(bool),
+    Permitted,
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.
@@ -49,4 +78,6 @@ pub struct Authority {
     pub share: ShareId,
     pub is_owner: bool,
     pub is_admin: bool,
+    /// Whether it is appointed to keep a copy.
+    pub is_mirror: bool,
 }

@@ -3,7 +3,7 @@
 use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
-use countdown_model::upkeep::{FromMirror, Upkeep};
+use countdown_model::upkeep::{Check, FromMirror, Leave, Upkeep};
 use countdown_wire::{Home, Network, Tls};
 
 use crate::common::{Cluster, eventually, noise, write};
@@ -52,7 +52,9 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
     let address = peer.unwrap()["address"].as_str().unwrap().into();
     let mirror = Endpoint { device: identity("peer-1").device(), address };
     let root = Default::default();
-    for request in [Upkeep::Offer(root), Upkeep::Check(root), Upkeep::Report, Upkeep::Refresh] {
+    let check = Upkeep::Check(Check::Outside { root });
+    let permit = Upkeep::Permit { asked: 1, leave: Leave::Everything };
+    for request in [Upkeep::Offer(root), check, permit, Upkeep::Report, Upkeep::Refresh] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();
         connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();

@@ -1,16 +1,21 @@
 //! Checks that the copies of a version are still there, and still right, before a holder asks.
 
+use std::fs::File;
 use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_host::durable;
+use countdown_model::upkeep::Check;
 use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::copy::FileCopy;
 use super::layout::TREES;
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
+use super::suspects::Suspects;
 use super::{Library, LibraryError, on_own_threads, problems};
 use crate::fault::Fault;
 use crate::range::Blocks;
@@ -32,18 +37,74 @@ pub enum Pass {
 }
 
 impl Library {
-    /// Whether every file in `scope` of the version has a copy, with the size and times that it had
-    /// when it was hashed. Reads no file, and changes nothing.
+    /// Whether every file in `scope` of the version has a copy that is not withdrawn, with the size
+    /// and times that it had when it was hashed. Reads only what was withdrawn, and changes nothing.
     pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
+        self.holds_within(share, root, scope, |_| true)
+    }
+
+    /// Like [`Self::holds`], but counts only the copies in folders that `counts` accepts.
+    pub fn holds_within(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        counts: impl Fn(&Path) -> bool + Sync,
+    ) -> bool {
         let Ok(version) = self.bound_version(share, root) else { return false };
-        let Ok(packs) = version.share_dir.packs(&TREES) else { return false };
+        let share_dir = &version.share_dir;
+        let (Ok(packs), Ok(mut notes)) = (share_dir.packs(&TREES), problems::list(share_dir))
+        else {
+            return false;
+        };
+        notes.retain(|note| !self.is_over(share_dir, note));
+        let suspects = Suspects::of(share_dir, notes);
         let is_held = |file: Result<(SharePath, Option<FileCopy>), Fault>| {
             let Ok((path, copy)) = file else { return false };
-            let is_intact = |copy: FileCopy| copy.has_tree(&packs) && copy.is_untouched(&path);
+            let is_intact = |copy: FileCopy| {
+                copy.has_tree(&packs)
+                    && !suspects.include(&path, &copy)
+                    && counts(&copy.spot.site.folder)
+                    && copy.is_untouched(&path)
+            };
             !scope.covers(&path) || copy.is_some_and(is_intact)
         };
         let files = version.files(0, |path, _| scope.reveals(path));
         on_own_threads(THREADS, || files.par_bridge().all(is_held))
+    }
+
+    /// Whether this device has the copy that a deletion would count on. `progress` is called for
+    /// each file and each read, and may end the check, which then fails.
+    pub fn confirms(
+        &self,
+        share: ShareId,
+        check: &Check,
+        progress: impl Fn() -> ControlFlow<()> + Sync,
+    ) -> bool {
+        let goes_on = || progress().is_continue();
+        let root = match check {
+            Check::Held { root, scope } => {
+                return self.holds_within(share, *root, scope, |_| goes_on());
+            }
+            Check::Outside { root } => *root,
+        };
+        let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
+        let (stores, folders) = ([self.layout.stores(), share_dir.store()], Mutex::new(Vec::new()));
+        let is_outside = |folder: &Path| {
+            let mut folders = folders.lock();
+            if !folders.iter().any(|it| it == folder) {
+                folders.push(folder.to_owned());
+            }
+            !stores.iter().any(|store| folder.starts_with(store)) && goes_on()
+        };
+        // Nobody has synced a folder that was only shared.
+        let is_synced = |folder: &PathBuf| {
+            File::open(folder).is_ok_and(|folder| rustix::fs::syncfs(folder).is_ok())
+        };
+        self.holds_within(share, root, &Scope::everything(), is_outside)
+            && folders.into_inner().iter().all(is_synced)
+            && self.rehash(share, root, Pass::Fast, |_| progress()) == Ok(0)
+            && goes_on()
     }
 
     /// Reads the version's copies from their disks, past the page cache, and withdraws those that

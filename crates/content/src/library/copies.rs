@@ -76,7 +76,7 @@ impl Library {
     }
 
     /// False also if that cannot be told.
-    fn is_over(&self, share_dir: &ShareDir, note: &Note) -> bool {
+    pub(super) fn is_over(&self, share_dir: &ShareDir, note: &Note) -> bool {
         let Ok(version) = StoredVersion::open(share_dir.clone(), note.problem.root) else {
             return false;
         };

@@ -3,6 +3,7 @@
 //! Bindings go first, then the versions' files, and then what only they named. Each step is durable
 //! before the next begins, so a kill leaves every other version whole, and the next call carries on.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
@@ -15,12 +16,14 @@ use countdown_model::{Hash, Name, ShareId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
+use super::copy::FileCopy;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
 use super::stored_folder::StoredFolder;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems, recent};
 use crate::codec::Format;
 use crate::fault::Fault;
+use crate::row::Target;
 
 /// The smallest hole on most file systems.
 const PAGE_BYTES: u64 = 4096;
@@ -28,23 +31,42 @@ const PAGE_BYTES: u64 = 4096;
 /// The parts of each pack that some version names.
 type Used = BTreeMap<u32, Vec<Range<u64>>>;
 
+/// What the versions that remain need of a share's store.
+#[derive(Default)]
+pub struct Needed {
+    /// The files that they use.
+    pub files: HashSet<PathBuf>,
+    /// The sizes and hashes of their files for which they know of no copy that surely stays.
+    pub bytes: HashSet<(u64, Hash)>,
+}
+
 impl Library {
-    /// The versions that are served to capabilities for `share`, in no order.
+    /// The versions that are served to capabilities for `share`, the newest first, and then by when
+    /// they were last stored.
     pub fn versions(&self, share: ShareId) -> Result<Vec<Hash>, LibraryError> {
-        self.layout.roots(share)
+        let (mut roots, newest) = (self.layout.roots(share)?, self.layout.newest(share).ok());
+        roots.sort_by_cached_key(|root| {
+            let share_dir = self.layout.bound(share, *root).ok().flatten();
+            let stored =
+                share_dir.and_then(|it| it.version(*root).metadata().ok()?.modified().ok());
+            Reverse((newest == Some(Some(*root)), stored))
+        });
+        Ok(roots)
     }
 
     /// Stops serving the versions `roots` of `name` as `share`, and deletes from the library all
     /// that only they used. Returns the bytes of disk that came back. Safe to kill and to repeat.
     ///
-    /// It touches no shared file. Before it lets others at the share again, it gives `sweep` the
-    /// path of each file that a remaining version uses, and adds the bytes that `sweep` frees.
+    /// It touches no shared file. Before it lets others at the share again, it tells `sweep` what
+    /// the remaining versions need, and adds the bytes that `sweep` frees. The bytes of the version
+    /// `elsewhere` are known to stay on some other disk.
     pub fn forget(
         &self,
         name: &Name,
         share: ShareId,
         roots: &[Hash],
-        sweep: impl FnOnce(&HashSet<PathBuf>) -> Result<u64, LibraryError>,
+        elsewhere: Option<Hash>,
+        sweep: impl FnOnce(&Needed) -> Result<u64, LibraryError>,
     ) -> Result<u64, LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
@@ -56,7 +78,7 @@ impl Library {
         }
         self.layout.unbind(share, roots)?;
         let (latest, bound) = (share_dir.latest().ok().flatten(), self.layout.bound_roots()?);
-        let (kept, gone): (Vec<_>, Vec<_>) = share_dir
+        let (mut kept, gone): (Vec<_>, Vec<_>) = share_dir
             .versions()?
             .into_iter()
             .partition(|root| bound.contains(root) || latest == Some(*root));
@@ -70,17 +92,26 @@ impl Library {
         durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
 
         let (mut marks, mut seen) = (Marks::default(), HashSet::new());
+        let store = Some(share_dir.store()).filter(|store| store.exists());
+        // First, since a folder that several versions have is read once.
+        kept.sort_by_key(|root| Some(*root) != elsewhere);
         for root in kept {
+            let is_safe = |copy: Option<&FileCopy>| {
+                let is_stored =
+                    |store| copy.is_some_and(|it| it.spot.site.folder.starts_with(store));
+                Some(root) == elsewhere || store.as_ref().is_some_and(is_stored)
+            };
             let marked = StoredVersion::open(share_dir.clone(), root).and_then(|version| {
                 version
                     .folders(0, |_, address| address.is_new(&mut seen))
-                    .try_for_each(|folder| marks.add(&folder?))
+                    .try_for_each(|folder| marks.add(&folder?, store.is_some().then_some(is_safe)))
             });
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
         }
         trim(&share_dir, &FOLDERS, marks.folders)?;
         trim(&share_dir, &TREES, marks.trees)?;
-        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.files)?)
+        marks.needed.bytes.retain(|content| !marks.safe.contains(content));
+        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
     }
 }
 
@@ -88,18 +119,32 @@ impl Library {
 struct Marks {
     folders: Used,
     trees: Used,
-    files: HashSet<PathBuf>,
+    needed: Needed,
+    safe: HashSet<(u64, Hash)>,
 }
 
 impl Marks {
-    fn add(&mut self, folder: &StoredFolder) -> Result<(), Fault> {
+    /// Without `is_safe` there is no store, and so no file to keep.
+    fn add(
+        &mut self,
+        folder: &StoredFolder,
+        is_safe: Option<impl Fn(Option<&FileCopy>) -> bool>,
+    ) -> Result<(), Fault> {
         for place in &folder.places {
             let range = place.offset..place.offset + u64::from(place.length);
             self.folders.entry(place.pack).or_default().push(range);
         }
         for (position, row) in folder.folder.rows.iter().enumerate() {
-            let Some(copy) = folder.copy(position) else { continue };
-            self.files.insert(copy.place(&folder.path.join(&row.name)?));
+            let (Target::File(entry), copy) = (&row.target, folder.copy(position)) else {
+                continue;
+            };
+            match is_safe.as_ref().map(|is_safe| is_safe(copy.as_ref())) {
+                Some(true) => drop(self.safe.insert(entry.content())),
+                Some(false) => drop(self.needed.bytes.insert(entry.content())),
+                None => {}
+            }
+            let Some(copy) = copy else { continue };
+            self.needed.files.insert(copy.place(&folder.path.join(&row.name)?));
             let tree = copy.spot.tree_at..copy.spot.tree_at + copy.tree_bytes();
             if !tree.is_empty() {
                 self.trees.entry(copy.spot.pack).or_default().push(tree);

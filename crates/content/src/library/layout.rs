@@ -14,6 +14,7 @@
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the newest of those roots
+//! ../mirrors/NAME/             the store: what this device has fetched of NAME as a mirror
 //! ```
 
 use std::collections::HashSet;
@@ -31,6 +32,8 @@ use crate::codec::Format;
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
 const POINTER: Format = Format { magic: *b"CNTDNPTR", version: 1 };
 const DRAFT_PREFIX: &str = ".draft-";
+/// The folder beside a library in which a mirror keeps what it fetches, by the share's name.
+pub const STORES: &str = "mirrors";
 
 /// The trees of files' hashes.
 pub(super) const TREES: Packs =
@@ -47,6 +50,7 @@ pub(super) struct Packs {
 
 pub(super) struct Layout {
     dir: PathBuf,
+    stores: PathBuf,
 }
 
 /// The folder of one share.
@@ -54,13 +58,17 @@ pub(super) struct Layout {
 pub(super) struct ShareDir {
     pub name: Name,
     pub dir: PathBuf,
+    store: PathBuf,
 }
 
 impl Layout {
     pub fn create(dir: &Path) -> Result<Self, LibraryError> {
         create_dir(&dir.join("shares"))?;
         create_dir(&dir.join("bound"))?;
-        Ok(Self { dir: dir.canonicalize().map_err(LibraryError::store(dir))? })
+        // Beside the library's name, as either may be a link to another disk.
+        let stores = std::path::absolute(dir).map_err(LibraryError::store(dir))?;
+        let stores = stores.with_file_name(STORES);
+        Ok(Self { dir: dir.canonicalize().map_err(LibraryError::store(dir))?, stores })
     }
 
     pub fn lies_within(&self, folder: &Path) -> bool {
@@ -80,7 +88,13 @@ impl Layout {
     }
 
     pub fn share_dir(&self, name: &Name) -> ShareDir {
-        ShareDir { name: name.clone(), dir: self.dir.join("shares").join(name.as_str()) }
+        let dir = self.dir.join("shares").join(name.as_str());
+        ShareDir { name: name.clone(), dir, store: self.stores.join(name.as_str()) }
+    }
+
+    /// The folder of all shares' stores, as it is now reached without links.
+    pub fn stores(&self) -> PathBuf {
+        resolved(&self.stores)
     }
 
     pub fn share_dirs(&self) -> Result<Vec<ShareDir>, LibraryError> {
@@ -147,6 +161,11 @@ impl Layout {
 }
 
 impl ShareDir {
+    /// The share's store, as it is now reached without links.
+    pub fn store(&self) -> PathBuf {
+        resolved(&self.store)
+    }
+
     /// Waits for other writers, and removes what a killed one left. Held until the file is dropped.
     pub fn lock(&self) -> Result<File, LibraryError> {
         create_dir(&self.withdrawn())?;
@@ -257,6 +276,10 @@ pub(super) fn names_in(dir: &Path) -> Result<Vec<String>, LibraryError> {
             entries.and_then(|all| all.map(name).collect()).map_err(LibraryError::store(dir))
         }
     }
+}
+
+fn resolved(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into())
 }
 
 fn read_root(path: &Path) -> Result<Option<Hash>, LibraryError> {

@@ -30,6 +30,7 @@ mod sharing;
 mod shrink;
 mod stored_folder;
 mod stored_version;
+mod suspects;
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -47,7 +48,9 @@ use self::contents::Contents;
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
 pub use self::finished::Watched;
+pub use self::forgetting::Needed;
 use self::layout::Layout;
+pub use self::layout::STORES;
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
 pub use self::sharing::ShareOptions;

@@ -84,7 +84,10 @@ pub(super) fn record(
     let write = || -> io::Result<()> {
         let mut draft = layout::draft(&note, &FORMAT)?;
         draft.write_all(&fields.concat())?;
-        Ok(draft.persist_noclobber(&note).map(drop)?)
+        // A power cut may have left a note that cannot be read.
+        let is_garbled = read(share_dir, &note).is_err();
+        let named = if is_garbled { draft.persist(&note) } else { draft.persist_noclobber(&note) };
+        Ok(named.map(drop)?)
     };
     let written = write();
     let problem = Problem { share: share_dir.name.clone(), path: path.clone(), root, reason };

@@ -1,6 +1,5 @@
 //! One pass over a folder, to share or adopt it. It is alone in its share's directory.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use super::layout::{self, ShareDir, TREES};
 use super::scan::{Item, Scan, Scanner};
 use super::stored_folder::{Address, FolderWriter};
 use super::stored_version::StoredVersion;
+use super::suspects::Suspects;
 use super::{Excludes, Library, LibraryError, Origin, Progress, problems};
 
 pub(super) struct Run {
@@ -25,10 +25,7 @@ pub(super) struct Run {
     pub site: Arc<Site>,
     pub tree: Tree,
     packs: Vec<u32>,
-    /// Files that were withdrawn, and their bytes, which a mirror keeps once for all their names.
-    /// Rot leaves a stamp as it was, so theirs are not believed.
-    suspects: BTreeSet<SharePath>,
-    suspect_bytes: BTreeSet<Hash>,
+    suspects: Suspects,
     _lock: File,
 }
 
@@ -38,21 +35,10 @@ impl Run {
         let tree = Tree::open(&folder).map_err(LibraryError::unreadable(&folder))?;
         let share_dir = library.layout.share_dir(name);
         let _lock = share_dir.lock()?;
-        let (mut suspects, mut suspect_bytes) = (BTreeSet::new(), BTreeSet::new());
-        let mut notes: Vec<_> =
-            problems::list(&share_dir)?.into_iter().map(|it| it.problem).collect();
-        notes.sort_by_key(|problem| problem.root);
-        for notes in notes.chunk_by(|one, other| one.root == other.root) {
-            let version = StoredVersion::open(share_dir.clone(), notes[0].root).ok();
-            for problem in notes {
-                let entry = version.as_ref().and_then(|it| it.entry_of(&problem.path).ok()?);
-                suspect_bytes.extend(entry.map(|entry| entry.hash));
-                suspects.insert(problem.path.clone());
-            }
-        }
+        let suspects = Suspects::of(&share_dir, problems::list(&share_dir)?);
         let (packs, folder) = (share_dir.packs(&TREES)?, Arc::<Path>::from(folder));
         let site = Site::new(folder.clone());
-        Ok(Self { share_dir, folder, site, tree, packs, suspects, suspect_bytes, _lock })
+        Ok(Self { share_dir, folder, site, tree, packs, suspects, _lock })
     }
 
     pub fn scan(&self, only: &Scope, excludes: &Excludes) -> Result<Scan, LibraryError> {
@@ -70,9 +56,7 @@ impl Run {
 
     /// Whether there is no reason to doubt `copy` of `path`, or its tree.
     pub fn trusts(&self, path: &SharePath, copy: &FileCopy) -> bool {
-        copy.has_tree(&self.packs)
-            && !self.suspects.contains(path)
-            && !self.suspect_bytes.contains(&copy.entry.hash)
+        copy.has_tree(&self.packs) && !self.suspects.include(path, copy)
     }
 
     /// Gives each file that is as `earlier` saw it the copy that it had there.

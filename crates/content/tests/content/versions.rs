@@ -149,7 +149,7 @@ fn forgetting_versions_frees_what_only_they_used_and_leaves_the_others_whole() {
     let second = device.publish().1;
     device.write("unpublished", b"x");
     let unpublished = device.try_share().unwrap().version.root;
-    let forget = |root| device.library.forget(&reel(), SHARE, &[root], |_| Ok(0)).unwrap();
+    let forget = |root| device.library.forget(&reel(), SHARE, &[root], None, |_| Ok(0)).unwrap();
 
     assert!(forget(first.terms.root) > 60_000, "the tree of 20 MiB is 80 KiB");
     assert_eq!(forget(first.terms.root), 0);

@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::caps::HeldCap;
+use crate::freeing::{self, Freeing};
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Replicator, blocking, is_publisher_serving, tree, while_awaited};
+use crate::{Freed, Replicator, blocking, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -110,9 +111,9 @@ impl<'a> Attempt<'a> {
         self.replicator.record_share(share).await?;
         self.replicator.require_not_ahead(self.appointment).await?;
         // First, since a full disk may be why it was asked for.
-        self.prune().await?;
+        let freed = self.prune().await?;
         if self.appointment.ended {
-            return Ok(());
+            return freeing::require_all_gone(share, freed);
         }
         self.find_caps().await?;
         // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
@@ -189,29 +190,27 @@ impl<'a> Attempt<'a> {
         *self.seen.lock() = Seen { checked: self.appointment.target.revision, ..Seen::default() };
     }
 
-    /// Returns the bytes of disk that came back.
-    async fn prune(&self) -> Result<u64, Refusal> {
-        let Replicator { client, library, home, .. } = self.replicator;
-        let Appointment { share, share_id, must_prune, .. } = self.appointment;
-        if !must_prune {
-            return Ok(0);
-        }
-        self.replicator.keep_later_work(self.appointment, false).await?;
-        let bytes = crate::prune(client, home, library.clone(), share, *share_id).await?;
-        tracing::info!(%share, bytes, "pruned");
-        Ok(bytes)
+    async fn prune(&self) -> Result<Freed, Refusal> {
+        let Some(freeing) = self.freeing().await? else { return Ok(Freed::default()) };
+        freeing.prune().await
     }
 
-    /// For a disk that has no room for both the newest version and one that was pruned. The tree
-    /// holds on to that one's files, and goes only while they can be replaced. False if nothing went.
+    /// False if nothing went.
     async fn make_room(&self) -> Result<bool, Refusal> {
-        let Replicator { client, home, .. } = self.replicator;
-        if !self.appointment.must_prune || !is_publisher_serving(client, self.appointment).await {
-            return Ok(false);
-        }
-        let (freed, folder) = (self.prune().await?, Store(home).share(&self.appointment.share));
+        let Some(freeing) = self.freeing().await? else { return Ok(false) };
         self.start_afresh();
-        Ok(freed > 0 || blocking(move || tree::delete(&folder)).await?)
+        freeing.make_room().await
+    }
+
+    /// `None` unless an owner has asked for a deletion.
+    async fn freeing(&self) -> Result<Option<Freeing<'_>>, Refusal> {
+        let (Replicator { client, home, library, permits, .. }, appointment) =
+            (self.replicator, self.appointment);
+        if !appointment.must_prune {
+            return Ok(None);
+        }
+        self.replicator.keep_later_work(appointment, false).await?;
+        Ok(Some(Freeing { client, home, library, permits, appointment }))
     }
 
     /// Makes the tree show the newest version, which must be whole.

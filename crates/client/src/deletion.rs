@@ -1,0 +1,234 @@
+//! Asking for a share's versions to be deleted, once a copy of what must stay has been found.
+//!
+//! The request alone lets no device delete a last copy. That takes a [`Leave`], which the mirrors are
+//! given from here, or find for themselves.
+
+use std::ops::ControlFlow;
+
+use countdown_content::{Library, STORES};
+use countdown_model::command::{Command, Receipt};
+use countdown_model::group::Endpoint;
+use countdown_model::mirror::Appointment;
+use countdown_model::query::{KeptVersion, ShareView};
+use countdown_model::upkeep::{Check, Leave, Upkeep};
+use countdown_model::{Name, Refusal, Scope};
+use futures::future::join_all;
+
+use crate::Client;
+
+/// What an owner asks to have deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deletion {
+    /// All but the newest `keep` versions and those that a live capability names.
+    Prune { keep: u64 },
+    /// The whole share. Without `revoke`, it is refused while a grant is live.
+    Unshare { revoke: bool },
+}
+
+/// A deletion that may go ahead. Use it at once.
+#[derive(Clone, Debug)]
+pub struct Cleared {
+    share: Name,
+    deletion: Deletion,
+    leave: Leave,
+    /// The mirror whose copy the others count on. It counts on no other.
+    keeper: Option<Name>,
+}
+
+impl Deletion {
+    /// Whether it leaves `version` of a share whose newest version has the number `newest`.
+    pub fn keeps(self, version: &KeptVersion, newest: u64) -> bool {
+        let Self::Prune { keep } = self else { return false };
+        version.grants > 0 || version.view.is_none_or(|it| it.number.saturating_add(keep) > newest)
+    }
+}
+
+impl Cleared {
+    /// With no check: the deletion may take the last copy.
+    pub fn to_take_last_copy(share: Name, deletion: Deletion) -> Self {
+        let leave = match deletion {
+            Deletion::Prune { .. } => Leave::LastCopy,
+            Deletion::Unshare { .. } => Leave::Everything,
+        };
+        Self { share, deletion, leave, keeper: None }
+    }
+
+    /// What devices may delete on the strength of it.
+    pub fn leave(&self) -> Leave {
+        self.leave
+    }
+}
+
+impl Client {
+    /// Keeps only the newest `keep` versions of a share and those that a live capability names. Its
+    /// mirrors then delete the rest. Refused if that would take the last copy.
+    pub async fn prune(&self, share: Name, keep: u64) -> Result<(), Refusal> {
+        self.delete(&self.clear(share, Deletion::Prune { keep }).await?).await.map(drop)
+    }
+
+    /// Ends a share, whose mirrors then delete their copies. Refused if they have the last copy, and
+    /// without `revoke` while a grant is live.
+    pub async fn unshare(&self, share: Name, revoke: bool) -> Result<Receipt, Refusal> {
+        self.delete(&self.clear(share, Deletion::Unshare { revoke }).await?).await
+    }
+
+    /// Looks for the copies that `deletion` would leave, and refuses if it would take the last.
+    /// Changes nothing. For an unshare, the copy is read whole.
+    pub async fn clear(&self, share: Name, deletion: Deletion) -> Result<Cleared, Refusal> {
+        let (view, mirrors, myself) = tokio::try_join!(
+            self.share(share.clone()),
+            self.mirrors(share.clone()),
+            self.myself()
+        )?;
+        let copies = Copies { client: self, share: view, mirrors, myself: myself.name };
+        let (leave, keeper) = match deletion {
+            // The ledger refuses these.
+            _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, None),
+            Deletion::Prune { .. } if copies.share.ended || copies.share.unconfirmed.is_some() => {
+                (Leave::None, None)
+            }
+            Deletion::Prune { .. } => copies.after_prune(deletion).await?,
+            Deletion::Unshare { .. } => (copies.after_unshare().await?, None),
+        };
+        Ok(Cleared { share, deletion, leave, keeper })
+    }
+
+    /// Makes the request, and sets the mirrors that are serving to work. The receipt is an unshare's.
+    pub async fn delete(&self, cleared: &Cleared) -> Result<Receipt, Refusal> {
+        let Cleared { share, deletion, leave, keeper } = cleared;
+        let receipt = match *deletion {
+            Deletion::Prune { keep } => {
+                self.plain(Command::Prune { share: share.clone(), keep }).await?;
+                Receipt::default()
+            }
+            Deletion::Unshare { revoke } => {
+                self.revoking(Command::Unshare { share: share.clone(), revoke }).await?
+            }
+        };
+        // A mirror that misses this finds the request in the ledger, and makes its own check.
+        let start = async |mirror: Appointment| {
+            let endpoint = mirror.endpoint.as_ref()?;
+            if *leave != Leave::None && keeper.as_ref() != Some(&mirror.peer) {
+                let permit = Upkeep::Permit { asked: mirror.asked, leave: *leave };
+                self.ask_peer(endpoint, share, permit).await.ok()?;
+            }
+            self.nudge(endpoint).await.ok()
+        };
+        join_all(self.mirrors(share.clone()).await.unwrap_or_default().into_iter().map(start))
+            .await;
+        Ok(receipt)
+    }
+}
+
+/// The devices that may have a copy of a share.
+struct Copies<'a> {
+    client: &'a Client,
+    share: ShareView,
+    mirrors: Vec<Appointment>,
+    myself: Name,
+}
+
+impl Copies<'_> {
+    /// A mirror's latest whole version may go if the publisher has the newest, or if a mirror keeps
+    /// the same paths in a version that is no older. Also names the mirror that has all of the newest.
+    async fn after_prune(&self, prune: Deletion) -> Result<(Leave, Option<Name>), Refusal> {
+        let (newest, everything) = (self.share.newest.root, Scope::everything());
+        if self.has_nothing_to_lose() {
+            return Ok((Leave::None, None));
+        }
+        let at_publisher =
+            self.at_publisher(Check::Held { root: newest, scope: everything.clone() });
+        let Err(lack) = at_publisher.await else { return Ok((Leave::Elsewhere(newest), None)) };
+
+        let kept = self.client.kept_versions(self.share.name.clone()).await?;
+        let (staying, going): (Vec<_>, Vec<_>) =
+            kept.iter().partition(|version| prune.keeps(version, self.share.number));
+        let latest =
+            |it: &Appointment| (it.target.version_number + 1).saturating_sub(it.versions_behind);
+        // `None` if that version goes. An error if the mirror does not say.
+        let keeps_latest = async |mirror: &Appointment| {
+            let is_latest = |it: &&&KeptVersion| {
+                it.mirrors > 0 && it.view.is_some_and(|view| view.number == latest(mirror))
+            };
+            let (root, scope) = (staying.iter().find(is_latest)?.root, mirror.scope.clone());
+            Some(self.at(&mirror.peer, mirror.endpoint.as_ref(), Check::Held { root, scope }).await)
+        };
+        let answers = join_all(self.mirrors.iter().map(keeps_latest)).await;
+        let answers = || self.mirrors.iter().zip(&answers);
+        let keeper_of = |number: u64, scope: &Scope| {
+            let mut keepers = answers().filter(|(_, answer)| **answer == Some(Ok(true)));
+            let keeper = keepers
+                .find(|(it, _)| latest(it) >= number && it.scope.first_outside(scope).is_none());
+            keeper.map(|(it, _)| it.peer.clone())
+        };
+        // One that is away and keeps its latest version by its last report checks that for itself.
+        let mut losing = answers().filter(|(_, answer)| matches!(answer, None | Some(Ok(false))));
+        if let Some((last, _)) = losing.find(|(it, _)| keeper_of(latest(it), &it.scope).is_none())
+            && going.iter().any(|version| version.mirrors > 0)
+        {
+            return Err(self.last_copy(&last.peer, &lack));
+        }
+        let keeper = keeper_of(self.share.number, &everything);
+        Ok((if keeper.is_some() { Leave::Elsewhere(newest) } else { Leave::None }, keeper))
+    }
+
+    /// The publisher's folder counts, or one that a mirror has adopted.
+    async fn after_unshare(&self) -> Result<Leave, Refusal> {
+        if self.has_nothing_to_lose() {
+            return Ok(Leave::None);
+        }
+        let check = Check::Outside { root: self.share.newest.root };
+        let Err(lack) = self.at_publisher(check.clone()).await else {
+            return Ok(Leave::Everything);
+        };
+        for Appointment { peer, endpoint, .. } in &self.mirrors {
+            if self.at(peer, endpoint.as_ref(), check.clone()).await == Ok(true) {
+                return Ok(Leave::Everything);
+            }
+        }
+        Err(self.last_copy(self.mirrors.first().map_or(&self.myself, |it| &it.peer), &lack))
+    }
+
+    /// A publisher may have been a mirror, and still have what it fetched.
+    fn has_nothing_to_lose(&self) -> bool {
+        let store =
+            self.client.home().map(|it| it.path().join(STORES).join(self.share.name.as_str()));
+        let has_store = self.share.publisher == self.myself && store.is_some_and(|it| it.exists());
+        self.mirrors.is_empty() && !has_store
+    }
+
+    /// The error says why the publisher's copy cannot be counted on.
+    async fn at_publisher(&self, check: Check) -> Result<(), String> {
+        let (name, endpoint) = (&self.share.publisher, self.mirrors.first());
+        let lack = match self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check).await {
+            Ok(true) => return Ok(()),
+            Ok(false) if *name == self.myself => {
+                return Err("this device's folder no longer has the newest version's files".into());
+            }
+            Ok(false) => "no longer has the newest version's files",
+            Err(Refusal::NoPeer) => "is not serving",
+            Err(_) => "has not confirmed that it has the newest version",
+        };
+        Err(format!("its publisher, `{name}`, {lack}"))
+    }
+
+    /// This device need not be serving.
+    async fn at(&self, peer: &Name, at: Option<&Endpoint>, check: Check) -> Result<bool, Refusal> {
+        let Some(home) = self.client.home().filter(|_| *peer == self.myself) else {
+            return self.client.has_copy(at, &self.share.name, check).await;
+        };
+        let (library, share) = (home.library_dir(), self.share.id);
+        let look = move || {
+            Ok(Library::open(library)?.confirms(share, &check, || ControlFlow::Continue(())))
+        };
+        tokio::task::spawn_blocking(look).await.unwrap_or(Ok(false))
+    }
+
+    fn last_copy(&self, peer: &Name, lack: &str) -> Refusal {
+        Refusal::BadInput(format!(
+            "`{peer}` may have the last copy of `{}`, as {lack}; nothing was deleted. Share it again \
+             first, or add --last-copy",
+            self.share.name
+        ))
+    }
+}

@@ -1,0 +1,51 @@
+//! Asking a peer about its copy of a share. See [`countdown_model::upkeep`].
+
+use std::time::Duration;
+
+use countdown_model::group::Endpoint;
+use countdown_model::read::ToPeer;
+use countdown_model::upkeep::{Check, FromMirror, Upkeep};
+use countdown_model::{Name, Refusal};
+use tokio::time::timeout;
+
+use crate::Client;
+
+/// How long either side of such a question waits for the other's next frame.
+pub const ANSWER_LIMIT: Duration = Duration::from_secs(9);
+
+impl Client {
+    /// Waits for as long as the peer makes progress. Fails with [`Refusal::NoPeer`] if it is not
+    /// serving.
+    pub async fn ask_peer(
+        &self,
+        peer: &Endpoint,
+        share: &Name,
+        request: Upkeep,
+    ) -> Result<FromMirror, Refusal> {
+        let dialled = timeout(ANSWER_LIMIT, self.group().network().dial(peer)).await;
+        let mut connection = dialled.ok().and_then(Result::ok).ok_or(Refusal::NoPeer)?;
+        let late = |_| Refusal::Unavailable("it has not answered in time".into());
+        let request = ToPeer::Upkeep { share: share.clone(), request };
+        let sent = timeout(ANSWER_LIMIT, connection.writer.send(&request)).await;
+        sent.map_err(late)?.map_err(|_| Refusal::NoPeer)?;
+        loop {
+            let answer = timeout(ANSWER_LIMIT, connection.reader.message()).await;
+            match answer.map_err(late)?.map_err(|_| Refusal::NoPeer)? {
+                FromMirror::Checking => {}
+                FromMirror::Refused(refusal) => return Err(refusal),
+                answer => return Ok(answer),
+            }
+        }
+    }
+
+    /// Whether `peer` has such a copy. For the share's owners and mirrors.
+    pub async fn has_copy(
+        &self,
+        peer: Option<&Endpoint>,
+        share: &Name,
+        check: Check,
+    ) -> Result<bool, Refusal> {
+        let answer = self.ask_peer(peer.ok_or(Refusal::NoPeer)?, share, Upkeep::Check(check));
+        Ok(answer.await? == FromMirror::Checked(true))
+    }
+}

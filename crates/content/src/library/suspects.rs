@@ -1,0 +1,41 @@
+//! The copies whose stamps are not believed. Rot leaves a stamp as it was.
+
+use std::collections::BTreeSet;
+
+use countdown_model::{Hash, SharePath};
+
+use super::copy::FileCopy;
+use super::layout::ShareDir;
+use super::problems::{Note, Problem};
+use super::stored_version::StoredVersion;
+
+/// The files that were withdrawn, and their bytes, which a mirror keeps once for all their names.
+#[derive(Default)]
+pub(super) struct Suspects {
+    paths: BTreeSet<SharePath>,
+    bytes: BTreeSet<Hash>,
+    /// A note that cannot be read may be about any file.
+    is_everything: bool,
+}
+
+impl Suspects {
+    pub fn of(share_dir: &ShareDir, notes: Vec<Note>) -> Self {
+        let mut suspects = Self::default();
+        let mut notes: Vec<_> = notes.into_iter().map(|it| it.problem).collect();
+        notes.sort_by_key(|problem| problem.root);
+        for notes in notes.chunk_by(|one, other| one.root == other.root) {
+            let version = StoredVersion::open(share_dir.clone(), notes[0].root).ok();
+            for Problem { path, root, .. } in notes {
+                let entry = version.as_ref().and_then(|it| it.entry_of(path).ok()?);
+                suspects.bytes.extend(entry.map(|entry| entry.hash));
+                suspects.paths.insert(path.clone());
+                suspects.is_everything |= *root == Hash::default();
+            }
+        }
+        suspects
+    }
+
+    pub fn include(&self, path: &SharePath, copy: &FileCopy) -> bool {
+        self.is_everything || self.paths.contains(path) || self.bytes.contains(&copy.entry.hash)
+    }
+}

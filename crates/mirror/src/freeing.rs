@@ -1,0 +1,96 @@
+//! Carrying out a `prune` or an `unshare`.
+
+use std::sync::Arc;
+
+use countdown_client::Client;
+use countdown_content::Library;
+use countdown_model::mirror::Appointment;
+use countdown_model::upkeep::{Check, Leave};
+use countdown_model::{Name, Refusal, Scope};
+use countdown_wire::Home;
+
+use crate::forget::give_up_tree;
+use crate::permits::Permits;
+use crate::store::Store;
+use crate::{Freed, blocking, while_awaited};
+
+/// A mirror that has been asked to delete.
+pub(crate) struct Freeing<'a> {
+    pub client: &'a Client,
+    pub home: &'a Home,
+    pub library: &'a Arc<Library>,
+    pub permits: &'a Permits,
+    pub appointment: &'a Appointment,
+}
+
+impl Freeing<'_> {
+    /// Asks the publisher only if something may be the last copy.
+    pub async fn prune(&self) -> Result<Freed, Refusal> {
+        let given = self.permits.given(self.appointment);
+        let mut freed = self.prune_with(given).await?;
+        if freed.has_withheld && given == Leave::None {
+            let found = self.find_leave().await;
+            if found != Leave::None {
+                let more = self.prune_with(found).await?;
+                freed = Freed { bytes: freed.bytes + more.bytes, ..more };
+            }
+        }
+        let share = &self.appointment.share;
+        tracing::info!(%share, bytes = freed.bytes, "pruned");
+        if freed.has_withheld {
+            tracing::warn!(%share, "keeps files that may be the last copy; --last-copy frees them");
+        }
+        Ok(freed)
+    }
+
+    /// For a disk that has no room for both the newest version and one that was pruned, whose files
+    /// the tree holds on to. False if nothing went.
+    pub async fn make_room(&self) -> Result<bool, Refusal> {
+        let Appointment { share, newest, .. } = self.appointment;
+        let leave = match self.permits.given(self.appointment) {
+            Leave::LastCopy => Leave::LastCopy,
+            Leave::Elsewhere(root) if root == newest.root => Leave::Elsewhere(root),
+            _ => self.find_leave().await,
+        };
+        let (freed, root) = (self.prune_with(leave).await?, newest.root);
+        let folder = Store(self.home).share(share);
+        Ok(freed.bytes > 0 || blocking(move || give_up_tree(&folder, root, leave)).await?)
+    }
+
+    /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on
+    /// what another mirror has fetched, as that one may be counting on this.
+    async fn find_leave(&self) -> Leave {
+        let Appointment { share, share_id, publisher, newest, ended, .. } =
+            self.appointment.clone();
+        let root = newest.root;
+        let (check, leave) = match ended {
+            true => (Check::Outside { root }, Leave::Everything),
+            false => (Check::Held { root, scope: Scope::everything() }, Leave::Elsewhere(root)),
+        };
+        let library = self.library.clone();
+        let in_adopted_folder = while_awaited(move |awaited| {
+            library.confirms(share_id, &Check::Outside { root }, awaited)
+        });
+        let is_found = self.client.has_copy(publisher.as_ref(), &share, check).await == Ok(true)
+            || (ended && in_adopted_folder.await);
+        if is_found { leave } else { Leave::None }
+    }
+
+    async fn prune_with(&self, leave: Leave) -> Result<Freed, Refusal> {
+        let Self { client, library, home, .. } = *self;
+        let Appointment { share, share_id, scope, .. } = self.appointment;
+        crate::prune(client, home, Arc::clone(library), (share, *share_id), scope.clone(), leave)
+            .await
+    }
+}
+
+/// A mirror of an ended share stays appointed, and tries again, while it has withheld anything.
+pub(crate) fn require_all_gone(share: &Name, freed: Freed) -> Result<(), Refusal> {
+    if !freed.has_withheld {
+        return Ok(());
+    }
+    Err(Refusal::Unavailable(format!(
+        "it keeps `mirrors/{share}` in its home, which may now be the last copy; run `countdown \
+         unshare {share}` again, with --last-copy if no other is left"
+    )))
+}
