@@ -19,6 +19,8 @@ const CAMPAIGN: Backoff = Backoff::new(Duration::from_millis(20), Duration::from
 /// Every long gap is sampled, but of the usual ones only one in this many. So patience rises at
 /// once, and falls over seconds.
 const BEACONS_PER_SAMPLE: u64 = 32;
+/// More than gaps of [`MIN_PATIENCE`] can raise the patience to.
+const OUTAGE: Duration = Duration::from_millis(280);
 /// As long as a call waits. A leader that commits nothing for longer is of use to nobody.
 const STALL: Duration = Duration::from_secs(5);
 
@@ -27,7 +29,8 @@ const STALL: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Progress {
     applied: Position,
-    beacons: u32,
+    without_commit: u32,
+    without_answer: u32,
 }
 
 /// What one replica has heard from leaders.
@@ -82,6 +85,8 @@ impl Detector {
     pub fn on_beacon(&mut self, now: Instant, from: DeviceId, term: u64) {
         match self.latest {
             Some(latest) if term < latest.term => return,
+            // A leader that stayed in office for so long was heard by others, so the fault was here.
+            Some(latest) if term == latest.term && now - latest.at >= self.outage() => {}
             Some(latest) if !self.leader_is_gone => self.on_gap(now - latest.at),
             _ => {}
         }
@@ -164,6 +169,10 @@ impl Detector {
         self.latest.is_some_and(|latest| now - latest.at < limit)
     }
 
+    fn outage(&self) -> Duration {
+        self.gaps.silent_after().max(OUTAGE)
+    }
+
     fn on_gap(&mut self, gap: Duration) {
         // A gap that outlasted the patience was a late leader or an outage. Taken at its length,
         // each failure would slow the answer to the next.
@@ -180,14 +189,30 @@ impl Progress {
     /// Call at each beacon, with the log's last entry. Returns whether the leader has stalled.
     pub fn is_stalled(&mut self, raft_answers: bool, applied: Position, last: Position) -> bool {
         let waits = std::mem::replace(&mut self.applied, applied) == applied && last > applied;
-        self.beacons = if waits || !raft_answers { self.beacons.saturating_add(1) } else { 0 };
-        BEACON_EVERY * self.beacons > STALL
+        let count = |beacons: u32, goes_on| if goes_on { beacons.saturating_add(1) } else { 0 };
+        self.without_commit = count(self.without_commit, waits);
+        self.without_answer = count(self.without_answer, !raft_answers);
+        BEACON_EVERY * self.without_commit.max(self.without_answer) > STALL
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// As with a slow disk, which holds up Raft's thread just while each commit is applied.
+    #[test]
+    fn a_leader_that_commits_and_answers_by_turns_has_not_stalled() {
+        let mut progress = Progress::default();
+        for beacon in 0..1_000 {
+            assert!(!progress.is_stalled(beacon % 2 == 1, beacon / 2, Position::MAX));
+        }
+        let stalls = |answers, commits: Position| {
+            let mut progress = Progress::default();
+            (0..1_000).any(|beacon| progress.is_stalled(answers, beacon * commits, Position::MAX))
+        };
+        assert!(stalls(true, 0) && stalls(false, 1));
+    }
 
     const A: DeviceId = DeviceId([1; 32]);
     const B: DeviceId = DeviceId([2; 32]);
@@ -224,6 +249,13 @@ mod tests {
             detector.on_beacon(at(300 * (term - 1)), B, term);
             assert!((100..220).contains(&patience(&detector)), "{}", patience(&detector));
         }
+    }
+
+    #[test]
+    fn being_cut_off_from_a_leader_that_stays_buys_no_patience() {
+        let (mut detector, at) = following_a();
+        detector.on_beacon(at(600), A, 1);
+        assert_eq!(patience(&detector), 70);
     }
 
     #[test]

@@ -103,7 +103,8 @@ impl Link {
         self.shared.lost.notified().await;
     }
 
-    /// `None` while the other grantor is out of reach or silent.
+    /// `None` while the other grantor is out of reach or silent. Pings that sat out a silence do not
+    /// count: each cut would slow the next election.
     pub fn round_trip(&self) -> Option<Duration> {
         *self.shared.round_trip.lock()
     }
@@ -128,9 +129,11 @@ impl Driver {
         retry.reset();
         // The dial may have waited out an outage, so its time says nothing of the distance.
         let mut round_trip = RoundTrip::new(time_ping(&mut connection).await?, MIN_PING_WAIT);
+        let mut distance = round_trip;
         loop {
             let mut liveness = Liveness::new(Instant::now().into_std(), round_trip, HEARTBEAT);
-            let Some(replacement) = self.pump(connection, &mut liveness).await? else {
+            let Some(replacement) = self.pump(connection, &mut liveness, &mut distance).await?
+            else {
                 return Ok(());
             };
             // The ping may only have waited behind a large frame, which gets more time next.
@@ -144,11 +147,13 @@ impl Driver {
         &mut self,
         connection: Connection,
         liveness: &mut Liveness,
+        distance: &mut RoundTrip,
     ) -> io::Result<Option<Connection>> {
         let Connection { mut reader, mut writer, .. } = connection;
         let mut waiting = BTreeMap::<u64, oneshot::Sender<Response>>::new();
         let (mut timer, mut redial) = (pin!(sleep_until(Instant::now())), pin!(Fuse::terminated()));
         let (mut id, mut received, mut owed_since) = (PING_ID, 0, None);
+        let mut timed_ping = None::<Instant>;
         loop {
             let unsent = writer.pending();
             tokio::select! {
@@ -166,7 +171,10 @@ impl Driver {
                 flushed = writer.flush(), if unsent > 0 => flushed?,
                 message = reader.message::<(u64, Response)>() => {
                     match message? {
-                        (PING_ID, _) => liveness.end_ping(Instant::now().into_std()),
+                        (PING_ID, _) => {
+                            timed_ping.take().inspect(|sent| distance.sample(sent.elapsed()));
+                            liveness.end_ping(Instant::now().into_std());
+                        }
                         (id, response) => {
                             liveness.on_answer();
                             let _ = waiting.remove(&id).map(|reply| reply.send(response));
@@ -184,7 +192,10 @@ impl Driver {
             let due = loop {
                 match liveness.poll(now, owed_since) {
                     Step::WaitUntil(due) => break Instant::from_std(due),
-                    Step::Ping => writer.push(&(PING_ID, Request::Ping))?,
+                    Step::Ping => {
+                        timed_ping = Some(now.into());
+                        writer.push(&(PING_ID, Request::Ping))?;
+                    }
                     // Behind a long queue, a new connection would only have to ask everything again.
                     Step::Close if self.beacons.as_ref().and_then(Link::round_trip).is_some() => {
                         liveness.end_ping(now);
@@ -197,7 +208,8 @@ impl Driver {
                 timer.as_mut().reset(due);
             }
             let silent = liveness.is_silent();
-            *self.shared.round_trip.lock() = (!silent).then(|| liveness.round_trip.smoothed());
+            timed_ping.take_if(|_| silent);
+            *self.shared.round_trip.lock() = (!silent).then(|| distance.smoothed());
             if silent == redial.is_terminated() {
                 let dial = silent.then(|| self.route.clone().dial_until_connected().fuse());
                 redial.set(dial.unwrap_or_else(Fuse::terminated));
