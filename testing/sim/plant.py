@@ -15,8 +15,15 @@ BUGS = {
     "vote with an old disk": [
         (
             "grantor/src/recovery/rule.rs",
-            "match (empty, vouched, witnessed)",
-            "match (empty, vouched, witnessed || BUG)",
+            "match (empty, vouched, witnessed && current)",
+            "match (empty, vouched, (witnessed || BUG) && current)",
+        )
+    ],
+    "trust a home that was left behind": [
+        (
+            "grantor/src/recovery/starts.rs",
+            "if self.newest.get(member) < Some(start) {",
+            "if !BUG && self.newest.get(member) < Some(start) {",
         )
     ],
     "wait only for the newest log's voters": [

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 use crate::members::protocol::{self, CHUNK_BYTES, GroupInfo, Opening};
 use crate::node::Node;
 use crate::raft::log::Log;
+use crate::recovery::starts::Starts;
 use crate::state::{Head, State};
 
 const DISK_LIMIT: Duration = Duration::from_secs(10);
@@ -187,6 +188,7 @@ pub(crate) async fn receive(node: &Node, mut connection: Connection) -> io::Resu
             log.store.write_snapshot(0, encoded, move |out| out.write_all(&ledger)).await?;
         log.store.install(&snapshot).await?;
         log.align_with_snapshot().await?;
+        log.change_starts(|starts| *starts = Starts::of_founder()).await?;
         log.witness().await?;
         node.join(&roster)
     };

@@ -12,7 +12,7 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::rule`, `digest::rule` |
+//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule` |
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
@@ -70,7 +70,7 @@ pub use countdown_ledger::MemberRights;
 pub use founding::{add, establish, found, remove, restore};
 use node::{Node, Threads};
 pub use office::Merging;
-pub use recovery::rule as recovery_rule;
+pub use recovery::{rule as recovery_rule, starts};
 pub use stats::GrantorStats;
 
 /// A running grantor. Dropping it is like a crash of its process.

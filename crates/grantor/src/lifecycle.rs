@@ -1,6 +1,5 @@
 //! A grantor from start to stop: waiting for a group, recovering, working, and reopening its disk.
 
-use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,9 +59,15 @@ impl Node {
     async fn run_across_disk_failures(&self, disk: Arc<dyn Disk>) -> io::Error {
         let (mut disk, mut vouched) = (Ok(disk), self.config.vouch);
         loop {
-            let Err(error) = match disk {
+            let ended = match disk {
                 Ok(disk) => self.run_on_disk(disk, &mut vouched).await,
                 Err(error) => Err(error),
+            };
+            let Err(error) = ended else {
+                self.set_trouble(recovery::SUPERSEDED.into());
+                self.shut_down().await;
+                disk = (self.config.open_disk)();
+                continue;
             };
             if error.kind() == ErrorKind::Unsupported {
                 return error;
@@ -99,7 +104,8 @@ impl Node {
         say(outvoted.to_string());
     }
 
-    async fn run_on_disk(&self, disk: Arc<dyn Disk>, vouched: &mut bool) -> io::Result<Infallible> {
+    /// Works until the disk fails, or until it turns out that the home has moved on without it.
+    async fn run_on_disk(&self, disk: Arc<dyn Disk>, vouched: &mut bool) -> io::Result<()> {
         let (mut log, condition) = Log::open(disk).await?;
         if let Condition::Damaged(how) = &condition {
             tracing::error!("the grantor's data is damaged, and was set aside: {how}");
@@ -109,17 +115,24 @@ impl Node {
             return Err(io::Error::other(Outvoted(position)));
         }
         let members = self.find_group(&log).await?;
-        let trust = rule::at_start(log.last().is_none(), log.witnessed(), std::mem::take(vouched));
-        if trust == Trust::Recovering {
-            recovery::recover(self, &members, &mut log, &condition).await?;
-            self.counters.recoveries.add(1);
+        let (me, empty) = (members.me(), log.last().is_none());
+        let current = log.starts().is_current(me);
+        let trust = rule::at_start(empty, log.witnessed(), current, std::mem::take(vouched));
+        match trust {
+            Trust::Proven => {}
+            Trust::Vouched => log.change_starts(|starts| starts.vouch(me)).await?,
+            Trust::Recovering => {
+                recovery::recover(self, &members, &mut log, &condition).await?;
+                self.counters.recoveries.add(1);
+            }
         }
-        log.take_as_voted(0, members.me()).await?;
+        log.take_as_voted(0, me).await?;
         log.witness().await?;
         let replica = Replica::start(&self.config, &self.counters, members, log, trust).await?;
         self.phase.send_modify(|phase| phase.replica = Some(replica.clone()));
         tokio::select! {
             biased;
+            () = replica.log.superseded(me) => Ok(()),
             error = replica.run_tasks(&self.config, &self.threads) => Err(error),
             never = self.store_rosters(&replica) => Err(never),
         }

@@ -94,7 +94,12 @@ impl Replica {
         });
         let machine = Machine { core: core.clone(), log: log.clone() };
         let detector = Arc::new(Mutex::new(Detector::new(Instant::now())));
-        let dialer = Dialer(members.clone(), detector.clone());
+        let dialer = Dialer {
+            members: members.clone(),
+            detector: detector.clone(),
+            log: log.clone(),
+            ballot: Arc::default(),
+        };
         let raft =
             openraft::Raft::new(members.me(), raft::config(), dialer, log.clone(), machine).await;
         Ok(Arc::new(Self {

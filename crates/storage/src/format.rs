@@ -9,6 +9,8 @@
 //! A frame is one write and one sync, and the next is not begun until that sync returns. So only
 //! the last frame can be torn, and a bad frame with another after it is damage. The salt, random
 //! for each segment, finds such frames without trusting a length, and no entry can imitate it.
+//!
+//! Only the newest segment ends in zeros, so a copy of a folder shows whether it has that one.
 
 use std::io;
 
@@ -22,7 +24,8 @@ pub(crate) const SNAPSHOT_MAGIC: &[u8; 8] = b"CNTDNSNP";
 pub(crate) const WITNESS_MAGIC: &[u8; 8] = b"CNTDNWIT";
 pub(crate) const FILE_HEADER: usize = 20;
 pub(crate) const FRAME_HEADER: usize = 36;
-const VERSION: u32 = 1;
+/// Segments of version 1 have no [`Register::Starts`], and the newest may end without zeros.
+pub(crate) const SEGMENT_VERSION: u32 = 2;
 
 pub(crate) const SEGMENT_PREFIX: &str = "log-";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
@@ -47,6 +50,8 @@ pub enum Register {
     Note,
     /// Set once the contents are known to be wrong.
     Condemned,
+    /// The newest start that the replica knows of each member.
+    Starts,
 }
 
 /// One change. An `Entry` is followed by its bytes.
@@ -126,7 +131,11 @@ fn frame_checksum(header: &[u8], records: &[u8]) -> u64 {
 }
 
 pub(crate) fn file_header(magic: &[u8; 8]) -> Vec<u8> {
-    versioned_header(magic, VERSION)
+    versioned_header(magic, newest_version(magic))
+}
+
+fn newest_version(magic: &[u8; 8]) -> u32 {
+    if magic == SEGMENT_MAGIC { SEGMENT_VERSION } else { 1 }
 }
 
 fn versioned_header(magic: &[u8; 8], version: u32) -> Vec<u8> {
@@ -135,16 +144,17 @@ fn versioned_header(magic: &[u8; 8], version: u32) -> Vec<u8> {
     header
 }
 
-/// Tells a file of another version (`Unsupported`) from a damaged one (`InvalidData`).
-pub(crate) fn check_file_header(name: &str, magic: &[u8; 8], bytes: &[u8]) -> io::Result<()> {
+/// Returns the file's version. Tells an unknown one (`Unsupported`) from damage (`InvalidData`).
+pub(crate) fn check_file_header(name: &str, magic: &[u8; 8], bytes: &[u8]) -> io::Result<u32> {
+    let newest = newest_version(magic);
     let version =
         bytes.get(8..).and_then(|rest| rest.first_chunk()).map(|v| u32::from_le_bytes(*v));
     match version.filter(|&version| bytes.starts_with(&versioned_header(magic, version))) {
-        Some(VERSION) => Ok(()),
+        Some(known) if (1..=newest).contains(&known) => Ok(known),
         Some(other) => Err(io::Error::new(
             io::ErrorKind::Unsupported,
             format!(
-                "{name} has format version {other} and this program reads version {VERSION}: \
+                "{name} has format version {other} and this program reads version {newest}: \
                  run the version of countdown that wrote it"
             ),
         )),
@@ -178,10 +188,21 @@ pub struct SnapshotInfo {
 mod tests {
     use super::*;
 
+    /// It would take a record that it does not know for damage, and start again with no data.
+    #[test]
+    fn release_0_4_refuses_a_new_segment_by_its_version() {
+        let read_by_0_4 = versioned_header(SEGMENT_MAGIC, 1);
+        assert_ne!(file_header(SEGMENT_MAGIC), read_by_0_4);
+        assert_eq!(check_file_header("f", SEGMENT_MAGIC, &read_by_0_4).unwrap(), 1);
+    }
+
     #[test]
     fn another_version_is_not_mistaken_for_damage_nor_the_reverse() {
         let kind = |bytes: &[u8]| check_file_header("f", SEGMENT_MAGIC, bytes).unwrap_err().kind();
-        assert_eq!(kind(&versioned_header(SEGMENT_MAGIC, 2)), io::ErrorKind::Unsupported);
+        assert_eq!(
+            kind(&versioned_header(SEGMENT_MAGIC, SEGMENT_VERSION + 1)),
+            io::ErrorKind::Unsupported
+        );
         for bit in 0..FILE_HEADER * 8 {
             let mut header = file_header(SEGMENT_MAGIC);
             header[bit / 8] ^= 1 << (bit % 8);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use crate::disk::damage;
 use crate::entries::{Entries, Place};
 use crate::format::{self, DAMAGED_PREFIX, FILE_HEADER, FRAME_HEADER, Frame, Mark, Record};
-use crate::format::{SEGMENT_MAGIC, SNAPSHOT_PREFIX};
-use crate::writer::{History, Writer};
+use crate::format::{SEGMENT_MAGIC, SEGMENT_VERSION, SNAPSHOT_PREFIX};
+use crate::writer::{History, Writer, cut_zeros};
 use crate::{Disk, DiskFile, Snapshot};
 
 /// What [`Store::open`](crate::Store::open) found.
@@ -48,6 +48,9 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         Err(error) => return Err(error),
     };
     let current = condition == Condition::Current;
+    for (file, end) in &replay.uncut {
+        cut_zeros(&**file, *end)?;
+    }
     // The last frame may be in the page cache and nowhere else. If its sync failed, Linux takes it
     // for written, so it must be written again.
     if let Some((file, start, frame)) = &replay.tail {
@@ -69,20 +72,22 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
 
 /// Whether a copy of a folder lacks the end of its log. Opening it would take that for a torn write.
 ///
-/// The newest segment is made of zeros, so the copy is whole if some follow the last frame, or if the
-/// segment has its full size. A start cuts the zeros off the earlier ones.
+/// The newest segment is made of zeros, and they are cut off each earlier one. So the copy is whole if
+/// some follow the last frame, or if a torn write follows it in a segment that has its full size.
 pub fn is_cut_short(disk: &dyn Disk) -> io::Result<bool> {
     let newest = disk.list()?.iter().filter_map(|name| format::segment_number(name)).max();
     let Some(newest) = newest else { return Ok(false) };
-    let file = disk.open(&format::segment_name(newest))?;
-    if file.size()? >= disk.sizes().segment {
-        return Ok(false);
-    }
+    let name = format::segment_name(newest);
+    let file = disk.open(&name)?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
     let mut rest = bytes.get(FILE_HEADER..).unwrap_or_default();
     while let Some(frame) = Frame::parse(rest) {
         rest = &rest[FRAME_HEADER + frame.records.len()..];
+    }
+    if bytes.len() as u64 >= disk.sizes().segment {
+        let version = format::check_file_header(&name, SEGMENT_MAGIC, &bytes)?;
+        return Ok(rest.is_empty() && version == SEGMENT_VERSION);
     }
     Ok(rest.len() < FRAME_HEADER || rest.iter().any(|byte| *byte != 0))
 }
@@ -95,6 +100,8 @@ struct Replay {
     before_last: Option<Mark>,
     /// The newest segment, and the offset and bytes of its last whole frame.
     tail: Option<(Arc<dyn DiskFile>, u64, Vec<u8>)>,
+    /// Earlier segments that still have zeros, as after a crash, and where their frames end.
+    uncut: Vec<(Arc<dyn DiskFile>, u64)>,
 }
 
 impl Replay {
@@ -152,7 +159,13 @@ impl Replay {
         if memchr::memmem::find(beyond, &first.salt.to_le_bytes()).is_some() {
             return Err(bad(offset));
         }
-        self.tail = Some((file, start as u64, bytes[start..offset].to_vec()));
+        let tail = (file, start as u64, bytes[start..offset].to_vec());
+        if let Some((earlier, start, frame)) = self.tail.replace(tail)
+            && let end = start + frame.len() as u64
+            && earlier.size()? > end
+        {
+            self.uncut.push((earlier, end));
+        }
         Ok(())
     }
 

@@ -166,6 +166,11 @@ impl Store {
         self.durably(|_| ()).await
     }
 
+    /// Like [`Store::flush`], and writes the hints too.
+    pub async fn flush_hints(&self) -> io::Result<()> {
+        self.durably(|state| state.queue.take_hints()).await
+    }
+
     /// The installed snapshot.
     pub fn snapshot(&self) -> Option<Snapshot> {
         self.0.state.lock().snapshot.clone()
@@ -228,7 +233,7 @@ impl Store {
 
     /// Writes what is queued, hints included, and lets another process have the folder.
     pub async fn close(&self) -> io::Result<()> {
-        let flushed = self.durably(|state| state.queue.take_hints()).await;
+        let flushed = self.flush_hints().await;
         self.0.state.lock().failure.get_or_insert_with(closed);
         for lane in Lane::ALL {
             // This fails only if the disk is released already.

@@ -134,9 +134,12 @@ impl Writer {
             }
         }
         self.history.mark = format::seal_frame(&mut frame, self.salt, self.history.mark)?;
+        let end = self.offset + frame.len() as u64;
+        // A segment that has outgrown its zeros still ends in one.
+        frame.push(0);
         self.file.write_at(self.offset, &frame)?;
         self.file.sync()?;
-        self.offset += frame.len() as u64;
+        self.offset = end;
         Ok(written)
     }
 
@@ -164,10 +167,11 @@ impl Writer {
                 Ok(())
             }
             Spare::Ready(file) if self.offset >= size - size / 16 => {
-                self.file = file.clone();
+                let (full, end) = (std::mem::replace(&mut self.file, file.clone()), self.offset);
                 *spare = Spare::Absent;
                 drop(spare);
-                self.begin_segment()
+                self.begin_segment()?;
+                cut_zeros(&*full, end)
             }
             _ => Ok(()),
         }
@@ -194,6 +198,12 @@ impl Writer {
             self.disk.run(Lane::Long, Box::new(remove));
         }
     }
+}
+
+/// Marks a segment, whose frames stop at `end`, as not the newest.
+pub(crate) fn cut_zeros(segment: &dyn DiskFile, end: u64) -> io::Result<()> {
+    segment.truncate(end)?;
+    segment.sync()
 }
 
 /// Writes real zeros: a sync that changes neither a file's length nor its extents skips the file

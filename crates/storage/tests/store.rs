@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_storage::{Condition, Image, Register, SimDrive, Store};
+use countdown_storage::{Condition, Image, Register, SimDrive, Store, is_cut_short};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -333,5 +333,36 @@ async fn any_crash_leaves_a_prefix_of_the_changes_that_has_all_acknowledged_ones
             let empty = condition == Condition::Empty && found == Model::default();
             assert!(condition == expected || empty, "seed {seed}: {condition:?}");
         }
+    }
+}
+
+/// Entries of 5,000 bytes make each segment outgrow its zeros.
+#[tokio::test(start_paused = true)]
+async fn a_copy_shows_whether_it_has_its_newest_segment() {
+    let is_short = |image: &Image| {
+        let copy = SimDrive::new(2);
+        copy.restore(image.clone());
+        is_cut_short(&*copy.mount()).unwrap()
+    };
+    for size in [100, 5000] {
+        let (drive, mut store) = filled(0).await;
+        let mut segments = 0;
+        for index in 0..100 {
+            if index % 40 == 39 {
+                store = open(&drive).await.0;
+            }
+            store.append([(index, vec![1; size].into())], drop);
+            store.flush().await.unwrap();
+            let mut image = drive.image();
+            assert!(!is_short(&image), "a whole copy, after entry {index} of {size} bytes");
+            let names: Vec<_> =
+                image.0.keys().filter(|it| it.starts_with("log-")).cloned().collect();
+            segments = names.len();
+            for name in names[1..].iter().rev() {
+                image.0.remove(name);
+                assert!(is_short(&image), "without {name}, after entry {index} of {size} bytes");
+            }
+        }
+        assert!(segments > 3, "segments were filled, besides those that a start began");
     }
 }

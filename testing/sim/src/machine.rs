@@ -53,6 +53,10 @@ pub struct GrantorJob {
     pub backups: Vec<Backup>,
     /// Its disk has lost something acknowledged, and it has not yet recovered.
     pub forgetful: bool,
+    /// The drive of the machine that its home last moved from.
+    pub left_behind: Option<SimDrive>,
+    /// It runs on such a machine, where being at work does not show that it has recovered.
+    pub on_old_machine: bool,
     pub grantor: Arc<Mutex<Option<Grantor>>>,
 }
 

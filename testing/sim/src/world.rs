@@ -246,6 +246,8 @@ fn build_machines(
             enlistment: if index < size { Enlistment::Member } else { Enlistment::Spare },
             backups: Vec::new(),
             forgetful: false,
+            left_behind: None,
+            on_old_machine: false,
             grantor: Arc::default(),
         };
         machines.push(Machine::new(host, Job::Grantor(job), net, dice));

@@ -58,6 +58,7 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "mergers: frames replayed",
         "mergers: packets delayed",
         "mergers: paused",
+        "old machines started",
         "refused: corrupt",
         "renewals",
         "restarts in mid-sweep",

@@ -1,18 +1,20 @@
 //! Replicas that come back with an old or empty disk while the members change, over the grantor's
 //! own [`rule`].
 //!
-//! Raft is written out small in `raft`, changes of members in `members`, and a recovering
-//! replica's questions in `survey`.
+//! Raft is written out small in `raft`, changes of members in `members`, a recovering replica's
+//! questions in `survey`, and homes that move in `homes`, over the grantor's own [`Starts`].
 //!
 //! An old disk holds any beginning of the replica's log. A removed member keeps its disk, and goes
-//! on acting as if it was never told. Left out: snapshots, vouching, the witness, whose restart
+//! on acting as if it was never told. Left out: snapshots, vouching, a restart with a witness, which
 //! changes nothing that is modelled, and rosters, which only make a replica wait for more members.
 
+mod homes;
 mod members;
 mod raft;
 mod survey;
 
-use countdown_grantor::recovery_rule::{self as rule, Round, Step, Trust};
+use countdown_grantor::recovery_rule::{self as rule, Round, Step};
+use countdown_grantor::starts::Starts;
 use stateright::{Model, Property};
 
 pub use members::Change;
@@ -34,6 +36,25 @@ pub struct Bounds {
     pub additions: u8,
     pub removals: u8,
     pub tombstones: u8,
+    /// Of a home to another machine.
+    pub moves: u8,
+    /// Starts of a machine that a home has left, which are old disks too.
+    pub returns: u8,
+    /// With one, the history begins under the release that recorded no starts.
+    pub upgrades: u8,
+}
+
+/// A planted bug.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bug {
+    /// A disk is trusted without a witness, as in plain Raft.
+    TrustsOldDisks,
+    /// A tombstone is logged for a key that was not barred first.
+    SkipsBarring,
+    /// A witness is the whole proof, as in release 0.4.
+    RecordsNoStarts,
+    /// A witness of release 0.4 is believed after the upgrade.
+    TrustsOldWitness,
 }
 
 pub struct Recovery {
@@ -43,10 +64,7 @@ pub struct Recovery {
     /// [`rule::next_step`], or a planted bug.
     pub next_step: fn(Option<&Round>, &Round) -> Step,
     pub survey: Survey,
-    /// The planted bug: a disk is trusted without a witness, as in plain Raft.
-    pub trusts_old_disks: bool,
-    /// The planted bug: a tombstone is logged for a key that was not barred first.
-    pub skips_barring: bool,
+    pub bug: Option<Bug>,
 }
 
 /// How a recovering replica's two rounds of questions are timed.
@@ -61,6 +79,8 @@ pub enum Survey {
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct State {
     replicas: Vec<Replica>,
+    /// The homes that are off, and whose they are.
+    left_behind: Vec<(usize, Replica)>,
     left: Bounds,
     acknowledged: Vec<Entry>,
     lost: bool,
@@ -82,6 +102,10 @@ pub enum Action {
     Campaign(usize),
     AskForVote(usize, usize),
     ComeBack(usize, Disk),
+    Move(usize),
+    /// By its place among those left behind.
+    StartOldHome(usize),
+    Upgrade,
     /// A round in which only this leader answers.
     HearLeader(usize, usize),
     /// Two rounds in which exactly these answer.
@@ -95,14 +119,7 @@ pub enum Action {
 impl Recovery {
     /// The grantor as it is, with fixed members unless `bounds` says otherwise.
     pub fn new(founders: usize, bounds: Bounds, survey: Survey) -> Self {
-        Self {
-            founders,
-            bounds,
-            next_step: rule::next_step,
-            survey,
-            trusts_old_disks: false,
-            skips_barring: false,
-        }
+        Self { founders, bounds, next_step: rule::next_step, survey, bug: None }
     }
 
     fn fewest_voters(&self) -> usize {
@@ -111,18 +128,22 @@ impl Recovery {
 
     /// Otherwise a full round of questions can only end as a short one does, and is left out.
     fn may_lack_majority(&self) -> bool {
-        2 * usize::from(self.bounds.old_disks + self.bounds.reboots) >= self.fewest_voters()
+        let Bounds { old_disks, reboots, moves, upgrades, .. } = self.bounds;
+        upgrades > 0 || 2 * usize::from(old_disks + reboots + moves) >= self.fewest_voters()
     }
 
     fn come_back(&self, state: &mut State, me: usize, disk: Disk) -> Option<()> {
+        let records_starts = self.records_starts(state);
         let (left, replica) = (&mut state.left, &mut state.replicas[me]);
         spend(if disk == Disk::Current { &mut left.reboots } else { &mut left.old_disks })?;
         if let Disk::Old(entries) = disk {
             replica.log.truncate(entries);
             replica.term = replica.log.last().map_or(0, |last| last.term);
+            if records_starts {
+                replica.starts = Starts::default();
+            }
         }
-        let trust = rule::at_start(replica.log.is_empty(), self.trusts_old_disks, false);
-        replica.role = if trust == Trust::Recovering { Role::Recovering } else { Role::Follower };
+        replica.restart(me, self.bug == Some(Bug::TrustsOldDisks));
         Some(())
     }
 }
@@ -135,12 +156,19 @@ impl Model for Recovery {
     fn init_states(&self) -> Vec<State> {
         let kind = Kind::Members { voters: Set::first(self.founders), learners: Set::default() };
         let log = vec![Entry { term: 1, leader: 0, kind }];
-        let founder = Replica { term: 1, log: log.clone(), role: Role::Follower };
+        let (role, starts) = (Role::Follower, Starts::of_founder());
+        let spare = Replica { term: 0, log: Vec::new(), role, starts, proposed: None };
+        let founder = Replica { term: 1, log: log.clone(), ..spare.clone() };
         let mut replicas = vec![founder; self.founders];
-        let spare = Replica { term: 0, log: Vec::new(), role: Role::Follower };
         replicas.resize(self.founders + usize::from(self.bounds.additions), spare);
         replicas[0].role = Role::Leader(replicas.iter().map(|it| it.log.len() as u8).collect());
-        vec![State { replicas, left: self.bounds, acknowledged: log, lost: false }]
+        vec![State {
+            replicas,
+            left_behind: Vec::new(),
+            left: self.bounds,
+            acknowledged: log,
+            lost: false,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -149,7 +177,7 @@ impl Model for Recovery {
             let campaign = (state.left.elections > 0).then_some(Action::Campaign(me));
             match replica.role {
                 Role::Follower => actions.extend(campaign),
-                Role::Candidate(_) => {
+                Role::Candidate(..) => {
                     actions.extend(campaign);
                     actions.extend(others.map(|of| Action::AskForVote(me, of)));
                 }
@@ -167,6 +195,12 @@ impl Model for Recovery {
                 actions.extend(old.map(|disk| Action::ComeBack(me, disk)));
             }
             actions.extend((state.left.reboots > 0).then_some(Action::ComeBack(me, Disk::Current)));
+            actions.extend((state.left.moves > 0).then_some(Action::Move(me)));
+        }
+        if state.left.upgrades > 0 {
+            actions.push(Action::Upgrade);
+        } else if state.left.returns > 0 {
+            actions.extend((0..state.left_behind.len()).map(Action::StartOldHome));
         }
     }
 
@@ -182,6 +216,9 @@ impl Model for Recovery {
             Action::Campaign(me) => state.campaign(me)?,
             Action::AskForVote(me, of) => state.ask_for_vote(me, of)?,
             Action::ComeBack(me, disk) => self.come_back(&mut state, me, disk)?,
+            Action::Move(me) => self.move_home(&mut state, me)?,
+            Action::StartOldHome(which) => self.start_old_home(&mut state, which)?,
+            Action::Upgrade => self.upgrade(&mut state)?,
             Action::HearLeader(me, leader) => self.hear_leader(&mut state, me, leader)?,
             Action::HearAtOnce(me, heard) => self.hear_at_once(&mut state, me, heard)?,
             Action::BeginAsking(me, heard) => {
@@ -209,10 +246,13 @@ impl Model for Recovery {
             Property::<Self>::sometimes("all recover, and every change is made", |model, state| {
                 let Bounds { old_disks, reboots, additions, removals, tombstones, .. } = state.left;
                 let entombed = members::tombstones(&state.acknowledged).len();
+                let Bounds { moves, returns, upgrades, .. } = state.left;
                 [old_disks, reboots, additions, removals, tombstones] == [0; 5]
+                    && [moves, returns, upgrades] == [0; 3]
                     && entombed == usize::from(model.bounds.tombstones)
                     && state.acknowledged.len() > 1
                     && state.replicas.iter().all(Replica::is_trusted)
+                    && state.accept_each_other(Set::first(state.replicas.len()))
             }),
         ]
     }

@@ -2,7 +2,7 @@
 
 use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
 use countdown_state_search::recovery::Survey::{self, AtOnce, OneByOne};
-use countdown_state_search::recovery::{Bounds, NOTHING_LOST, Recovery};
+use countdown_state_search::recovery::{Bounds, Bug, NOTHING_LOST, Recovery};
 use countdown_state_search::{counterexample, verify};
 
 const ONE_OLD_DISK: Bounds = Bounds {
@@ -13,6 +13,9 @@ const ONE_OLD_DISK: Bounds = Bounds {
     additions: 0,
     removals: 0,
     tombstones: 0,
+    moves: 0,
+    returns: 0,
+    upgrades: 0,
 };
 const TWO_OLD_DISKS: Bounds = Bounds { old_disks: 2, ..ONE_OLD_DISK };
 /// The entries that change the members serve as the writes.
@@ -20,6 +23,10 @@ const REMOVAL: Bounds = Bounds { writes: 0, removals: 1, ..ONE_OLD_DISK };
 const ADDITION: Bounds = Bounds { writes: 0, additions: 1, ..ONE_OLD_DISK };
 /// In either order.
 const REPLACEMENT: Bounds = Bounds { additions: 1, ..REMOVAL };
+/// The entry that lets the new machine rejoin serves as a write.
+const MOVE: Bounds = Bounds { writes: 0, old_disks: 0, moves: 1, returns: 1, ..ONE_OLD_DISK };
+const TWO_MOVES: Bounds = Bounds { moves: 2, returns: 2, elections: 0, ..MOVE };
+const UPGRADE: Bounds = Bounds { writes: 1, upgrades: 1, ..MOVE };
 
 fn plain(founders: usize, bounds: Bounds) -> Recovery {
     Recovery::new(founders, bounds, OneByOne)
@@ -97,7 +104,7 @@ fn three_replicas_lose_nothing_when_all_restart_at_once() {
 #[test]
 fn voting_with_an_old_disk_is_caught() {
     for (replicas, bounds) in [(3, ONE_OLD_DISK), (5, TWO_OLD_DISKS)] {
-        let model = Recovery { trusts_old_disks: true, ..plain(replicas, bounds) };
+        let model = Recovery { bug: Some(Bug::TrustsOldDisks), ..plain(replicas, bounds) };
         let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
         println!("{replicas} replicas lose an entry in {} steps", steps.len());
     }
@@ -169,7 +176,57 @@ fn waiting_only_for_the_voters_of_the_newest_log_is_caught() {
 #[test]
 fn a_tombstone_for_a_key_that_may_yet_be_added_is_caught() {
     let bounds = Bounds { tombstones: 1, ..REPLACEMENT };
-    let model = Recovery { skips_barring: true, ..Recovery::new(3, bounds, AtOnce) };
+    let model = Recovery { bug: Some(Bug::SkipsBarring), ..Recovery::new(3, bounds, AtOnce) };
     let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
     println!("without barring an entry is lost in {} steps: {steps:?}", steps.len());
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_home_that_was_left_behind() {
+    holds(3, Bounds { writes: 1, elections: 2, returns: 2, ..MOVE });
+    holds_with(AtOnce, 3, Bounds { writes: 1, moves: 2, ..MOVE });
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_move_while_another_reboots() {
+    holds_with(AtOnce, 3, Bounds { writes: 1, reboots: 1, ..MOVE });
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_move_while_the_members_change() {
+    holds_with(AtOnce, 3, Bounds { removals: 1, ..MOVE });
+    holds_with(AtOnce, 2, Bounds { additions: 1, ..MOVE });
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_home_that_was_left_before_the_upgrade() {
+    holds_with(AtOnce, 3, UPGRADE);
+}
+
+#[test]
+fn five_replicas_lose_nothing_to_two_homes_that_were_left_behind() {
+    holds_with(AtOnce, 5, TWO_MOVES);
+}
+
+#[test]
+fn five_replicas_lose_nothing_to_a_home_that_was_left_behind_and_an_old_disk() {
+    holds_with(AtOnce, 5, Bounds { old_disks: 1, elections: 0, ..MOVE });
+}
+
+#[test]
+fn five_replicas_lose_nothing_to_a_home_that_was_left_behind_and_an_election() {
+    holds_with(AtOnce, 5, MOVE);
+}
+
+#[test]
+fn each_part_of_the_rule_of_starts_is_needed() {
+    for (bug, founders, bounds) in [
+        (Bug::RecordsNoStarts, 3, Bounds { writes: 1, ..MOVE }),
+        (Bug::RecordsNoStarts, 5, TWO_MOVES),
+        (Bug::TrustsOldWitness, 3, UPGRADE),
+    ] {
+        let model = Recovery { bug: Some(bug), ..Recovery::new(founders, bounds, AtOnce) };
+        let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");
+        println!("{bug:?}: an entry is lost in {} steps: {steps:?}", steps.len());
+    }
 }

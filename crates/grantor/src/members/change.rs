@@ -127,7 +127,7 @@ impl Replica {
             return Err(Refusal::BadInput("the group's only grantor cannot be removed".into()));
         }
         let (me, majority) = (self.members.me(), staying.len() / 2 + 1);
-        let reports = self.members.survey(self.log.last().map(end_of)).await;
+        let reports = self.members.survey(self.log.last().map(end_of), None).await;
         let works = |voter| reports.get(voter).is_some_and(|r| r.trust != Trust::Recovering);
         let working: Vec<_> = staying.iter().filter(|v| **v == me || works(*v)).collect();
         if working.len() < majority {

@@ -177,7 +177,7 @@ impl Driver {
                         }
                         (id, response) => {
                             liveness.on_answer();
-                            let _ = waiting.remove(&id).map(|reply| reply.send(response));
+                            if let Some(reply) = waiting.remove(&id) { let _ = reply.send(response); }
                         }
                     }
                     owed_since.take_if(|_| waiting.is_empty());

@@ -22,9 +22,12 @@ use tokio::time::timeout;
 pub use link::{Link, RETRY};
 use protocol::{Opening, Request, Response};
 
-use crate::recovery::rule::{self, LogEnd, Report};
+use crate::recovery::rule::{self, LogEnd, Report, Trust};
+use crate::recovery::starts::Starts;
 
 const SURVEY_LIMIT: Duration = Duration::from_secs(1);
+/// For a survey whose answers each wait for a write.
+const STORING_LIMIT: Duration = Duration::from_secs(10);
 
 /// The grantors whose keys this one accepts, and its links to them.
 pub struct Members {
@@ -111,10 +114,15 @@ impl Members {
     }
 
     /// Asks every other member about its disk, and learns of the members that a log newer than
-    /// `own` names.
-    pub async fn survey(&self, own: Option<LogEnd>) -> BTreeMap<DeviceId, Report> {
+    /// `own` names. Each first stores the starts in `announced`, if there are any.
+    pub async fn survey(
+        &self,
+        own: Option<LogEnd>,
+        announced: Option<&Starts>,
+    ) -> BTreeMap<DeviceId, Report> {
+        let limit = if announced.is_some() { STORING_LIMIT } else { SURVEY_LIMIT };
         let others = self.others().into_iter().map(|device| async move {
-            Some((device, timeout(SURVEY_LIMIT, self.report_of(device)).await.ok()??))
+            Some((device, timeout(limit, self.report_of(device, announced)).await.ok()??))
         });
         let reports: BTreeMap<_, _> = join_all(others).await.into_iter().flatten().collect();
         let newer = reports.values().filter(|report| report.last > own);
@@ -124,8 +132,19 @@ impl Members {
         reports
     }
 
-    async fn report_of(&self, device: DeviceId) -> Option<Report> {
-        match self.call(device, Channel::Control, Request::Report).await {
+    /// The address of `device`, if a trusted replica answers there whose start `known` accepts.
+    pub async fn at_work(&self, device: DeviceId, known: &Starts) -> Option<String> {
+        self.link(device, Channel::Beacons)?.round_trip()?;
+        let asked = self.call(device, Channel::Control, Request::Report(None));
+        let Response::Report(report) = timeout(SURVEY_LIMIT, asked).await.ok()?? else {
+            return None;
+        };
+        let works = report.trust != Trust::Recovering && known.accepts(device, &report.starts);
+        Some(self.endpoint(device).filter(|_| works)?.address)
+    }
+
+    async fn report_of(&self, device: DeviceId, announced: Option<&Starts>) -> Option<Report> {
+        match self.call(device, Channel::Control, Request::Report(announced.cloned())).await {
             Some(Response::Report(report)) => Some(report),
             Some(Response::Removed) => {
                 self.removed.send_replace(true);
@@ -136,6 +155,7 @@ impl Members {
             None => {
                 let (to, opening) = (self.endpoint(device)?, Opening::Report(self.group));
                 let mut connection = protocol::open(&*self.network, &to, opening).await.ok()?;
+                connection.writer.send(&announced).await.ok()?;
                 protocol::answer(&mut connection).await.ok()
             }
         }

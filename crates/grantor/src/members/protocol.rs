@@ -21,6 +21,7 @@ use crate::digest::rule::History;
 use crate::office::Forwarded;
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
 use crate::recovery::rule::Report;
+use crate::recovery::starts::Starts;
 
 /// Sent ahead of the [`Opening`].
 pub const VERSION: u8 = 2;
@@ -35,7 +36,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 pub enum Opening {
     /// From a member: `(id, Request)` frames follow, and `(id, Response)` frames come back.
     Calls(GroupId),
-    /// From a leader: a snapshot follows, and the receiver's vote comes back.
+    /// From a leader: its [`Starts`] and a snapshot follow. The receiver's starts and vote come back.
     InstallSnapshot(GroupId, Vote),
     /// From a recovering member: a snapshot comes back.
     FetchSnapshot(GroupId),
@@ -48,7 +49,8 @@ pub enum Opening {
     Enlist(Roster),
     /// From a member: the receiver has a tombstone. Nothing follows.
     Removed(GroupId),
-    /// From a grantor whose calls the receiver refuses: a [`Report`] comes back.
+    /// From a grantor whose calls the receiver refuses: what [`Request::Report`] holds follows, and
+    /// a [`Report`] comes back.
     Report(GroupId),
     /// From an administrator: a `Result<(), Refusal>` comes back, and then a backup in chunks.
     Backup(GroupId),
@@ -73,14 +75,14 @@ pub enum Request {
     Ping,
     /// `Done`, unless the receiver knows of a later term. The sender leads in `term`.
     Beacon { term: u64, has_majority: bool },
-    /// `Appended`.
-    Append(AppendEntriesRequest<Types>),
-    /// `Voted`.
-    PreVote(VoteRequest<Types>),
-    /// `Voted`.
-    Vote(VoteRequest<Types>),
-    /// `TookOver`.
-    TakeOver(TransferLeaderRequest<Types>),
+    /// `Raft`, with `Appended`.
+    Append(AppendEntriesRequest<Types>, Starts),
+    /// `Raft`, with `Voted`.
+    PreVote(VoteRequest<Types>, Starts),
+    /// `Raft`, with `Voted`.
+    Vote(VoteRequest<Types>, Starts),
+    /// `Raft`, with `TookOver`.
+    TakeOver(TransferLeaderRequest<Types>, Starts),
     /// `Executed`, once committed.
     Command(DeviceId, RequestId, Command),
     /// None. For the leader, from peers that are connected to the sender.
@@ -91,14 +93,23 @@ pub enum Request {
     ReadIndex,
     /// `Changed`.
     Change(Change),
-    /// `Report`.
-    Report,
+    /// `Report`, once the receiver has stored these starts, if there are any.
+    Report(Option<Starts>),
     /// `Committed`: a new, empty entry.
     Barrier,
+    /// From a recovering member: `Rejoined`, or `Twin`.
+    Rejoin(Starts),
     /// `Entries`, or `Compacted`.
     Entries { from: Position },
     /// `Digests`.
     Digests,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftReply {
+    Appended(Appended),
+    Voted(VoteResponse<Types>),
+    TookOver(TransferLeaderResponse<Types>),
 }
 
 /// A change of members.
@@ -117,14 +128,17 @@ pub enum Response {
     /// The sender has a tombstone.
     Removed,
     Done,
-    Appended(Appended),
+    /// With no reply if the receiver is held back, or either side is on an old start.
+    Raft(Starts, Option<RaftReply>),
     Executed(Position, Result<Done, Refusal>),
-    Voted(VoteResponse<Types>),
-    TookOver(TransferLeaderResponse<Types>),
     Position(Position),
     Changed(Result<(), Refusal>),
     Report(Report),
     Committed(LogId),
+    /// A new, empty entry, whose majority has stored the sender's starts.
+    Rejoined(Starts, LogId),
+    /// Another copy of the sender's home is at work at this address.
+    Twin(String),
     Entries {
         previous: LogId,
         entries: Vec<Entry>,

@@ -11,10 +11,11 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, timeout};
 
-use super::protocol::{self, Opening, Request, Response, VERSION};
+use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
 use crate::node::{Node, REMOVED};
 use crate::raft::{Vote, machine};
 use crate::recovery::rule::{Report, Trust};
+use crate::recovery::starts::Starts;
 use crate::replica::Replica;
 use crate::{backup, founding, recovery};
 
@@ -67,9 +68,19 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
             node.members().inspect(|members| _ = members.removed.send_replace(true));
             Ok(())
         }
-        Opening::Report(_) => {
+        Opening::Report(group) => {
+            let mut announced: Option<Starts> =
+                timeout(OPENING_LIMIT, connection.reader.message()).await??;
+            // A stranger's word is not stored. A recovering replica will hear of every start before
+            // it votes, but a trusted one would not, so it must be waited for.
+            if announced.is_some()
+                && let Err(refusal) = admit_member(node, group, from)
+            {
+                node.replica().map_or(Ok(()), |_| Err(io::Error::other(refusal)))?;
+                announced = None;
+            }
             // It would give the asker's side no vote, so that side must not wait for an election.
-            let report = recovery::report(node, &node.log().ok_or_else(held_back)?)?;
+            let report = store_and_report(node, announced).await?;
             connection
                 .writer
                 .send(&Report { trust: Trust::Recovering, leads: false, ..report })
@@ -150,7 +161,7 @@ async fn serve_calls(
             message = reader.message::<(u64, Request)>(), if room => {
                 let (id, request) = message?;
                 let admitted = admit_member(node, group, from);
-                let surveys = matches!(request, Request::Report);
+                let surveys = matches!(request, Request::Report(_));
                 if (surveys || admitted.is_err()) && has_tombstone(node, from) {
                     writer.push(&(id, Response::Removed))?;
                     continue;
@@ -210,16 +221,27 @@ async fn answer(
         Request::Beacon { term, has_majority } => {
             replica?.hear_beacon(from, term, has_majority).then_some(Response::Done)?
         }
-        Request::Report => Response::Report(recovery::report(node, &node.log()?).ok()?),
+        Request::Report(announced) => {
+            Response::Report(store_and_report(node, announced).await.ok()?)
+        }
         Request::Entries { from } => recovery::copy::entries(&node.log()?, from).await?,
-        Request::Append(append) => {
-            Response::Appended(replica?.raft.append_entries(append).await.ok()?.into())
+        Request::Append(append, theirs) => {
+            let call = async |it: &Replica| it.raft.append_entries(append).await.ok();
+            answer_raft(node, from, &theirs, call, |it| RaftReply::Appended(it.into())).await?
         }
-        Request::PreVote(vote) => Response::Voted(replica?.pre_vote(vote).await?),
-        Request::Vote(vote) => Response::Voted(replica?.vote(vote).await?),
-        Request::TakeOver(transfer) => {
-            Response::TookOver(replica?.raft.handle_transfer_leader(transfer).await.ok()?)
+        Request::PreVote(vote, theirs) => {
+            let call = async |it: &Replica| it.pre_vote(vote).await;
+            answer_raft(node, from, &theirs, call, RaftReply::Voted).await?
         }
+        Request::Vote(vote, theirs) => {
+            let call = async |it: &Replica| it.vote(vote).await;
+            answer_raft(node, from, &theirs, call, RaftReply::Voted).await?
+        }
+        Request::TakeOver(transfer, theirs) => {
+            let call = async |it: &Replica| it.raft.handle_transfer_leader(transfer).await.ok();
+            answer_raft(node, from, &theirs, call, RaftReply::TookOver).await?
+        }
+        Request::Rejoin(theirs) => rejoin(replica?, from, &theirs).await?,
         Request::Command(by, id, command) => {
             let (position, result) = replica?.execute_as_leader(by, id, command).await?;
             Response::Executed(position, result)
@@ -231,12 +253,53 @@ async fn answer(
     })
 }
 
+/// Raft gets the call only if both sides are on their newest start. Each hears the other's starts
+/// either way.
+async fn answer_raft<T>(
+    node: &Node,
+    from: DeviceId,
+    theirs: &Starts,
+    call: impl AsyncFnOnce(&Replica) -> Option<T>,
+    reply: impl FnOnce(T) -> RaftReply,
+) -> Option<Response> {
+    let replica = node.replica();
+    let log = replica.as_ref().map_or_else(|| node.log(), |replica| Some(replica.log.clone()))?;
+    let counts = log.hear(node.config.network.device(), from, theirs);
+    let result = match replica.filter(|_| counts) {
+        Some(replica) => call(&replica).await,
+        None => None,
+    };
+    Some(Response::Raft(log.starts(), result.map(reply)))
+}
+
+async fn store_and_report(node: &Node, announced: Option<Starts>) -> io::Result<Report> {
+    let log = node.log().ok_or_else(held_back)?;
+    if let Some(theirs) = announced {
+        log.change_starts(|known| known.merge(&theirs)).await?;
+    }
+    recovery::report(node, &log)
+}
+
+/// A second copy of a home must not put the one that works out of work: they would take turns.
+async fn rejoin(leader: &Replica, member: DeviceId, theirs: &Starts) -> Option<Response> {
+    if let Some(address) = leader.members.at_work(member, &leader.log.starts()).await {
+        return Some(Response::Twin(address));
+    }
+    leader.log.learn_starts(theirs);
+    let barrier = leader.raft.write_blank().await.ok()?.log_id;
+    Some(Response::Rejoined(leader.log.starts(), barrier))
+}
+
 async fn install_snapshot(node: &Node, mut connection: Connection, vote: Vote) -> io::Result<()> {
     let replica = node.replica().ok_or_else(held_back)?;
+    let theirs: Starts = timeout(OPENING_LIMIT, connection.reader.message()).await??;
+    if !replica.log.hear(replica.members.me(), connection.remote, &theirs) {
+        return Err(held_back());
+    }
     let incoming = replica.log.store.receive_snapshot().await?;
     let snapshot = machine::describe(protocol::receive_snapshot(&mut connection, incoming).await?)?;
     let installed = replica.raft.install_full_snapshot(vote, snapshot).await;
-    connection.writer.send(&installed.map_err(io::Error::other)?.vote).await
+    connection.writer.send(&(replica.log.starts(), installed.map_err(io::Error::other)?.vote)).await
 }
 
 fn held_back() -> io::Error {

@@ -23,14 +23,15 @@ impl Replica {
     }
 
     /// The leader may be a member that was added while this replica was away, or this replica may
-    /// have been removed. A survey shows either.
+    /// have been removed, or its home may have moved on. A survey shows each.
     async fn find_members(&self) -> io::Error {
         loop {
             sleep(CHECK_EVERY).await;
             if self.in_majority() {
                 self.end_vouching();
             } else {
-                self.members.survey(self.log.last().map(end_of)).await;
+                let reports = self.members.survey(self.log.last().map(end_of), None).await;
+                reports.values().for_each(|report| self.log.learn_starts(&report.starts));
             }
         }
     }

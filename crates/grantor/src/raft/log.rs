@@ -15,11 +15,13 @@ use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
 use crate::entry::Proposal;
 use crate::recovery::rule::LogEnd;
+use crate::recovery::starts::Starts;
 use crate::removals::{Removal, Removals};
 use crate::state::{Head, State};
 
@@ -34,6 +36,7 @@ pub struct Log {
     pub store: Store,
     index: Arc<Mutex<Index>>,
     sync_time: Arc<Mutex<Duration>>,
+    starts: watch::Sender<Starts>,
 }
 
 /// What the snapshot and the entries say about the group's members, at one instant.
@@ -65,7 +68,8 @@ struct Index {
 impl Log {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
         let (store, condition) = Store::open(disk).await?;
-        let log = Self { store, index: Arc::default(), sync_time: Arc::default() };
+        let (index, sync_time, starts) = Default::default();
+        let log = Self { store, index, sync_time, starts };
         match log.build_index(condition == Condition::Current).await {
             Ok(()) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
@@ -85,6 +89,46 @@ impl Log {
         let mut index = self.index.lock();
         (index.witnessed, index.write_time) = (true, started.elapsed());
         Ok(())
+    }
+
+    /// What this replica knows of its own and the other members' starts.
+    pub fn starts(&self) -> Starts {
+        self.starts.borrow().clone()
+    }
+
+    /// Adds the starts that `from` knows, which are durable no later than any later write. Returns
+    /// whether both it and `me` are on their newest start.
+    pub fn hear(&self, me: DeviceId, from: DeviceId, theirs: &Starts) -> bool {
+        self.learn_starts(theirs);
+        let known = self.starts.borrow();
+        known.is_current(me) && known.accepts(from, theirs)
+    }
+
+    /// Adds starts, which are durable no later than any later write.
+    pub fn learn_starts(&self, theirs: &Starts) {
+        self.starts.send_if_modified(|known| {
+            let news = known.merge(theirs);
+            if news {
+                self.store.hint(Register::Starts, encode(known).expect("starts are plain data"));
+            }
+            news
+        });
+    }
+
+    /// Changes the starts durably.
+    pub async fn change_starts<T>(&self, change: impl FnOnce(&mut Starts) -> T) -> io::Result<T> {
+        let mut result = None;
+        self.starts.send_modify(|known| {
+            result = Some(change(known));
+            self.store.hint(Register::Starts, encode(known).expect("starts are plain data"));
+        });
+        self.store.flush_hints().await?;
+        Ok(result.expect("the change was made"))
+    }
+
+    /// Returns once a newer start of `me` is known than the one that this log belongs to.
+    pub async fn superseded(&self, me: DeviceId) {
+        let _ = self.starts.subscribe().wait_for(|starts| starts.is_superseded(me)).await;
     }
 
     /// The position at which a majority was found to hold another ledger, if one ever was.
@@ -215,6 +259,7 @@ impl Log {
     }
 
     async fn build_index(&self, witnessed: bool) -> io::Result<()> {
+        self.starts.send_replace(self.register(Register::Starts)?.unwrap_or_default());
         let purged: Option<LogId> = self.register(Register::Purged)?;
         let end = purged.map_or(0, |purged| purged.index + 1);
         let mut index = Index { purged, end, witnessed, ..Index::default() };

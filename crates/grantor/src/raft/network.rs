@@ -1,4 +1,4 @@
-//! openraft's outgoing calls.
+//! openraft's outgoing calls. It sees no reply from a start that is known to be old.
 
 use std::io;
 use std::sync::Arc;
@@ -18,10 +18,12 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::log::Log;
 use super::{Snapshot, SnapshotFile, Types, Vote};
 use crate::detector::{BEACON_EVERY, Detector};
-use crate::members::protocol::{self, Opening, Request, Response};
+use crate::members::protocol::{self, Opening, RaftReply, Request, Response};
 use crate::members::{Channel, Link, Members};
+use crate::recovery::starts::{Ballot, Starts};
 
 const APPENDS_IN_FLIGHT: usize = 32;
 /// The longest that word of a commit waits for the next append to carry it.
@@ -29,11 +31,18 @@ const HOLD: Duration = Duration::from_millis(10);
 
 type Reply<T> = Result<T, RPCError<Types>>;
 
-pub struct Dialer(pub Arc<Members>, pub Arc<Mutex<Detector>>);
+pub struct Dialer {
+    pub members: Arc<Members>,
+    pub detector: Arc<Mutex<Detector>>,
+    pub log: Log,
+    pub ballot: Arc<Mutex<Ballot>>,
+}
 
 pub struct Client {
     members: Arc<Members>,
     detector: Arc<Mutex<Detector>>,
+    log: Log,
+    ballot: Arc<Mutex<Ballot>>,
     to: Endpoint,
     /// Where appends go. Heartbeats stay clear of entries, since queries wait for them.
     appends: Channel,
@@ -42,8 +51,10 @@ pub struct Client {
 impl Dialer {
     fn client(&self, device: DeviceId, address: &str, appends: Channel) -> Client {
         Client {
-            members: self.0.clone(),
-            detector: self.1.clone(),
+            members: self.members.clone(),
+            detector: self.detector.clone(),
+            log: self.log.clone(),
+            ballot: self.ballot.clone(),
             to: Endpoint { device, address: address.into() },
             appends,
         }
@@ -63,29 +74,45 @@ impl RaftNetworkFactory<Types> for Dialer {
 }
 
 impl Client {
+    /// Sends `request` at once. The reply comes with the starts of its sender.
+    fn call(
+        &self,
+        link: &Link,
+        request: Request,
+    ) -> impl Future<Output = Option<(Starts, RaftReply)>> + use<> {
+        let response = link.call(request);
+        let (log, me, to) = (self.log.clone(), self.members.me(), self.to.device);
+        async move {
+            let Response::Raft(theirs, reply) = response.await? else { return None };
+            log.hear(me, to, &theirs).then_some((theirs, reply?))
+        }
+    }
+
     fn append(
         &self,
         link: &Link,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Reply<AppendResult<Types>>> + use<> {
-        let response = link.call(Request::Append(request));
+        let reply = self.call(link, Request::Append(request, self.log.starts()));
         async move {
-            let Some(Response::Appended(result)) = response.await else { return Err(no_answer()) };
+            let Some((_, RaftReply::Appended(result))) = reply.await else {
+                return Err(no_answer());
+            };
             Ok(result.into())
         }
     }
 
-    async fn control(&self, request: Request) -> Option<Response> {
-        self.members.call(self.to.device, Channel::Control, request).await
+    async fn control(&self, request: Request) -> Option<(Starts, RaftReply)> {
+        self.call(&self.members.link(self.to.device, Channel::Control)?, request).await
     }
 
     fn hears_leader(&self) -> bool {
         self.detector.lock().heard_leader(Instant::now()).is_some()
     }
 
-    async fn ask_for_vote(&self, request: Request) -> Reply<VoteResponse<Types>> {
+    async fn ask_for_vote(&self, request: Request) -> Reply<(Starts, VoteResponse<Types>)> {
         match self.control(request).await {
-            Some(Response::Voted(response)) => Ok(response),
+            Some((theirs, RaftReply::Voted(response))) => Ok((theirs, response)),
             _ => Err(no_answer()),
         }
     }
@@ -93,8 +120,11 @@ impl Client {
     async fn push_snapshot(&self, vote: Vote, snapshot: &SnapshotFile) -> io::Result<Vote> {
         let opening = Opening::InstallSnapshot(self.members.group, vote);
         let mut connection = protocol::open(&*self.members.network, &self.to, opening).await?;
+        connection.writer.push(&self.log.starts())?;
         protocol::send_snapshot(&mut connection, snapshot).await?;
-        protocol::answer(&mut connection).await
+        let (theirs, vote) = protocol::answer(&mut connection).await?;
+        let counts = self.log.hear(self.members.me(), self.to.device, &theirs);
+        counts.then_some(vote).ok_or_else(|| io::Error::other("a newer start is known"))
     }
 }
 
@@ -129,7 +159,10 @@ impl RaftNetworkV2<Types> for Client {
     }
 
     async fn vote(&mut self, vote: VoteRequest<Types>, _: RPCOption) -> Reply<VoteResponse<Types>> {
-        self.ask_for_vote(Request::Vote(vote)).await
+        let term = vote.vote.leader_id.term;
+        let (theirs, response) = self.ask_for_vote(Request::Vote(vote, self.log.starts())).await?;
+        let counts = || self.ballot.lock().count(term, self.to.device, &theirs, &self.log.starts());
+        if response.vote_granted && !counts() { Err(no_answer()) } else { Ok(response) }
     }
 
     async fn pre_vote(
@@ -148,7 +181,7 @@ impl RaftNetworkV2<Types> for Client {
         };
         tokio::select! {
             biased;
-            answer = self.ask_for_vote(Request::PreVote(vote)) => answer,
+            answer = self.ask_for_vote(Request::PreVote(vote, self.log.starts())) => Ok(answer?.1),
             () = void => Err(no_answer()),
         }
     }
@@ -177,8 +210,8 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Reply<TransferLeaderResponse<Types>> {
-        match self.control(Request::TakeOver(request)).await {
-            Some(Response::TookOver(response)) => Ok(response),
+        match self.control(Request::TakeOver(request, self.log.starts())).await {
+            Some((_, RaftReply::TookOver(response))) => Ok(response),
             _ => Err(no_answer()),
         }
     }

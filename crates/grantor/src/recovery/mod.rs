@@ -2,11 +2,12 @@
 
 pub(crate) mod copy;
 pub mod rule;
+pub mod starts;
 
 use std::io;
 use std::time::Duration;
 
-use countdown_model::escape;
+use countdown_model::{DeviceId, escape};
 use countdown_storage::Condition;
 use tokio::time::{sleep, timeout};
 
@@ -17,11 +18,17 @@ use crate::raft::log::{Log, MemberHistory, end_of};
 use crate::raft::{self, LogId};
 use crate::removals::Stage;
 use rule::{Obstacle, Report, Round, Step, Trust};
+use starts::Start;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const BARRIER_LIMIT: Duration = Duration::from_secs(3);
 
-/// Returns once `log` holds everything that this replica may ever have acknowledged.
+/// Why a replica whose witness proves its disk is not trusted.
+pub(crate) const SUPERSEDED: &str =
+    "this data folder is old: the grantor has since been started from another copy of its home";
+
+/// Returns once `log` holds everything that this replica may ever have acknowledged, and belongs to a
+/// new start that the others have stored.
 pub(crate) async fn recover(
     node: &Node,
     members: &Members,
@@ -31,26 +38,43 @@ pub(crate) async fn recover(
     let cause = match condition {
         Condition::Damaged(how) => format!("its data was damaged ({})", escape(how)),
         _ if log.last().is_none() => "its data folder is empty".into(),
+        _ if log.witnessed() && log.starts().is_superseded(members.me()) => SUPERSEDED.into(),
+        _ if log.witnessed() => {
+            "it was upgraded, so it must show that this is its newest home".into()
+        }
         _ => "its machine has rebooted or its data folder was replaced, so the data may be old"
             .into(),
     };
     node.set_trouble(format!("{cause}; it is catching up before it votes"));
-    let mut earlier: Option<Round> = None;
+    let (mut earlier, mut proposed) = (None::<Round>, None);
     loop {
         let own = report(node, log)?;
-        let mut round = members.survey(own.last).await;
+        let mut round = members.survey(own.last, earlier.as_ref().and(Some(&own.starts))).await;
+        round.values().for_each(|report| log.learn_starts(&report.starts));
         round.insert(members.me(), own);
         members.introduce(rule::awaited(round.values()));
         let copied = match rule::next_step(earlier.take().as_ref(), &round) {
             Step::AskAgain => {
+                propose(&mut proposed, members, log).await?;
                 earlier = Some(round);
                 continue;
             }
             Step::Follow { leader } => {
-                let barrier = members.call(leader, Channel::Control, Request::Barrier);
+                propose(&mut proposed, members, log).await?;
+                let barrier = members.call(leader, Channel::Control, Request::Rejoin(log.starts()));
                 match timeout(BARRIER_LIMIT, barrier).await {
-                    Ok(Some(Response::Committed(id))) => {
+                    Ok(Some(Response::Rejoined(starts, id))) => {
+                        log.learn_starts(&starts);
                         copy::up_to(id, leader, members, log).await
+                    }
+                    Ok(Some(Response::Twin(address))) => {
+                        node.set_trouble(format!(
+                            "another copy of its home is at work at {}; stop one of the two, and \
+                             delete that one's home",
+                            escape(&address)
+                        ));
+                        sleep(RETRY_AFTER).await;
+                        continue;
                     }
                     _ => Err(io::Error::other("the leader committed nothing")),
                 }
@@ -66,7 +90,10 @@ pub(crate) async fn recover(
                 continue;
             }
         };
-        let Err(error) = copied else { return Ok(()) };
+        let error = match copied.and_then(|()| still_newest(proposed, members.me(), log)) {
+            Ok(start) => return log.change_starts(|starts| starts.take(start)).await,
+            Err(error) => error,
+        };
         if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::Unsupported) {
             return Err(error);
         }
@@ -74,6 +101,22 @@ pub(crate) async fn recover(
         log.store.check()?;
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// Makes up a new start, unless the last one is still the newest. It is stored before anyone is told,
+/// so that no later start from this folder is older.
+async fn propose(proposed: &mut Option<Start>, members: &Members, log: &Log) -> io::Result<()> {
+    let me = members.me();
+    if still_newest(*proposed, me, log).is_err() {
+        let random = members.network.random();
+        *proposed = Some(log.change_starts(|starts| starts.propose(me, random)).await?);
+    }
+    Ok(())
+}
+
+fn still_newest(proposed: Option<Start>, me: DeviceId, log: &Log) -> io::Result<Start> {
+    let newest = proposed.filter(|start| log.starts().is_newest(me, *start));
+    newest.ok_or_else(|| io::Error::other("a member knows of a newer start"))
 }
 
 /// What this grantor says of itself to one that is recovering.
@@ -93,6 +136,7 @@ pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
         // Of two addresses for one key, the later one counts.
         named: roster.into_iter().chain(in_force.iter().flat_map(raft::nodes)).collect(),
         tombstones: removals.at(Stage::Tombstone).collect(),
+        starts: log.starts(),
     })
 }
 

@@ -1,9 +1,12 @@
 //! When a replica whose disk may be old may vote again. No I/O and no clock.
 //!
-//! 1. A disk that its witness proves, or that an operator vouches for, is trusted at once.
-//! 2. Otherwise the replica copies an entry that a majority committed without it after its start.
+//! 1. A disk that its witness proves, or that an operator vouches for, is trusted at once, and for as
+//!    long as nobody knows of a newer [start](super::starts) of that member.
+//! 2. Otherwise the replica tells the leader of a new start, and copies an entry that a majority then
+//!    commits without it.
 //! 3. If there is no such majority, it asks twice every voter and learner that any answer names,
-//!    takes the highest term as voted in, and copies the newest log.
+//!    takes the highest term as voted in, and copies the newest log. Each stores the new start before
+//!    its second answer.
 //! 4. If one of those does not answer, it waits. Only a tombstone in an answer's log excuses one.
 //!
 //! Until it is trusted the replica runs no Raft at all, so it cannot vote, lead or acknowledge.
@@ -13,6 +16,8 @@ use std::collections::BTreeMap;
 use countdown_model::group::Endpoint;
 use countdown_model::{DeviceId, Position};
 use serde::{Deserialize, Serialize};
+
+use super::starts::Starts;
 
 /// The end of a log. A greater one is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,6 +43,7 @@ pub struct Report {
     /// Those in its log or snapshot. A log with a tombstone also holds all that the removed member
     /// helped to commit, which is why word of a removal from anywhere else excuses nobody.
     pub tombstones: Vec<DeviceId>,
+    pub starts: Starts,
 }
 
 /// Whether a replica takes part in the group.
@@ -57,7 +63,7 @@ pub type Round = BTreeMap<DeviceId, Report>;
 pub enum Step {
     /// Have `leader` commit a new entry, and copy its log up to that entry.
     Follow { leader: DeviceId },
-    /// Ask everyone again, and pass this round as the earlier one.
+    /// Ask everyone to store the new start and answer again, and pass this round as the earlier one.
     AskAgain,
     /// Take `term` as voted in, and copy the log of `from` up to `last`.
     Adopt { term: u64, from: DeviceId, last: LogEnd },
@@ -76,9 +82,10 @@ pub enum Obstacle {
     TooManyEmpty,
 }
 
-/// Step 1: how far to trust a disk at the start. An empty one is never trusted.
-pub fn at_start(empty: bool, witnessed: bool, vouched: bool) -> Trust {
-    match (empty, vouched, witnessed) {
+/// Step 1: how far to trust a disk at the start. An empty one is never trusted. `current` is
+/// [`Starts::is_current`].
+pub fn at_start(empty: bool, witnessed: bool, current: bool, vouched: bool) -> Trust {
+    match (empty, vouched, witnessed && current) {
         (false, true, _) => Trust::Vouched,
         (false, false, true) => Trust::Proven,
         _ => Trust::Recovering,
@@ -105,7 +112,7 @@ pub fn awaited<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<Endpoin
 
 /// Steps 2 to 4. `earlier` is the round just before, if that one led to [`Step::AskAgain`].
 pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
-    let leaders = round.iter().filter(|(_, report)| report.leads);
+    let leaders = round.iter().filter(|(member, it)| it.leads && is_accepted(member, round));
     if let Some((&leader, _)) = leaders.max_by_key(|(_, report)| report.term) {
         return Step::Follow { leader };
     }
@@ -121,7 +128,8 @@ pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     if !silent.is_empty() {
         return Step::Wait(Obstacle::Silent(silent));
     }
-    let mostly_empty = |report: &Report| is_majority(&report.voters, round, |it| it.last.is_none());
+    let mostly_empty =
+        |report: &Report| is_majority(&report.voters, round, |_, it| it.last.is_none());
     let vouched = round.values().any(|report| report.trust == Trust::Vouched);
     let newest = reports().filter_map(|(&from, report)| Some((report.last?, from))).max();
     let Some((last, from)) = newest.filter(|_| vouched || !round.values().any(mostly_empty)) else {
@@ -137,13 +145,27 @@ pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
 /// Whether trusted members alone would make `candidate` their leader. Its own log says who votes.
 fn can_be_elected(candidate: &DeviceId, round: &Round) -> bool {
     let own = &round[candidate];
-    let supports = |voter: &Report| voter.trust != Trust::Recovering && voter.last <= own.last;
-    supports(own) && own.voters.contains(candidate) && is_majority(&own.voters, round, supports)
+    let supports = |voter: &DeviceId, report: &Report| {
+        report.trust != Trust::Recovering && report.last <= own.last && is_accepted(voter, round)
+    };
+    supports(candidate, own)
+        && own.voters.contains(candidate)
+        && is_majority(&own.voters, round, supports)
+}
+
+/// Whether no answer shows that of `member` to come from a home that it has left behind.
+fn is_accepted(member: &DeviceId, round: &Round) -> bool {
+    round.values().all(|report| report.starts.accepts(*member, &round[member].starts))
 }
 
 /// Whether a majority of `voters` have given an answer that passes `test`.
-fn is_majority(voters: &[DeviceId], round: &Round, test: impl Fn(&Report) -> bool) -> bool {
-    2 * voters.iter().filter(|voter| round.get(voter).is_some_and(&test)).count() > voters.len()
+fn is_majority(
+    voters: &[DeviceId],
+    round: &Round,
+    test: impl Fn(&DeviceId, &Report) -> bool,
+) -> bool {
+    let passes = |voter: &&DeviceId| round.get(voter).is_some_and(|report| test(voter, report));
+    2 * voters.iter().filter(passes).count() > voters.len()
 }
 
 #[cfg(test)]
@@ -169,15 +191,30 @@ mod tests {
             voters: (0..3).map(|number| member(number).device).collect(),
             named: (0..3).map(member).collect(),
             tombstones: Vec::new(),
+            starts: Starts::of_founder(),
         };
         (0..).map(|number| member(number).device).zip(answers.iter().map(report)).collect()
     }
 
     #[test]
     fn nothing_makes_an_empty_disk_trusted() {
-        assert_eq!(at_start(true, true, true), Recovering);
-        assert_eq!(at_start(false, false, false), Recovering);
-        assert_eq!(at_start(false, true, false), Proven);
+        assert_eq!(at_start(true, true, true, true), Recovering);
+    }
+
+    #[test]
+    fn a_disk_is_proven_by_its_witness_and_its_start_together() {
+        assert_eq!(at_start(false, false, true, false), Recovering);
+        assert_eq!(at_start(false, true, false, false), Recovering);
+        assert_eq!(at_start(false, true, true, false), Proven);
+    }
+
+    #[test]
+    fn a_home_that_was_left_behind_is_neither_followed_nor_counted_on() {
+        let trusted = (Proven, 1, Some((1, 4)));
+        let mut round = round(&[(Recovering, 1, Some((1, 4))), trusted, trusted]);
+        round.get_mut(&member(1).device).unwrap().leads = true;
+        round.get_mut(&member(0).device).unwrap().starts.propose(member(1).device, 7);
+        assert_eq!(next_step(None, &round), Step::AskAgain);
     }
 
     #[test]

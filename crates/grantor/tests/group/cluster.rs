@@ -10,7 +10,7 @@ use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrant
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::refill::{Batch, Epoch, LineTotals, Notice, Report};
 use countdown_model::{CapId, Hash, Name, Refusal, RunId};
-use countdown_storage::SimDrive;
+use countdown_storage::{Image, SimDrive};
 use countdown_wire::{Connection, Group, Identity, Network};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -72,14 +72,30 @@ impl Cluster {
 
     /// Starts one more waiting grantor, and returns its index.
     pub async fn another(&mut self) -> usize {
+        self.start_new(Identity::generate(), Image::default(), None).await
+    }
+
+    /// Starts a copy of a member's home at another address, and returns its index.
+    pub async fn copy_of(&mut self, index: usize) -> usize {
+        let Member { identity, drive, roster, .. } = &self.members[index];
+        let roster = roster.lock().clone();
+        self.start_new(identity.clone(), drive.image(), roster).await
+    }
+
+    async fn start_new(
+        &mut self,
+        identity: Identity,
+        data: Image,
+        roster: Option<Roster>,
+    ) -> usize {
         // An address of its own, so that no other test takes its port while it is down.
         static HOSTS: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = std::process::id().to_le_bytes();
         let address = format!("127.{}.{low}.{}:0", high | 1, HOSTS.fetch_add(1, Ordering::Relaxed));
-        let identity = Identity::generate();
         let endpoint = Endpoint { device: identity.device(), address };
-        let (index, roster) = (self.members.len(), Arc::default());
+        let (index, roster) = (self.members.len(), Arc::new(Mutex::new(roster)));
         let drive = SimDrive::new(self.admin.random());
+        drive.restore(data);
         self.members.push(Member { identity, endpoint, drive, roster, running: None });
         self.start(index).await;
         index

@@ -9,6 +9,7 @@ mod founding;
 mod link;
 mod members;
 mod mergers;
+mod moved;
 mod outages;
 mod paused;
 mod quiet;

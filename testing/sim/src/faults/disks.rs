@@ -1,6 +1,7 @@
 //! Old, empty and damaged disks, within the limit of the design: one in a group of 3, and two in a
 //! group of 5. A removed member counts as one for as long as it is switched on.
 
+use countdown_grantor::Grantor;
 use countdown_storage::Image;
 
 use super::{Fault, kill, victim};
@@ -58,8 +59,11 @@ pub fn restore_backup(world: &mut World, index: usize) {
 pub fn tend(world: &mut World) {
     for machine in &mut world.machines {
         let at_work = machine.inspect(|grantor| grantor.ledger().is_some()) == Some(true);
+        let has_recovered = |grantor: &Grantor| grantor.stats().recoveries_total > 0;
+        let recovered = machine.inspect(has_recovered) == Some(true);
         let Job::Grantor(job) = &mut machine.job else { continue };
-        job.forgetful &= !at_work;
+        job.on_old_machine &= !recovered;
+        job.forgetful &= !at_work || job.on_old_machine;
         if at_work && (job.backups.is_empty() || world.dice.one_in(10)) {
             let backup = machine.backup();
             machine.grantor_mut().backups.push(backup);

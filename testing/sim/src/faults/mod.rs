@@ -4,6 +4,7 @@
 //! power, but only a minority of grantors may be without some acknowledged write at one time.
 
 mod disks;
+mod homes;
 mod leaders;
 mod members;
 mod mergers;
@@ -77,18 +78,20 @@ pub enum Fault {
     FailedMerger,
     /// A merger drops, repeats, reorders, delays, alters, misroutes or replays frames.
     LyingMerger,
+    /// A grantor's home moves to a new machine. Later the old one starts again, with its witness.
+    MovedHome,
 }
 
 impl Fault {
     /// Every kind.
     #[rustfmt::skip]
-    pub const ALL: [Fault; 26] = {
+    pub const ALL: [Fault; 27] = {
         use Fault::*;
         [
             Reset, Stall, Delay, Repeat, OneWayCut, Partition, Lie, Pause, ClockJump, Restart, Crash,
             PowerLoss, Blackout, OldDisk, EmptyDisk, DamagedDisk, FullDisk, SlowDisk, CopiedPeer,
             Membership, DeadMember, AmbushedChange, RemovedReturns, StrandedLeader, FailedMerger,
-            LyingMerger,
+            LyingMerger, MovedHome,
         ]
     };
 }
@@ -225,6 +228,7 @@ impl Storm {
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
                 disks::forget(world, fault, until, None)?
             }
+            Fault::MovedHome => self.move_home(world, until)?,
             Fault::FullDisk | Fault::SlowDisk => self.strain_disk(world, fault, until)?,
             Fault::CopiedPeer => self.copy_peer(world, until)?,
             Fault::Membership => self.change_members(world)?,

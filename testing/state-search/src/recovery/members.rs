@@ -8,7 +8,7 @@ use std::fmt;
 use countdown_grantor::recovery_rule as rule;
 
 use super::raft::{Entry, Kind, Role};
-use super::{Recovery, State, spend};
+use super::{Bug, Recovery, State, spend};
 
 /// A set of replicas.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -38,6 +38,7 @@ impl Recovery {
         let (log, Membership { voters, learners, .. }) = (&replica.log, latest(&replica.log));
         let only_writes = |rest: &[Entry]| rest.iter().all(|entry| entry.kind == Kind::Write);
         let settled = replica.committed().is_some_and(|done| only_writes(&log[done.len()..]));
+        let skips_barring = self.bug == Some(Bug::SkipsBarring);
         let changes_of = move |key: usize| {
             let logged = |kind| log.iter().any(|entry| entry.kind == kind);
             let (member, barred) =
@@ -48,7 +49,7 @@ impl Recovery {
             let may_leave =
                 is_distinct && (learners.contains(key) || voters.len() > self.fewest_voters());
             let unbarred = !member && !barred && !logged(Kind::Tombstone(key as u8));
-            let may_entomb = if self.skips_barring { !member } else { barred };
+            let may_entomb = if skips_barring { !member } else { barred };
             [
                 (Change::AddLearner(key), left.additions > 0 && unbarred),
                 (
@@ -58,7 +59,7 @@ impl Recovery {
                 (Change::Remove(key), left.removals > 0 && member && key != leader && may_leave),
                 (
                     Change::Bar(key),
-                    left.tombstones > 0 && !member && !self.skips_barring && !has_bar(log),
+                    left.tombstones > 0 && !member && !skips_barring && !has_bar(log),
                 ),
                 (Change::Entomb(key), left.tombstones > 0 && may_entomb),
             ]

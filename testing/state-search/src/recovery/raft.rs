@@ -2,6 +2,8 @@
 //! or leader goes on counting a vote or an acknowledgment that its sender has since forgotten.
 
 use countdown_grantor::recovery_rule::LogEnd;
+use countdown_grantor::starts::{Ballot, Start, Starts};
+use countdown_model::DeviceId;
 
 use super::members::{self, Set};
 use super::survey::Answer;
@@ -32,13 +34,16 @@ pub struct Replica {
     pub term: u8,
     pub log: Vec<Entry>,
     pub role: Role,
+    pub starts: Starts,
+    /// The start that it is recovering under.
+    pub proposed: Option<Start>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Role {
     Follower,
     /// With its votes.
-    Candidate(Set),
+    Candidate(Set, Ballot),
     /// How much of its log each replica has acknowledged.
     Leader(Vec<u8>),
     /// Between two surveys.
@@ -54,6 +59,10 @@ pub enum Role {
     },
 }
 
+pub fn device(replica: usize) -> DeviceId {
+    DeviceId([replica as u8; 32])
+}
+
 impl Replica {
     pub fn last(&self) -> Option<LogEnd> {
         let position = self.log.len() as u64;
@@ -61,7 +70,7 @@ impl Replica {
     }
 
     pub fn is_trusted(&self) -> bool {
-        matches!(self.role, Role::Follower | Role::Candidate(_) | Role::Leader(_))
+        matches!(self.role, Role::Follower | Role::Candidate(..) | Role::Leader(_))
     }
 
     pub fn is_leader(&self) -> bool {
@@ -91,7 +100,8 @@ impl Replica {
 
 impl State {
     pub(super) fn append(&mut self, leader: usize, kind: Kind) -> Option<()> {
-        let Replica { term, log, role: Role::Leader(matched) } = &mut self.replicas[leader] else {
+        let Replica { term, log, role: Role::Leader(matched), .. } = &mut self.replicas[leader]
+        else {
             return None;
         };
         log.push(Entry { term: *term, leader: leader as u8, kind });
@@ -102,6 +112,9 @@ impl State {
 
     pub(super) fn replicate(&mut self, leader: usize, to: usize) -> Option<()> {
         self.named_by(leader).contains(to).then_some(())?;
+        if !self.exchange_starts(leader, to) {
+            return Some(());
+        }
         let [from, follower] = self.replicas.get_disjoint_mut([leader, to]).ok()?;
         let Role::Leader(matched) = &mut from.role else { return None };
         (follower.is_trusted() && follower.term <= from.term).then_some(())?;
@@ -115,19 +128,29 @@ impl State {
     pub(super) fn campaign(&mut self, me: usize) -> Option<()> {
         spend(&mut self.left.elections)?;
         let replica = &mut self.replicas[me];
-        (replica.term, replica.role) = (replica.term + 1, Role::Candidate(Set::default().with(me)));
+        replica.term += 1;
+        replica.role = Role::Candidate(Set::default().with(me), Ballot::default());
         replica.voters().contains(me).then_some(())
     }
 
     pub(super) fn ask_for_vote(&mut self, candidate: usize, of: usize) -> Option<()> {
         let size = self.replicas.len();
+        self.replicas[candidate].voters().contains(of).then_some(())?;
+        if !self.exchange_starts(candidate, of) {
+            return Some(());
+        }
         let [asker, voter] = self.replicas.get_disjoint_mut([candidate, of]).ok()?;
-        let Role::Candidate(votes) = asker.role else { return None };
-        (asker.voters().contains(of) && voter.is_trusted()).then_some(())?;
-        (voter.term < asker.term && voter.last() <= asker.last()).then_some(())?;
+        if !(voter.is_trusted() && voter.term < asker.term && voter.last() <= asker.last()) {
+            return Some(());
+        }
         (voter.term, voter.role) = (asker.term, Role::Follower);
-        asker.role = Role::Candidate(votes.with(of));
-        if 2 * votes.with(of).len() > asker.voters().len() {
+        let Role::Candidate(votes, ballot) = &mut asker.role else { return None };
+        let counts = ballot.count(asker.term.into(), device(of), &voter.starts, &asker.starts);
+        if !counts {
+            return Some(());
+        }
+        *votes = votes.with(of);
+        if 2 * votes.len() > asker.voters().len() {
             asker.role = Role::Leader(vec![0; size]);
             let is_later = self.acknowledged.last().is_some_and(|last| asker.term >= last.term);
             self.lost |= is_later && !asker.log.starts_with(&self.acknowledged);
@@ -144,10 +167,19 @@ impl State {
             let grants = |voter: &usize| {
                 self.replicas[*voter].is_trusted() && self.replicas[*voter].last() <= last
             };
-            voters.contains(me)
-                && grants(&me)
-                && 2 * voters.iter().filter(grants).count() > voters.len()
+            let granting = voters.iter().filter(grants).fold(Set::default(), Set::with);
+            let wins = |votes: Set| votes.contains(me) && 2 * votes.len() > voters.len();
+            wins(granting)
+                && Set::all(self.replicas.len()).any(|votes| {
+                    votes.or(granting) == granting && wins(votes) && self.accept_each_other(votes)
+                })
         })
+    }
+
+    /// Whether none of `members` knows of a newer start of another.
+    pub(super) fn accept_each_other(&self, members: Set) -> bool {
+        let starts = |member: usize| &self.replicas[member].starts;
+        members.iter().all(|a| members.iter().all(|b| starts(a).accepts(device(b), starts(b))))
     }
 
     fn acknowledge_commit_of(&mut self, leader: usize) {

@@ -7,15 +7,15 @@
 use countdown_grantor::recovery_rule::{
     self as rule, LogEnd, Obstacle, Report, Round, Step, Trust,
 };
-use countdown_model::DeviceId;
+use countdown_grantor::starts::Starts;
 use countdown_model::group::Endpoint;
 
 use super::members::{self, Set};
-use super::raft::{Kind, Role};
+use super::raft::{Kind, Role, device};
 use super::{Action, Recovery, State, Survey};
 
 /// A [`Report`], small.
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Answer {
     trusted: bool,
     term: u8,
@@ -23,6 +23,7 @@ pub struct Answer {
     voters: Set,
     named: Set,
     tombstones: Set,
+    starts: Starts,
 }
 
 impl Recovery {
@@ -46,35 +47,83 @@ impl Recovery {
     pub(super) fn hear_leader(&self, state: &mut State, me: usize, leader: usize) -> Option<()> {
         let mut round = state.round_of(Set::default().with(me).with(leader));
         round.get_mut(&device(leader))?.leads = true;
-        state.obey(me, (self.next_step)(None, &round))
+        state.tell_starts(leader, me);
+        self.obey(state, me, (self.next_step)(None, &round))
     }
 
     pub(super) fn hear_at_once(&self, state: &mut State, me: usize, heard: Set) -> Option<()> {
-        let round = state.round_of(heard);
-        state.obey(me, (self.next_step)(Some(&round), &round))
+        heard.iter().for_each(|member| state.tell_starts(member, me));
+        let earlier = state.round_of(heard);
+        if (self.next_step)(None, &earlier) != Step::AskAgain {
+            return Some(());
+        }
+        self.propose(state, me);
+        heard.iter().for_each(|member| state.announce(me, member));
+        self.obey(state, me, (self.next_step)(Some(&earlier), &state.round_of(heard)))
     }
 
     pub(super) fn ask_next(&self, state: &mut State, me: usize) -> Option<()> {
         let Role::Asking(heard, mut answers) = state.replicas[me].role.clone() else { return None };
         let next = heard.iter().nth(answers.len() % heard.len())?;
+        if answers.len() >= heard.len() {
+            state.announce(me, next);
+        }
+        state.tell_starts(next, me);
         answers.push(state.answer(next));
         if answers.len() % heard.len() == 0 {
             let (earlier, latest) = answers.split_at(answers.len() - heard.len());
-            let round = |answers: &[Answer]| round(heard.iter().zip(answers.iter().copied()));
+            let round = |answers: &[Answer]| round(heard.iter().zip(answers.iter().cloned()));
             let earlier = (!earlier.is_empty()).then(|| round(earlier));
             match (self.next_step)(earlier.as_ref(), &round(latest)) {
-                Step::AskAgain => answers = latest.to_vec(),
-                step => return state.obey(me, step),
+                Step::AskAgain => {
+                    self.propose(state, me);
+                    answers = latest.to_vec();
+                }
+                step => return self.obey(state, me, step),
             }
         }
         state.replicas[me].role = Role::Asking(heard, answers);
         Some(())
     }
+
+    /// Does what the grantor does with a step.
+    fn obey(&self, state: &mut State, me: usize, step: Step) -> Option<()> {
+        state.replicas[me].role = match step {
+            Step::AskAgain | Step::Wait(_) => Role::Recovering,
+            Step::Follow { leader } => {
+                let from = leader.0[0].into();
+                self.propose(state, me);
+                state.tell_starts(me, from);
+                let barrier =
+                    state.append(from, Kind::Write).and_then(|()| state.replicas[from].last());
+                barrier.map_or(Role::Recovering, |last| Role::Copying {
+                    from,
+                    last,
+                    committed: true,
+                })
+            }
+            Step::Adopt { term, from, last } => {
+                state.replicas[me].term = state.replicas[me].term.max(term as u8);
+                Role::Copying { from: from.0[0].into(), last, committed: false }
+            }
+        };
+        Some(())
+    }
 }
 
 impl State {
+    /// A recovering replica that does not know `me` answers without storing anything.
+    fn announce(&mut self, me: usize, to: usize) {
+        if self.replicas[to].is_trusted() || self.named_by(to).contains(me) {
+            self.tell_starts(me, to);
+        }
+    }
+
     pub(super) fn copy(&mut self, me: usize) -> Option<()> {
         let Role::Copying { from, last, committed } = self.replicas[me].role else { return None };
+        if committed {
+            self.tell_starts(from, me);
+        }
         let from = &self.replicas[from];
         let source = if committed { from.committed()? } else { &from.log };
         let copied = source.get(..last.position as usize)?.to_vec();
@@ -82,6 +131,13 @@ impl State {
         let replica = &mut self.replicas[me];
         replica.merge(&copied);
         (replica.term, replica.role) = (replica.term.max(last.term as u8), Role::Follower);
+        match replica.proposed.take() {
+            Some(start) if replica.starts.is_newest(device(me), start) => {
+                replica.starts.take(start)
+            }
+            Some(_) => replica.role = Role::Recovering,
+            None => {}
+        }
         Some(())
     }
 
@@ -107,38 +163,13 @@ impl State {
             voters: replica.voters(),
             named: self.named_by(of),
             tombstones: members::tombstones(&replica.log),
+            starts: replica.starts.clone(),
         }
     }
 
     fn round_of(&self, heard: Set) -> Round {
         round(heard.iter().map(|member| (member, self.answer(member))))
     }
-
-    /// Does what the grantor does with a step.
-    fn obey(&mut self, me: usize, step: Step) -> Option<()> {
-        self.replicas[me].role = match step {
-            Step::AskAgain | Step::Wait(_) => Role::Recovering,
-            Step::Follow { leader } => {
-                let from = leader.0[0].into();
-                let barrier =
-                    self.append(from, Kind::Write).and_then(|()| self.replicas[from].last());
-                barrier.map_or(Role::Recovering, |last| Role::Copying {
-                    from,
-                    last,
-                    committed: true,
-                })
-            }
-            Step::Adopt { term, from, last } => {
-                self.replicas[me].term = self.replicas[me].term.max(term as u8);
-                Role::Copying { from: from.0[0].into(), last, committed: false }
-            }
-        };
-        Some(())
-    }
-}
-
-fn device(replica: usize) -> DeviceId {
-    DeviceId([replica as u8; 32])
 }
 
 fn round(answers: impl Iterator<Item = (usize, Answer)>) -> Round {
@@ -151,6 +182,7 @@ fn round(answers: impl Iterator<Item = (usize, Answer)>) -> Round {
         voters: answer.voters.iter().map(device).collect(),
         named: answer.named.iter().map(endpoint).collect(),
         tombstones: answer.tombstones.iter().map(device).collect(),
+        starts: answer.starts,
     };
     answers.map(|(replica, answer)| (device(replica), report(answer))).collect()
 }

@@ -1,0 +1,182 @@
+//! Homes that are moved to another machine, while the old one keeps its disk and its witness.
+
+use countdown_grantor::starts::Starts;
+use countdown_model::command::Command;
+use countdown_model::group::Role;
+use countdown_model::query::Query;
+use countdown_model::{CapId, Outcome};
+use countdown_storage::{Register, SimDrive, Store};
+use countdown_wire::Group;
+
+use crate::cluster::*;
+
+const OLD: &str = "started from another copy of its home";
+
+/// Starts a copy of a member's home on a new machine, and returns the old machine's drive.
+async fn move_home(cluster: &mut Cluster, index: usize) -> SimDrive {
+    cluster.stop(index).await;
+    let new = SimDrive::new(index as u64);
+    new.restore(cluster.members[index].drive.image());
+    let old = std::mem::replace(&mut cluster.members[index].drive, new);
+    cluster.start(index).await;
+    old
+}
+
+async fn start_on(cluster: &mut Cluster, index: usize, drive: SimDrive) {
+    cluster.members[index].drive = drive;
+    cluster.start(index).await;
+}
+
+/// The device remembers nothing, so only the grantors stand between it and an old ledger.
+async fn assert_no_answer(cluster: &Cluster, group: &Group, cap: CapId) {
+    let forgetful = Group::new(cluster.admin.clone(), group.roster());
+    let refusal = forgetful.query(Query::Capability(cap)).await.unwrap_err();
+    assert_eq!(refusal.outcome(), Outcome::Unavailable);
+}
+
+async fn assert_revoked(cluster: &Cluster, group: &Group, cap: CapId) {
+    cluster.agree().await;
+    assert!(!is_live(group, cap).await);
+}
+
+/// Member 0 is moved. It and member 1 acknowledge a revocation, and then all are down.
+async fn revoke_after_a_move() -> (Cluster, Group, CapId, SimDrive) {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    let old = move_home(&mut cluster, 0).await;
+    cluster.agree().await;
+    cluster.kill(2).await;
+    command(&group, Command::Revoke { cap }).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    (cluster, group, cap, old)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_old_machine_cannot_undo_a_revocation() {
+    let (mut cluster, group, cap, old) = revoke_after_a_move().await;
+    start_on(&mut cluster, 0, old).await;
+    cluster.start(2).await;
+    assert_no_answer(&cluster, &group, cap).await;
+    cluster.trouble(0, OLD).await;
+    assert_eq!(cluster.grantor(0).status().role, Role::Recovering);
+
+    cluster.start(1).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovering_member_refuses_the_old_machine_too() {
+    let (mut cluster, group, cap, old) = revoke_after_a_move().await;
+    cluster.members[2].drive.power_loss();
+    start_on(&mut cluster, 0, old).await;
+    cluster.start(2).await;
+    cluster.trouble(0, OLD).await;
+    cluster.start(1).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vouching_for_the_old_machine_is_shown_to_be_wrong() {
+    let (mut cluster, group, cap, old) = revoke_after_a_move().await;
+    cluster.members[0].drive = old;
+    cluster.start_with(0, true).await;
+    cluster.start(2).await;
+    assert_no_answer(&cluster, &group, cap).await;
+    cluster.trouble(0, OLD).await;
+
+    // An operator who has read that still has a way through.
+    cluster.kill(0).await;
+    cluster.start_with(0, true).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_new_machine_restarts_unaided_while_another_member_is_down() {
+    let (mut cluster, group, cap, _) = revoke_after_a_move().await;
+    cluster.start(0).await;
+    cluster.start(2).await;
+    assert_revoked(&cluster, &group, cap).await;
+    assert_eq!(cluster.grantor(0).stats().recoveries_total, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_that_was_left_before_the_upgrade_cannot_undo_a_revocation() {
+    let (mut cluster, group, cap, old) = revoke_after_a_move().await;
+    // Release 0.4 leaves a witness and no starts.
+    for drive in cluster.members.iter().map(|member| &member.drive).chain([&old]) {
+        let (store, _) = Store::open(drive.mount()).await.unwrap();
+        let none = postcard::to_stdvec(&Starts::default()).unwrap();
+        store.save(Register::Starts, none).await.unwrap();
+        store.close().await.unwrap();
+    }
+    start_on(&mut cluster, 0, old).await;
+    cluster.start(2).await;
+    assert_no_answer(&cluster, &group, cap).await;
+    cluster.trouble(2, "it was upgraded").await;
+    cluster.start(1).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_during_a_power_cut_to_all_is_remembered() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    cluster.cut_power(1).await;
+    cluster.cut_power(2).await;
+    let old = move_home(&mut cluster, 0).await;
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.agree().await;
+    cluster.kill(2).await;
+    command(&group, Command::Revoke { cap }).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+
+    start_on(&mut cluster, 0, old).await;
+    cluster.start(2).await;
+    assert_no_answer(&cluster, &group, cap).await;
+    cluster.start(1).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_old_machines_of_five_form_no_majority_with_a_member_that_missed_both_moves() {
+    let (mut cluster, group) = Cluster::founded(5).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    cluster.kill(4).await;
+    let mut old = Vec::new();
+    for index in [0, 1] {
+        old.push(move_home(&mut cluster, index).await);
+        cluster.agree().await;
+    }
+    command(&group, Command::Revoke { cap }).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    for (index, drive) in old.into_iter().enumerate() {
+        start_on(&mut cluster, index, drive).await;
+    }
+    cluster.start(4).await;
+    assert_no_answer(&cluster, &group, cap).await;
+
+    cluster.start(2).await;
+    cluster.start(3).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_copy_of_a_home_leaves_the_one_that_works_alone() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    cluster.agree().await;
+    let [_, original] = cluster.by_role().await;
+    let copy = cluster.copy_of(original).await;
+    cluster.trouble(copy, "another copy of its home is at work").await;
+    grant(&group).await;
+    assert_eq!(cluster.grantor(copy).status().role, Role::Recovering);
+    assert_eq!(cluster.grantor(original).stats().recoveries_total, 0);
+    assert_eq!(cluster.grantor(original).status().trouble, None);
+}
