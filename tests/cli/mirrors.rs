@@ -251,7 +251,7 @@ fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lac
     cluster.admin().ok("owners reel --add peer-1");
     copy_folder(&cluster.path("reel"), &cluster.path("theirs"));
     write(cluster.path("theirs/note"), "second version");
-    cluster.device("peer-1").ok("share theirs --name reel --wait");
+    cluster.device("peer-1").ok("share theirs --name reel --wait --allow-revert");
     assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
     let is_fetched = |name| {
         let mut versions = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap();

@@ -85,7 +85,7 @@ fn owners_grant_and_publish_until_they_are_removed_from_the_share() {
     cluster.agent(2).ok("mirror add reel --to peer-1 --path f");
 
     write(cluster.path("next/f"), noise("next", 10));
-    other.ok("share next --name reel --wait");
+    other.ok("share next --name reel --wait --allow-revert");
     assert_eq!(agent.json("owners reel")["publisher"], "peer-1");
     let cap = other.ok("grant reel --to agent-1 --reads 5");
     cluster.stop("peer-1");
@@ -107,7 +107,7 @@ fn a_former_owner_gets_no_later_version() {
     let passed_on = contractor.ok(&format!("delegate {own} --to agent-2 --reads 5"));
     let artists = contractor.ok("grant work --to agent-1 --follow --reads 100");
     write(cluster.path("studio/a/f"), "second");
-    admin.ok("share studio --name work --wait --allow-shrink");
+    admin.ok("share studio --name work --wait --allow-shrink --allow-revert");
 
     admin.ok("owners work --remove peer-1");
     write(cluster.path("studio/a/f"), "third");

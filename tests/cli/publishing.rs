@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::common::{Cluster, noise, write};
+use crate::true_copies::shell;
 
 #[test]
 fn a_folder_whose_disk_is_gone_is_not_published_and_the_last_version_is_served_as_it_was() {
@@ -95,4 +96,27 @@ fn a_new_share_may_start_empty_and_says_so() {
     fs::create_dir(cluster.path("reel")).unwrap();
     let ran = cluster.admin().run("share reel --name reel");
     assert!(ran.code == 0 && ran.stderr.contains("holds no file"), "{ran:?}");
+}
+
+#[test]
+fn files_that_are_skipped_count_as_lost() {
+    let cluster = Cluster::new();
+    cluster.share(&["a", "b", "c"].map(|name| (name, 10)));
+    let _writers = ["reel/a", "reel/b"].map(|path| fs::File::create(cluster.path(path)).unwrap());
+    let line = "share reel --name reel --skip-unshareable";
+    assert!(cluster.admin().refused(2, line).contains("--allow-shrink"));
+    assert_eq!(cluster.admin().json(&format!("{line} --allow-shrink"))["files"], 1);
+}
+
+#[test]
+fn the_losses_of_several_owners_add_up() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&["0", "1", "2", "3", "4", "5", "6", "7", "8", "9"].map(|name| (name, 10)));
+    let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "rm reel/[0-3]");
+    admin.ok("share reel --name reel");
+    other.ok("share reel --name reel");
+    shell(&cluster, "rm reel/[45]");
+    assert!(other.refused(2, "share reel --name reel").contains("version has 10"));
 }

@@ -1,6 +1,11 @@
 //! An owner cannot undo another's version unawares.
 
-use crate::common::{Cluster, write};
+use std::fs::{self, File};
+use std::io::Write;
+
+use countdown_model::Scope;
+
+use crate::common::{BINARY, Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
 
@@ -61,6 +66,7 @@ fn sharing_ones_own_paths_is_no_licence_for_the_rest() {
     cluster.admin().ok("mirror add reel --to peer-1");
     write(cluster.path("reel/a/plate"), "fixed");
     cluster.admin().ok(&format!("{FIRST} --wait"));
+    second.ok(&format!("{SECOND} --path b"));
     for take in ["one", "two"] {
         write(cluster.path("copy/b/plate"), take);
         second.ok(&format!("{SECOND} --path b"));
@@ -75,4 +81,150 @@ fn a_version_that_cannot_be_listed_is_not_replaced_unasked() {
     cluster.stop("admin");
     assert!(cluster.device("peer-1").refused(6, SECOND).contains("--allow-revert"));
     cluster.device("peer-1").ok(&format!("{SECOND} --allow-revert"));
+}
+
+#[test]
+fn a_first_share_changes_no_file_whatever_its_date() {
+    let cluster = two_owners();
+    shell(&cluster, "echo fixed > reel/a/plate");
+    cluster.admin().ok(FIRST);
+    shell(&cluster, "touch -d tomorrow copy/a/plate");
+    assert!(cluster.device("peer-1").refused(2, SECOND).contains("to `a/plate` in"));
+}
+
+#[test]
+fn modes_and_empty_folders_are_work_too() {
+    let cluster = two_owners();
+    cluster.device("peer-1").ok(SECOND);
+    shell(&cluster, "chmod +x copy/kept && mkdir copy/out");
+    cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+    assert!(cluster.admin().refused(2, FIRST).contains("to `kept`, `out` in"));
+
+    // The mirror's record has the other owner's modes, and this folder's files.
+    cluster.admin().ok(&format!("{FIRST} --allow-revert"));
+    cluster.agent(1).ok(&format!("get {} got", cluster.grant(99)));
+    assert_eq!(shell(&cluster, "find got/kept -perm /100"), "");
+}
+
+#[test]
+fn a_path_leaves_alone_the_folders_that_its_owner_lacks() {
+    let cluster = two_owners();
+    shell(&cluster, "touch reel/b/scrap.tmp && mkdir -p own/a/shot && touch own/a/shot/f");
+    cluster.admin().ok(FIRST);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let share = "share own --name reel --path a/shot";
+    cluster.device("peer-1").ok(&format!("{share} --exclude *.tmp"));
+    assert_eq!([names(&cluster, "a"), names(&cluster, "b")], ["other plate shot/", "plate"]);
+    for change in ["rm -r own/a", "rm -r own/a && touch own/a"] {
+        shell(&cluster, "rm -rf own/a && mkdir -p own/a/shot && touch own/a/shot/f");
+        cluster.device("peer-1").ok(share);
+        shell(&cluster, change);
+        cluster.device("peer-1").ok(share);
+        assert_eq!(names(&cluster, "a"), "other plate");
+    }
+}
+
+#[test]
+fn a_path_does_not_take_the_place_of_another_owners_file() {
+    let cluster = two_owners();
+    cluster.admin().ok("mirror add reel --to peer-1");
+    write(cluster.path("own/kept/f"), "own");
+    let told = cluster.device("peer-1").refused(2, "share own --name reel --path kept/f");
+    assert!(told.contains("to `kept` in"), "{told}");
+}
+
+#[test]
+fn a_slow_save_under_a_watch_does_not_count_as_having_seen_the_other_owners() {
+    let cluster = two_owners();
+    let mut watch = cluster.admin().command(&format!("{FIRST} --watch"));
+    let _watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
+    cluster.device("peer-1").ok(SECOND);
+    write(cluster.path("copy/kept"), "a day's work");
+    cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+
+    let mut save = File::create(cluster.path("reel/kept")).unwrap();
+    save.write_all(b"stale").unwrap();
+    write(cluster.path("reel/b/new"), "");
+    eventually("the rest is published", || names(&cluster, "b").contains("new").then_some(()));
+    drop(save);
+    let is_refused = || fs::read_to_string(cluster.path("told")).unwrap().contains("to `kept` in");
+    eventually("the watch refuses", || is_refused().then_some(()));
+    assert_eq!(newest(&cluster, "kept"), "a day's work");
+}
+
+#[test]
+fn a_watch_of_the_old_folder_ends_rather_than_undo_the_new_one() {
+    let cluster = two_owners();
+    let (admin, line) = (cluster.admin(), format!("{FIRST} --watch"));
+    let mut watch = admin.start(&line);
+    write(cluster.path("copy/kept"), "final");
+    admin.ok(SECOND);
+    write(cluster.path("reel/.DS_Store"), "");
+    assert_eq!(eventually("the watch ends", || watch.exit_code()), 2);
+    assert!(admin.refused(2, &line).contains("from another folder"), "also if it is restarted");
+    assert_eq!(newest(&cluster, "kept"), "final");
+
+    admin.ok(FIRST);
+    admin.start(&line);
+}
+
+#[test]
+fn two_folders_of_one_device_may_each_watch_their_own_paths() {
+    let cluster = two_owners();
+    let parts = [("reel", "a"), ("copy", "b")];
+    let watch = |(folder, part)| format!("share {folder} --name reel --watch --path {part}");
+    let _watches = parts.map(|it| cluster.admin().start(&watch(it)));
+    for take in ["one", "two"] {
+        for (folder, part) in parts {
+            write(cluster.path(format!("{folder}/{part}/{take}")), "");
+            eventually(take, || names(&cluster, part).contains(take).then_some(()));
+        }
+    }
+}
+
+/// Each owner has published its own folder of the share, and `peer-1` was the last.
+fn each_with_its_own_path() -> Cluster {
+    let cluster = two_owners();
+    cluster.admin().ok("mirror add reel --to peer-1");
+    shell(&cluster, "touch reel/a/own copy/b/own");
+    cluster.admin().ok(&format!("{FIRST} --path a --wait"));
+    cluster.device("peer-1").ok(&format!("{SECOND} --path b --wait"));
+    cluster
+}
+
+#[test]
+fn a_base_outlasts_a_prune() {
+    let cluster = each_with_its_own_path();
+    cluster.device("peer-1").ok("prune reel --keep 1");
+    shell(&cluster, "rm reel/a/own");
+    cluster.admin().ok(&format!("{FIRST} --path a"));
+    assert_eq!([names(&cluster, "a"), names(&cluster, "b")], ["other plate", "own plate"]);
+}
+
+#[test]
+fn the_bases_of_release_0_4_still_hold() {
+    let cluster = each_with_its_own_path();
+    let root = &cluster.admin().json("versions reel")[0]["version"];
+    let part = serde_json::json!([Scope::parse(["b"]).unwrap(), root]);
+    let record = format!(r#"{{"format": 1, "parts": [{part}], "is_behind": true}}"#);
+    write(cluster.path("homes/peer-1/published-reel.json"), record);
+    shell(&cluster, "rm homes/peer-1/library/shares/reel/bases copy/b/own");
+    assert!(cluster.device("peer-1").refused(2, SECOND).contains("to `a/own` in"));
+    cluster.device("peer-1").ok(&format!("{SECOND} --path b"));
+}
+
+#[test]
+fn a_failure_just_after_publishing_costs_no_base() {
+    let cluster = each_with_its_own_path();
+    let (admin, share) = (cluster.admin(), format!("{FIRST} --path a --wait"));
+    // A new pattern is saved in the home just after the publication. Here that fails.
+    write(cluster.path("reel/a/own"), "first");
+    let remembered = "homes/admin/excludes-reel.json";
+    let run = format!("{BINARY} --home homes/admin {share} --exclude x");
+    let script = format!("mount --bind {remembered} {remembered}; {run} || echo $?");
+    assert_eq!(shell(&cluster, &format!("unshare -Urm sh -ec '{script}'")), "1\n");
+    assert_eq!(newest(&cluster, "a/own"), "first");
+
+    write(cluster.path("reel/a/own"), "second");
+    admin.ok(&share);
 }

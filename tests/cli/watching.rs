@@ -267,3 +267,70 @@ fn a_show_that_was_replaced_shot_by_shot_can_still_be_granted_whole() {
     let times = versions.iter().rev().map(|it| it["published_unix_ms"].as_u64().unwrap());
     assert!([before].into_iter().chain(times.skip(1)).chain([now()]).is_sorted());
 }
+
+/// A watch that runs after `setup`, in a mount namespace of its own, with its notes in `told`.
+fn watch_in_namespace(cluster: &Cluster, setup: &str, options: &str) -> Process {
+    let script = format!("{setup}; exec \"$@\" {WATCH} {options} 2> told");
+    Process::start(&mut in_namespace(cluster, &script))
+}
+
+fn beside(watch: &Process, cluster: &Cluster, script: &str) {
+    let enter = format!("nsenter -t {} -U -m --wd --preserve-credentials", watch.pid());
+    shell(cluster, &format!("{enter} sh -ec '{script}'"));
+}
+
+#[track_caller]
+fn await_note(cluster: &Cluster, note: &str) {
+    eventually(note, || {
+        fs::read_to_string(cluster.path("told")).ok().filter(|it| it.contains(note))
+    });
+}
+
+fn files(cluster: &Cluster) -> u64 {
+    cluster.admin().json("shares")[0]["files"].as_u64().unwrap()
+}
+
+#[test]
+fn a_file_that_a_plain_share_refused_stays_as_it_was_under_a_watch() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    write(cluster.path("reel/new"), "");
+    let _render = half_written(&cluster, "reel/b");
+    cluster.admin().refused(2, "share reel --name reel");
+    let _watch = cluster.admin().start(WATCH);
+    assert_eq!(files(&cluster), 4);
+}
+
+#[test]
+fn a_watch_of_one_path_notices_that_the_whole_disk_has_gone() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let setup = "mv reel disk; mkdir reel; mount --bind disk reel";
+    let watch = watch_in_namespace(&cluster, setup, "--path a");
+    beside(&watch, &cluster, "umount -l reel");
+    await_note(&cluster, "a disk was mounted");
+    assert_eq!(files(&cluster), 3);
+}
+
+#[test]
+fn a_disk_that_was_filled_under_a_watch_is_missed() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let setup = "mkdir -p reel/renders disk/shot; mount --bind disk reel/renders";
+    let watch = watch_in_namespace(&cluster, setup, "");
+    beside(&watch, &cluster, "touch reel/renders/shot/f");
+    eventually("the frame is published", || (files(&cluster) == 4).then_some(()));
+    beside(&watch, &cluster, "umount -l reel/renders");
+    await_note(&cluster, "a disk was mounted");
+    assert_eq!(files(&cluster), 4);
+}
+
+#[test]
+fn allow_shrink_counts_for_the_first_version_of_a_watch() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let _watch = watch_in_namespace(&cluster, "rm reel/b reel/c", "--allow-shrink");
+    shell(&cluster, "rm reel/a");
+    await_note(&cluster, "--allow-shrink");
+    assert_eq!(files(&cluster), 1);
+}

@@ -6,10 +6,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use countdown_content::{Catalog, Excludes, FileEntry};
 use countdown_model::excludes::{Basis, ShareExcludes};
-use countdown_model::{GroupId, Hash, Refusal, Scope, escape};
+use countdown_model::{GroupId, Hash, Refusal, escape};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
@@ -132,22 +132,6 @@ impl Rules {
     /// The excludes that were in force before this publication.
     pub fn earlier(&self) -> Excludes {
         Excludes::new("", &self.earlier.0, &self.earlier.1)
-    }
-
-    /// `only`, and whatever these rules take out of `newest` elsewhere.
-    pub fn widen(&self, only: &Scope, newest: &Catalog) -> Result<Scope> {
-        let mut paths = only.paths().to_vec();
-        for (path, kind) in newest.entries(&Scope::everything())? {
-            let is_top = || path.parent().is_some_and(|it| !self.excludes.hide(&it, true));
-            if self.excludes.exclude(path.as_str(), kind.is_folder()) && is_top() {
-                paths.push(path);
-            }
-        }
-        let Ok(scope) = Scope::new(paths, only.frames().to_vec()) else {
-            let why = "the new excludes match too much for --path; share the whole folder once";
-            bail!(Refusal::BadInput(why.into()));
-        };
-        Ok(scope)
     }
 
     /// Before publishing, so that the ledger never names a text that a kill has lost.

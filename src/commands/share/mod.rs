@@ -1,5 +1,6 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
+mod bases;
 mod excludes;
 mod options;
 mod publish;

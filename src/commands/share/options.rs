@@ -28,7 +28,7 @@ pub struct Share {
     /// Publish what `.countdownignore` used to leave out, and no longer does
     #[arg(long)]
     pub(super) allow_exposure: bool,
-    /// Publish even if that undoes changes that another owner published
+    /// Publish even if that undoes changes that this folder has not seen
     #[arg(long)]
     pub(super) allow_revert: bool,
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated

@@ -12,7 +12,7 @@ use countdown_content::{
 use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning, offer};
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
-use countdown_model::query::{DeviceView, ShareView};
+use countdown_model::query::{DeviceView, Publication, ShareView, VersionView};
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Refusal, Scope};
 use indicatif::HumanBytes;
@@ -20,9 +20,9 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use super::excludes::Rules;
-use super::reverts::{Candidate, Seen};
+use super::reverts::Candidate;
 use super::wording::named;
-use super::{Share, hashing};
+use super::{Share, bases, hashing};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;
@@ -52,8 +52,22 @@ pub(super) struct Start {
 }
 
 impl Start {
+    /// The share, unless it is new or has ended.
+    fn live(&self) -> Option<&ShareView> {
+        self.share.as_ref().filter(|share| !share.ended)
+    }
+
     fn newest(&self) -> Option<Version> {
-        self.share.as_ref().filter(|share| !share.ended).map(|share| share.newest)
+        self.live().map(|share| share.newest)
+    }
+
+    /// What `round` has to read.
+    fn scope_of(&self, round: &Round) -> Scope {
+        let (last, changes) = round.changes.clone().unzip();
+        // After somebody else's version, or under new rules, the changes are not all that differs.
+        let is_in_step = last == self.newest().map(|newest| newest.root) && !self.has_new_rules();
+        let changes = changes.flatten().filter(|_| is_in_step);
+        changes.or_else(|| round.only.clone()).unwrap_or_else(Scope::everything)
     }
 
     fn has_new_rules(&self) -> bool {
@@ -77,8 +91,14 @@ impl Share {
         let turn = (self.take_turn(context)?, hold_off_pruning(&context.home, &self.name).await?);
         let last = round.changes.as_ref().map(|(root, _)| *root);
         let start = self.start(context, client, library, last.is_none()).await?;
-        let scope = round.only.clone().unwrap_or_else(Scope::everything);
-        let shared = self.make_version(context, library, &start, round)?;
+        let bases = match start.live() {
+            Some(share) => {
+                bases::settle(&context.home, client, library, share, &start.myself).await?
+            }
+            None => library.bases(&self.name),
+        };
+        let scope = start.scope_of(&round);
+        let shared = self.make_version(context, client, library, &start, &scope, round).await?;
         let version = shared.version;
         // A watch whose folder has not changed leaves another owner's version alone.
         let stands = start.newest() == Some(version) || start.is_by_another();
@@ -86,21 +106,23 @@ impl Share {
             return Ok(shared);
         }
 
-        let mut seen = Seen::load(&context.home, &self.name)?;
-        let missed = start.share.as_ref().filter(|it| seen.may_have_missed(it, &start.myself.name));
-        if let Some(share) = missed {
-            if !(self.allow_revert && last.is_none()) {
-                let candidate =
-                    Candidate { share, root: version.root, scope: &scope, rules: &start.rules };
-                candidate.require_no_revert(context, client, library, &seen).await?;
-            }
-            seen.fall_behind(&context.home, &self.name)?;
+        if let Some(share) = start.live().filter(|_| !(self.allow_revert && last.is_none())) {
+            let candidate = Candidate {
+                share,
+                newest: start.catalog.as_ref(),
+                is_by_another: start.is_by_another(),
+                root: version.root,
+                folder: &std::path::absolute(&self.folder)?,
+                is_watched: self.watch,
+                scope: &scope,
+                rules: &start.rules,
+            };
+            candidate.require_no_revert(context, client, library, &bases).await?;
         }
         start.rules.keep_texts(&context.home)?;
         self.announce(context, client, library, &start, version).await?;
         start.rules.remember(&context.home)?;
-        let in_step = if missed.is_some() { scope } else { Scope::everything() };
-        seen.record(&context.home, &self.name, in_step, version.root)?;
+        block_in_place(|| library.confirm_bases(&self.name, version.root))?;
         drop(turn);
 
         if last.is_none() {
@@ -158,32 +180,33 @@ impl Share {
     }
 
     /// Hashes the folder into the library, and names what it left out.
-    fn make_version(
+    async fn make_version(
         &self,
         context: &Context,
+        client: &Client,
         library: &Library,
         start: &Start,
+        scope: &Scope,
         round: Round,
     ) -> Result<Shared> {
-        let progress = hashing(context.out.progress("hashing"));
-        let (newest, (last, changes)) = (start.newest(), round.changes.unzip());
-        // After somebody else's version, or under new rules, the changes are not all that differs.
-        let is_in_step = last == newest.map(|newest| newest.root) && !start.has_new_rules();
-        let only = match (changes.flatten().filter(|_| is_in_step).or(round.only), &start.catalog) {
-            (Some(only), Some(newest)) if start.has_new_rules() => {
-                Some(start.rules.widen(&only, newest)?)
-            }
-            (only, _) => only,
+        let is_first = round.changes.is_none();
+        let replaced = match start.live().filter(|_| start.is_by_another()) {
+            Some(share) => replaced_versions(client, share).await?,
+            None => Vec::new(),
         };
         let options = ShareOptions {
-            newest,
-            only,
+            newest: start.newest(),
+            number: Some(start.live().map_or(0, |share| share.number)),
+            replaced,
+            only: Some(scope.clone()),
             watched: round.watched,
             excludes: Some(start.rules.excludes.clone()),
+            has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
-            allow_shrink: self.allow_shrink,
+            allow_shrink: self.allow_shrink && is_first,
             private: vec![context.home.path().into(), context.home.key_file()],
         };
+        let progress = hashing(context.out.progress("hashing"));
         let shared =
             block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));
         drop(progress);
@@ -199,7 +222,7 @@ impl Share {
             }
             context.out.note(format_args!("still left out: {why}"));
         }
-        if let Some(item) = shared.unmatched.as_ref().filter(|_| last.is_none()) {
+        if let Some(item) = shared.unmatched.as_ref().filter(|_| is_first) {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
@@ -302,6 +325,20 @@ impl Share {
     }
 }
 
+/// The earlier versions that the group remembers, oldest first, each with the time of its end.
+async fn replaced_versions(client: &Client, share: &ShareView) -> Result<Vec<(u64, Version)>> {
+    let kept = client.kept_versions(share.name.clone()).await?;
+    let mut dated: Vec<_> =
+        kept.iter().filter_map(|it| Some((it.view?, it.published.as_ref()?))).collect();
+    dated.sort_by_key(|(view, _)| view.number);
+    // Where the next version is forgotten, only the time of its own start is known.
+    let end = |pair: &[(VersionView, &Publication)]| {
+        let is_next = pair[1].0.number == pair[0].0.number + 1;
+        (pair[usize::from(is_next)].1.unix_ms, pair[0].0.version)
+    };
+    Ok(dated.windows(2).map(end).collect())
+}
+
 fn shrunk(folder: &Path, loss: Loss) -> Refusal {
     let holds =
         |now, before| format!("`{}` holds {now}, but a recent version has {before}", shown(folder));
@@ -317,7 +354,7 @@ fn shrunk(folder: &Path, loss: Loss) -> Refusal {
     };
     Refusal::BadInput(format!(
         "{loss}, so nothing was published; check that every disk in the folder is mounted, or add \
-         --allow-shrink"
+         --allow-shrink, which counts for one version"
     ))
 }
 

@@ -11,6 +11,7 @@ use tokio::task::block_in_place;
 
 use super::Share;
 use super::publish::Round;
+use super::reverts::Moved;
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::output::Output;
@@ -74,6 +75,7 @@ impl Share {
                     root = shared.version.root;
                     backlog.published(shared.unfinished, Instant::now());
                 }
+                Err(error) if error.is::<Moved>() => return Err(error),
                 Err(error) => match error.downcast::<Refusal>()? {
                     refusal if refusal.outcome() == Outcome::Denied => bail!(refusal),
                     refusal => {

@@ -274,6 +274,11 @@ impl<'a> Show<'a> {
     fn await_equal(&mut self, copy: &str, folder_counts: impl Fn(&str) -> bool) {
         let mut told = Vec::new();
         eventually(&format!("{copy} is as the shared folder"), || {
+            // The option counts for a watch's first version, so its owner has to give it again.
+            let shares = self.cluster.admin().run("shares").stdout;
+            if String::from_utf8_lossy(&shares).contains("--allow-shrink") {
+                self.cluster.admin().run("share reel --name reel --allow-shrink");
+            }
             self.restart_watches();
             let differences = self.differences(copy, &folder_counts);
             if differences != told {

@@ -18,9 +18,9 @@ use rustix::io::Errno;
 
 use super::copy::FileCopy;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
-use super::stored_folder::StoredFolder;
+use super::stored_folder::{Place, StoredFolder};
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, problems, recent};
+use super::{Bases, Library, LibraryError, problems, recent};
 use crate::codec::Format;
 use crate::fault::Fault;
 use crate::row::Target;
@@ -108,6 +108,7 @@ impl Library {
             });
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
         }
+        marks.add_places(&Bases::load(&share_dir).places());
         trim(&share_dir, &FOLDERS, marks.folders)?;
         trim(&share_dir, &TREES, marks.trees)?;
         marks.needed.bytes.retain(|content| !marks.safe.contains(content));
@@ -124,16 +125,20 @@ struct Marks {
 }
 
 impl Marks {
+    fn add_places(&mut self, places: &[Place]) {
+        for place in places {
+            let range = place.offset..place.offset + u64::from(place.length);
+            self.folders.entry(place.pack).or_default().push(range);
+        }
+    }
+
     /// Without `is_safe` there is no store, and so no file to keep.
     fn add(
         &mut self,
         folder: &StoredFolder,
         is_safe: Option<impl Fn(Option<&FileCopy>) -> bool>,
     ) -> Result<(), Fault> {
-        for place in &folder.places {
-            let range = place.offset..place.offset + u64::from(place.length);
-            self.folders.entry(place.pack).or_default().push(range);
-        }
+        self.add_places(&folder.places);
         for (position, row) in folder.folder.rows.iter().enumerate() {
             let (Target::File(entry), copy) = (&row.target, folder.copy(position)) else {
                 continue;

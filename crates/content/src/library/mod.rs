@@ -53,7 +53,7 @@ use self::layout::Layout;
 pub use self::layout::STORES;
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
-pub use self::sharing::ShareOptions;
+pub use self::sharing::{Base, Bases, ShareOptions};
 use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.

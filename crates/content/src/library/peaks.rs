@@ -11,6 +11,7 @@ use crate::codec::{Format, Reader};
 
 const PEAKS: Format = Format { magic: *b"CNTDNPEK", version: 1 };
 const DAYS: u64 = 7;
+const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// The version with the most files, or the most bytes, of those that were the newest on one day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,13 +21,20 @@ struct Peak {
     version: Version,
 }
 
-/// Records that `newest` is the newest version today. Returns the versions that a loss is measured
-/// against.
-pub(super) fn note(share_dir: &ShareDir, newest: Version) -> Result<Vec<Version>, LibraryError> {
-    let day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 3600);
+/// Records that `newest` is the newest version today, and came after the `replaced` ones, which each
+/// have the time of their end. Returns the versions that a loss is measured against.
+pub(super) fn note(
+    share_dir: &ShareDir,
+    replaced: &[(u64, Version)],
+    newest: Version,
+) -> Result<Vec<Version>, LibraryError> {
+    let day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / DAY_MS;
     // Without them the folder is still measured against the newest version.
     let before = layout::read(&share_dir.peaks(), &PEAKS, parse).ok().flatten().unwrap_or_default();
-    let peaks = with(&before, Peak { day, version: newest });
+    let replaced =
+        replaced.iter().map(|&(unix_ms, version)| Peak { day: unix_ms / DAY_MS, version });
+    let others = replaced.fold(Vec::new(), |peaks, peak| with(&peaks, peak));
+    let peaks = with(&[before.clone(), others].concat(), Peak { day, version: newest });
     if peaks != before {
         layout::write(&share_dir.peaks(), &PEAKS, &encode(&peaks))?;
     }
@@ -45,10 +53,13 @@ fn with(peaks: &[Peak], newest: Peak) -> Vec<Peak> {
             && !is_under_half(files, peak.version.files)
             && !is_under_half(bytes, peak.version.bytes)
     };
-    let standing = peaks.iter().copied().filter(stands).chain([newest]);
-    let (today, mut peaks): (Vec<_>, Vec<_>) = standing.partition(|peak| peak.day == newest.day);
-    peaks.extend(today.iter().rev().max_by_key(|peak| peak.version.files));
-    peaks.extend(today.iter().rev().max_by_key(|peak| peak.version.bytes));
+    let mut standing: Vec<_> = peaks.iter().copied().filter(stands).chain([newest]).collect();
+    standing.sort_by_key(|peak| peak.day);
+    let mut peaks = Vec::new();
+    for day in standing.chunk_by(|one, other| one.day == other.day) {
+        peaks.extend(day.iter().rev().max_by_key(|peak| peak.version.files));
+        peaks.extend(day.iter().rev().max_by_key(|peak| peak.version.bytes));
+    }
     peaks
 }
 

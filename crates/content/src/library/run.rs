@@ -17,6 +17,7 @@ use super::stored_folder::{Address, FolderWriter};
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
 use super::{Excludes, Library, LibraryError, Origin, Progress, problems};
+use crate::Attributes;
 
 pub(super) struct Run {
     pub share_dir: ShareDir,
@@ -66,9 +67,11 @@ impl Run {
             let copy =
                 copy.filter(|it| it.spot.stamp == item.status.stamp && self.trusts(&item.path, it));
             item.copy = copy.map(|FileCopy { mut entry, spot }| {
-                // The disk that a file takes may change while the file does not.
-                if entry.attributes.modified.is_none() {
-                    entry.attributes = item.status.attributes();
+                // `earlier` may be another owner's version, with that owner's times and modes. But the
+                // disk that a file takes may change while the file does not.
+                let on_disk = item.status.attributes();
+                if entry.attributes != (Attributes { holes: entry.attributes.holes, ..on_disk }) {
+                    entry.attributes = on_disk;
                 }
                 let site = self.site.spelled(item.spelling.as_deref());
                 Box::new(FileCopy { entry, spot: Spot { site, ..spot } })

@@ -32,6 +32,7 @@ pub(super) struct ScannedFolder {
     pub path: SharePath,
     pub modified: Modified,
     pub device_and_inode: (u64, u64),
+    pub is_mount: bool,
     /// Sorted by name.
     pub items: Vec<Item>,
 }
@@ -80,11 +81,11 @@ impl Item {
 }
 
 impl Scan {
-    pub fn items(&self) -> impl Iterator<Item = &Item> {
+    pub fn items(&self) -> impl Iterator<Item = &Item> + Clone {
         self.folders.iter().flat_map(|folder| &folder.items)
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &Item> {
+    pub fn files(&self) -> impl Iterator<Item = &Item> + Clone {
         self.items().filter(|item| item.is_file())
     }
 }
@@ -133,11 +134,12 @@ impl Scanner<'_> {
         let place = self.folder.join(on_disk);
         let open = || -> io::Result<_> {
             let dir = self.tree.entry(on_disk)?;
-            let status = dir.metadata()?;
+            let (status, metadata) = (Status::of(&dir)?, dir.metadata()?);
             let folder = ScannedFolder {
                 path: path.clone(),
-                modified: Modified::new(status.mtime(), status.mtime_nsec() as u32),
-                device_and_inode: (status.dev(), status.ino()),
+                modified: status.modified,
+                device_and_inode: (metadata.dev(), metadata.ino()),
+                is_mount: status.is_mount,
                 items: Vec::new(),
             };
             Ok((folder, self.names(path, &place, &dir)?, dir))
@@ -198,6 +200,10 @@ impl Scanner<'_> {
             Choice::Withheld => return Ok(Seen::Withheld(path)),
         }
         let status = status?;
+        // A file or a link with the name of a folder on the way is outside the scope.
+        if !is_folder && !self.only.covers(&path) {
+            return Ok(Seen::Nothing);
+        }
         let link = match status.kind {
             FileType::RegularFile | FileType::Directory => Ok(None),
             FileType::Symlink => match rustix::fs::readlinkat(dir, name, Vec::new()) {

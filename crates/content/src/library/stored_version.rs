@@ -76,8 +76,24 @@ impl StoredVersion {
         if !is_sound {
             return Err(Fault::damaged("the library's record of this version is damaged"));
         }
+        Ok(Self::new(share_dir, root, file, top, format1))
+    }
+
+    /// A tree that has no file of its own, and so is never current.
+    pub fn unnamed(share_dir: ShareDir, root: Hash, top: Address) -> io::Result<Self> {
+        let file = File::open(&share_dir.dir)?;
+        Ok(Self::new(share_dir, root, file, top, None))
+    }
+
+    fn new(
+        share_dir: ShareDir,
+        root: Hash,
+        file: File,
+        top: Address,
+        format1: Option<Image>,
+    ) -> Self {
         let (top, memory, packs) = (Below::new(top), AtomicUsize::new(0), Mutex::default());
-        Ok(Self { share_dir, root, file, top, format1, memory, packs })
+        Self { share_dir, root, file, top, format1, memory, packs }
     }
 
     /// The memory that the loaded folders of all versions take in this process.

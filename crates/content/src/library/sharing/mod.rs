@@ -1,28 +1,29 @@
 //! Makes a version of an owner's folder.
 
+mod bases;
 mod private;
+mod reading;
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_model::command::Version;
-use countdown_model::{Hash, Name, Scope, SharePath};
-use rustix::fs::FileType;
+use countdown_model::{Name, Scope, SharePath};
 
+pub use self::bases::{Base, Bases};
+use self::reading::{Builder, Purpose, Reading};
 use super::copy::is_gone;
 use super::disk::blames_the_path;
 use super::finished::{Watched, Writers};
 use super::hashing::{Cause, Job};
 use super::run::Run;
-use super::scan::{Item, Scan, ScannedFolder};
-use super::stored_folder::{Address, Below, FolderWriter, Held, StoredFolder};
+use super::scan::Scan;
+use super::shrink::{self, Disks};
 use super::stored_version::StoredVersion;
-use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, shrink};
+use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, peaks};
 use crate::fault::Fault;
-use crate::folder::{Folder, Totals};
-use crate::folder_ref::FolderRef;
-use crate::row::{Row, Target};
+use crate::folder::Totals;
 use crate::tree::Node;
 use crate::{Wait, survey};
 
@@ -31,10 +32,17 @@ use crate::{Wait, survey};
 pub struct ShareOptions {
     /// The share's newest version, if it has one.
     pub newest: Option<Version>,
+    /// The number of `newest`, or 0 without one. With this the run also proposes [`Bases`].
+    pub number: Option<u64>,
+    /// Versions before `newest` that other devices may have published, oldest first. Each has the
+    /// time at which it was replaced, in milliseconds since 1970.
+    pub replaced: Vec<(u64, Version)>,
     /// Looks only at this. All else stays as it is in `newest`.
     pub only: Option<Scope>,
     /// Default: the patterns in the folder's [`Excludes::FILE`].
     pub excludes: Option<Arc<Excludes>>,
+    /// Whether `newest` was made with other excludes. These then apply outside `only` too.
+    pub has_new_excludes: bool,
     /// Leaves out what cannot be shared, rather than fail.
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
@@ -73,59 +81,73 @@ impl Library {
         if self.layout.lies_within(&run.folder) {
             return Err(LibraryError::HoldsLibrary(run.folder.to_path_buf()));
         }
+        let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let only = options.only.clone().unwrap_or_else(Scope::everything);
-        let earlier = match options.newest {
-            _ if only.covers(&SharePath::root()) => run.latest(),
-            Some(newest) => {
-                let held = run.version(newest.root).filter(|it| !it.is_in_format_1());
-                Some(held.ok_or(LibraryError::NoBase)?)
-            }
-            None => None,
+        let is_whole = only.covers(&SharePath::root());
+        let newest = options.newest.and_then(|it| run.version(it.root));
+        let newest = newest.filter(|newest| !newest.is_in_format_1());
+        if options.newest.is_some() && newest.is_none() && !is_whole {
+            return Err(LibraryError::NoBase);
+        }
+        let mut bases = Bases::load(&run.share_dir);
+        if options.newest.is_none() {
+            bases.start_afresh();
+        }
+        // Without the newest version, this device's last is the best that it knows.
+        let known = newest.or_else(|| bases.device_tree());
+        let latest = is_whole.then(|| run.latest()).flatten();
+        let hashed_before = if is_whole { latest.as_ref() } else { known.as_ref() };
+
+        let excludes = match &options.excludes {
+            Some(excludes) => excludes.clone(),
+            None => Arc::new(Excludes::of(&run.folder, &[])?),
         };
-        let mut rest = Rest { earlier: earlier.as_ref(), only: &only, unfinished: BTreeSet::new() };
-        let mut scan = match &options.excludes {
-            Some(excludes) => run.scan(&only, excludes)?,
-            None => run.scan(&only, &Excludes::of(&run.folder, &[])?)?,
-        };
+        let mut scan = run.scan(&only, &excludes)?;
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
-        let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
-        let unmatched = rest.unmatched(&scan).map_err(unusable)?;
-        if let Some(newest) = options.newest.filter(|_| !options.allow_shrink) {
-            let kept = rest.totals(&scan).map_err(unusable)?;
-            if let Some(loss) = shrink::loss(&run.share_dir, newest, &scan, &only, kept)? {
-                require_shareable(&mut scan, options)?;
-                return Err(LibraryError::Shrunk(loss));
-            }
-        }
-        shrink::note_mounts(&run.share_dir, &scan, &only)?;
-        if let Some(earlier) = earlier.as_ref().filter(|_| options.watched.is_some())
+        let unmatched = unmatched(&scan, &only, known.as_ref()).map_err(unusable)?;
+        let larger = versions_to_keep_up_with(&run, options)?;
+        require_no_early_loss(&run, &mut scan, &only, known.as_ref(), &larger, options)?;
+        if let Some(earlier) = hashed_before.filter(|_| options.watched.is_some())
             && let Err(error) = super::recent::keep(&run, &scan, earlier)
         {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
-        let hashed_bytes = hash(&run, &mut scan, &mut rest, options, &progress)?;
+        let (hashed_bytes, unfinished) = hash(&run, &mut scan, hashed_before, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
 
-        let secret = blake3::keyed_hash(&self.key, name.as_str().as_bytes());
-        let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, Done::new());
-        while let Some(scanned) = scan.folders.pop() {
-            let (path, modified) = (scanned.path.clone(), Some(scanned.modified));
-            let (rows, held) = rest.merge(scanned, &mut done).map_err(unusable)?;
-            let folder = Folder::keyed(secret.as_bytes(), &path, modified, rows);
-            let address = writer.add(&folder, &held, rest.folder(&path).ok().flatten())?;
-            done.insert(path, (folder.reference(), address));
+        let mut builder = Builder::new(&run.share_dir, &self.key)?;
+        let reading = Reading::of_scan(&scan, &only, &unfinished, hashed_before, &mut builder)?;
+        let under = if reading.is_whole() { hashed_before } else { known.as_ref() };
+        let excluded = match under.filter(|_| options.has_new_excludes && !is_whole) {
+            Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
+            None => BTreeSet::new(),
+        };
+        let top =
+            reading.lay_over(under, Purpose::Version { excluded: &excluded }, &mut builder)?;
+        if let Some(number) = options.number {
+            let given =
+                std::path::absolute(&folder).map_err(LibraryError::unreadable(&run.folder))?;
+            bases.propose(
+                (top, under.map(|it| it.root)),
+                number,
+                (&given, &reading),
+                &mut builder,
+            )?;
         }
-        let (top, address) = done[&SharePath::root()];
-        let (root, Totals { files, bytes, .. }) = (Hash(top.value()), address.stored().1);
-        run.finish(writer, root, address)?;
-        let unfinished = rest.unfinished;
+        run.finish(builder.writer, top.root, top.address)?;
         // Freeing a million rows takes a while.
-        rayon::spawn(|| drop(earlier));
+        rayon::spawn(|| drop((latest, known)));
+
         require_shareable(&mut scan, options)?;
+        let totals = top.address.stored().1;
+        require_no_loss(&run, &scan, totals, &larger)?;
+        if options.number.is_some() {
+            bases.save()?;
+        }
         let Scan { left_out, unshareable: skipped, withheld, .. } = scan;
         Ok(Shared {
-            version: Version { root, files, bytes },
+            version: Version { root: top.root, files: totals.files, bytes: totals.bytes },
             left_out,
             skipped,
             withheld,
@@ -136,119 +158,123 @@ impl Library {
     }
 }
 
-/// The folders that are stored, until the folder above takes them.
-type Done = HashMap<SharePath, (FolderRef, Address)>;
-
-/// The part of an earlier version that a run does not look at.
-struct Rest<'a> {
-    earlier: Option<&'a StoredVersion>,
-    only: &'a Scope,
-    unfinished: BTreeSet<SharePath>,
+/// The versions of which the next may not lose half.
+fn versions_to_keep_up_with(
+    run: &Run,
+    options: &ShareOptions,
+) -> Result<Vec<Version>, LibraryError> {
+    let Some(newest) = options.newest else { return Ok(Vec::new()) };
+    let peaks = peaks::note(&run.share_dir, &options.replaced, newest)?;
+    Ok([newest].into_iter().chain(peaks).filter(|_| !options.allow_shrink).collect())
 }
 
-impl<'a> Rest<'a> {
-    fn folder(&self, path: &SharePath) -> Result<Option<&'a StoredFolder>, Fault> {
-        self.earlier.map_or(Ok(None), |earlier| earlier.folder(path))
-    }
-
-    /// The rows of the folder `path` that stay as they were.
-    fn rows(&self, path: &SharePath) -> Result<Vec<(&'a Row, &'a Held)>, Fault> {
-        let folder = if self.only.covers(path) { None } else { self.folder(path)? };
-        let rows = folder.into_iter().flat_map(|it| it.folder.rows.iter().zip(&it.held));
-        Ok(rows
-            .filter(|(row, _)| path.join(&row.name).is_ok_and(|it| !self.only.reveals(&it)))
-            .collect())
-    }
-
-    fn totals(&self, scan: &Scan) -> Result<Totals, Fault> {
-        let mut totals = Totals::default();
-        for folder in &scan.folders {
-            for (row, held) in self.rows(&folder.path)? {
-                match (&row.target, held) {
-                    (Target::File(file), _) => totals.add(Totals::of_file(*file)),
-                    (_, Held::Folder(below)) => totals.add(below.address.stored().1),
-                    _ => {}
-                }
-            }
-        }
-        Ok(totals)
-    }
-
-    /// The first item that was asked for and is neither on disk nor in the earlier version.
-    fn unmatched(&self, scan: &Scan) -> Result<Option<String>, Fault> {
-        if self.only.covers(&SharePath::root()) {
-            return Ok(None);
-        }
-        let scanned: HashMap<_, _> = scan.folders.iter().map(|it| (&it.path, &it.items)).collect();
-        let items = |folder: &SharePath| scanned.get(folder).map_or(&[][..], |items| items);
-        let top = self.earlier.map(|earlier| earlier.top(Wait::Yes)).transpose()?;
-        for path in self.only.paths() {
-            let beside = items(&path.parent().unwrap_or_default());
-            if beside.binary_search_by(|item| item.path.cmp(path)).is_err()
-                && top.map_or(Ok(None), |top| top.get(path))?.is_none()
-            {
-                return Ok(Some(path.to_string()));
-            }
-        }
-        for ranges in self.only.sequences() {
-            let is_frame = |name| ranges.iter().any(|range| range.number_of(name).is_some());
-            if !items(&ranges[0].folder).iter().any(|item| is_frame(item.path.name()))
-                && !top.map_or(Ok(false), |top| survey::has_any(top, &ranges))?
-            {
-                return Ok(Some(ranges[0].to_string()));
-            }
-        }
-        Ok(None)
-    }
-
-    /// The rows of a folder: those that were found, and those that stay.
-    fn merge(
-        &self,
-        scanned: ScannedFolder,
-        done: &mut Done,
-    ) -> Result<(Vec<Row>, Vec<Held>), Fault> {
-        let kept =
-            self.rows(&scanned.path)?.into_iter().map(|(row, held)| (row.clone(), held.clone()));
-        // Whatever is wrong with the earlier version, such a file can wait for its turn.
-        let earlier = self.folder(&scanned.path).ok().flatten();
-        let waiting =
-            scanned.items.iter().filter(|it| it.is_file() && self.unfinished.contains(&it.path));
-        let waiting = waiting.filter_map(|item| {
-            let (earlier, at) = (earlier?, earlier?.folder.position(item.path.name())?);
-            earlier.copy(at).map(|copy| (earlier.folder.rows[at].clone(), Held::File(copy.spot)))
-        });
-        let waiting: Vec<_> = waiting.collect();
-        let found = scanned.items.into_iter().filter_map(|item| row_of(item, done));
-        let mut rows: Vec<_> = kept.chain(waiting).chain(found).collect();
-        rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
-        Ok(rows.into_iter().unzip())
-    }
-}
-
-/// `None` for what has gone, or could not be read.
-fn row_of(mut item: Item, done: &mut Done) -> Option<(Row, Held)> {
-    let (target, held) = match item.status.kind {
-        FileType::Directory => {
-            let (folder, address) = done.remove(&item.path)?;
-            (Target::Folder(folder.into()), Held::Folder(Below::new(address)))
-        }
-        FileType::Symlink => (Target::Link(item.link.take()?), Held::Nothing),
-        _ => item.copy.take().map(|copy| (Target::File(copy.entry), Held::File(copy.spot)))?,
+/// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.
+fn require_no_early_loss(
+    run: &Run,
+    scan: &mut Scan,
+    only: &Scope,
+    newest: Option<&StoredVersion>,
+    larger: &[Version],
+    options: &ShareOptions,
+) -> Result<(), LibraryError> {
+    let may_shrink = larger.is_empty();
+    let disks = match Disks::load(&run.share_dir) {
+        Err(_) if may_shrink => Disks::none(&run.share_dir),
+        disks => disks?,
     };
-    Some((Row::new(item.path.name(), item.spelled(), target), held))
+    let mut kept = Totals::default();
+    if let Some(newest) = newest.filter(|_| !only.covers(&SharePath::root())) {
+        let rest = newest.totals().and_then(|all| {
+            let read = shrink::totals_in(newest, only, &SharePath::root())?;
+            Ok(without(all, read.files, read.bytes))
+        });
+        kept = rest.map_err(|fault| LibraryError::unusable(&run.share_dir.dir, fault))?;
+    }
+    let loss = disks.review((&run.folder, scan, only), newest, may_shrink)?;
+    let Some(loss) = loss.or_else(|| shrink::loss(&run.share_dir, larger, scan.files(), kept))
+    else {
+        return Ok(());
+    };
+    require_shareable(scan, options)?;
+    Err(LibraryError::Shrunk(loss))
 }
 
-/// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took.
+/// Judges the finished version, which has `totals`.
+fn require_no_loss(
+    run: &Run,
+    scan: &Scan,
+    totals: Totals,
+    larger: &[Version],
+) -> Result<(), LibraryError> {
+    let read = scan.files().filter(|item| item.copy.is_some());
+    let bytes = read.clone().map(shrink::size_of_file).sum();
+    let kept = without(totals, read.clone().count() as u64, bytes);
+    let loss = shrink::loss(&run.share_dir, larger, read, kept);
+    loss.map_or(Ok(()), |loss| Err(LibraryError::Shrunk(loss)))
+}
+
+fn without(all: Totals, files: u64, bytes: u64) -> Totals {
+    Totals { files: all.files.saturating_sub(files), bytes: all.bytes.saturating_sub(bytes), ..all }
+}
+
+/// The paths of `version` that `excludes` leave out, but for those below another.
+fn excluded(version: &StoredVersion, excludes: &Excludes) -> Result<BTreeSet<SharePath>, Fault> {
+    let mut excluded = BTreeSet::new();
+    for folder in version.folders(0, |path, _| !excludes.hide(path, true)) {
+        let folder = folder?;
+        for row in &folder.folder.rows {
+            let path = folder.path.join(&row.name)?;
+            if excludes.exclude(path.as_str(), row.target.is_folder()) {
+                excluded.insert(path);
+            }
+        }
+    }
+    Ok(excluded)
+}
+
+/// The first item of `only` that is neither on disk nor in `newest`.
+fn unmatched(
+    scan: &Scan,
+    only: &Scope,
+    newest: Option<&StoredVersion>,
+) -> Result<Option<String>, Fault> {
+    if only.covers(&SharePath::root()) {
+        return Ok(None);
+    }
+    let scanned: HashMap<_, _> = scan.folders.iter().map(|it| (&it.path, &it.items)).collect();
+    let items = |folder: &SharePath| scanned.get(folder).map_or(&[][..], |items| items);
+    let top = newest.map(|newest| newest.top(Wait::Yes)).transpose()?;
+    for path in only.paths() {
+        let beside = items(&path.parent().unwrap_or_default());
+        if beside.binary_search_by(|item| item.path.cmp(path)).is_err()
+            && top.map_or(Ok(None), |top| top.get(path))?.is_none()
+        {
+            return Ok(Some(path.to_string()));
+        }
+    }
+    for ranges in only.sequences() {
+        let is_frame = |name| ranges.iter().any(|range| range.number_of(name).is_some());
+        if !items(&ranges[0].folder).iter().any(|item| is_frame(item.path.name()))
+            && !top.map_or(Ok(false), |top| survey::has_any(top, &ranges))?
+        {
+            return Ok(Some(ranges[0].to_string()));
+        }
+    }
+    Ok(None)
+}
+
+/// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took, and
+/// the files that a watch will come back for.
 fn hash(
     run: &Run,
     scan: &mut Scan,
-    rest: &mut Rest,
+    earlier: Option<&StoredVersion>,
     options: &ShareOptions,
     progress: &(dyn Fn(Progress) + Sync),
-) -> Result<u64, LibraryError> {
+) -> Result<(u64, BTreeSet<SharePath>), LibraryError> {
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
     let mut files: Vec<_> = items.filter(|it| it.is_file()).collect();
-    if let Some(earlier) = rest.earlier {
+    if let Some(earlier) = earlier {
         run.recognise(&mut files, earlier);
     }
     let unknown = files.into_iter().filter(|item| item.copy.is_none());
@@ -259,9 +285,10 @@ fn hash(
     let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
     let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < count;
+    let mut unfinished = BTreeSet::new();
     for failure in failures {
         if options.watched.is_some() && !matches!(failure.cause, Cause::Unreadable(_)) {
-            rest.unfinished.insert(failure.path);
+            unfinished.insert(failure.path);
             continue;
         }
         let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
@@ -280,7 +307,7 @@ fn hash(
     if !has_hashed_any {
         require_shareable(scan, options)?;
     }
-    Ok(bytes)
+    Ok((bytes, unfinished))
 }
 
 fn require_shareable(scan: &mut Scan, options: &ShareOptions) -> Result<(), LibraryError> {

@@ -1,0 +1,313 @@
+//! What this device's folders held when they were last published.
+//!
+//! A base is a tree like a version's, but has only what was read from a folder. Nothing is served
+//! from it, and no `prune` takes it. The device has one, and so has each folder that it has lately
+//! published from. A run stores its bases as pending, since a kill may come before it learns whether
+//! its version was published.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io::ErrorKind;
+use std::iter::successors;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use countdown_model::{Hash, Name, Scope, SharePath};
+
+use super::reading::{Builder, Purpose, Reading, Top};
+use crate::codec::{Format, Reader, Truncated, write_text};
+use crate::library::layout::{self, ShareDir};
+use crate::library::stored_folder::{Address, Place};
+use crate::library::stored_version::StoredVersion;
+use crate::library::{Library, LibraryError};
+use crate::tree::{At, Node};
+use crate::{Kind, Wait};
+
+const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 1 };
+const MAX_FOLDERS: usize = 16;
+const MAX_PENDING: usize = 4;
+
+/// The bases of one share on this device.
+pub struct Bases {
+    share_dir: ShareDir,
+    /// `None` if this device is not known to have published the share.
+    last: Option<Publication>,
+    /// The latest comes last.
+    pending: Vec<Publication>,
+    is_damaged: bool,
+}
+
+/// One of [`Bases`].
+pub struct Base(StoredVersion);
+
+/// The bases that go with one version.
+#[derive(Clone)]
+struct Publication {
+    root: Hash,
+    /// The number of the version that it was to replace.
+    follows: u64,
+    device: Stored,
+    /// The latest comes last.
+    folders: Vec<(PathBuf, Stored)>,
+}
+
+/// Where a base is.
+#[derive(Clone, Copy)]
+struct Stored {
+    root: Hash,
+    /// `None` if the library never had the tree.
+    address: Option<Address>,
+}
+
+impl Library {
+    /// A record that is damaged has no base.
+    pub fn bases(&self, name: &Name) -> Bases {
+        Bases::load(&self.layout.share_dir(name))
+    }
+
+    /// The version `root`, which [`Self::share_with`] made, was published.
+    pub fn confirm_bases(&self, name: &Name, root: Hash) -> Result<(), LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let _alone = share_dir.lock()?;
+        let mut bases = Bases::load(&share_dir);
+        let Some(at) = bases.pending.iter().rposition(|it| it.root == root) else { return Ok(()) };
+        bases.last = Some(std::mem::take(&mut bases.pending).swap_remove(at));
+        bases.save()
+    }
+
+    /// Makes the device's base of `parts`: versions that it published, oldest first, each with what
+    /// was read for it. The last of them followed the version with the number `follows`.
+    pub fn import_bases(
+        &self,
+        name: &Name,
+        parts: &[(Scope, Hash)],
+        follows: u64,
+    ) -> Result<(), LibraryError> {
+        let Some(&(_, root)) = parts.last() else { return Ok(()) };
+        let share_dir = self.layout.share_dir(name);
+        let _alone = share_dir.lock()?;
+        let mut bases = Bases::load(&share_dir);
+        let mut device = Stored { root: Hash::default(), address: None };
+        for (scope, root) in parts {
+            let version = StoredVersion::open(share_dir.clone(), *root).ok();
+            let version = version.filter(|version| !version.is_in_format_1());
+            if scope.covers(&SharePath::root()) {
+                device = Stored { root: *root, address: version.map(|it| it.top_address()) };
+            } else if let Some(Ok(reading)) = version.map(|it| Reading::of_version(&it, scope)) {
+                let mut builder = Builder::new(&share_dir, &self.key)?;
+                device = bases.extend(Some(device), &reading, &mut builder)?;
+                builder.writer.commit()?;
+            }
+        }
+        bases.last = Some(Publication { root, follows, device, folders: Vec::new() });
+        bases.save()
+    }
+
+    /// For a share that has ended. The next [`Self::forget`] frees their disk.
+    pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
+        let path = file(&self.layout.share_dir(name));
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(LibraryError::store(&path)),
+        }
+    }
+}
+
+impl Bases {
+    pub fn is_empty(&self) -> bool {
+        self.last.is_none()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// The versions that this device made and may have published, the latest first. Each has the
+    /// number of the version that it was to replace.
+    pub fn pending(&self) -> impl Iterator<Item = (Hash, u64)> {
+        self.pending.iter().rev().map(|it| (it.root, it.follows))
+    }
+
+    /// If all of the version that this device last published came from `folder`, the number of the
+    /// version that it replaced. Without `folder`, any of the device's will do.
+    pub fn in_step_after(&self, folder: Option<&Path>) -> Option<u64> {
+        let last = self.last.as_ref()?;
+        (last.base(folder).root == last.root).then_some(last.follows)
+    }
+
+    /// The base of `folder`, or else the device's.
+    pub fn of(&self, folder: Option<&Path>) -> Option<Base> {
+        self.open(self.last.as_ref()?.base(folder)).map(Base)
+    }
+
+    pub(in crate::library) fn load(share_dir: &ShareDir) -> Self {
+        let read = layout::read(&file(share_dir), &FORMAT, decode);
+        let is_damaged = read.is_err();
+        let (last, pending) = read.ok().flatten().unwrap_or_default();
+        Self { share_dir: share_dir.clone(), last, pending, is_damaged }
+    }
+
+    /// Where their folders are stored, as far as they can be read.
+    pub(in crate::library) fn places(&self) -> Vec<Place> {
+        let (mut places, mut seen) = (Vec::new(), Default::default());
+        let all = self.last.iter().chain(&self.pending).flat_map(Publication::bases);
+        for tree in all.filter_map(|base| self.open(base)) {
+            let folders = tree.folders(0, |_, address| address.is_new(&mut seen));
+            places.extend(folders.flatten().flat_map(|folder| folder.places));
+        }
+        places
+    }
+
+    /// For a share that is new, or has ended.
+    pub(super) fn start_afresh(&mut self) {
+        (self.last, self.pending) = (None, Vec::new());
+    }
+
+    pub(super) fn device_tree(&self) -> Option<StoredVersion> {
+        self.open(self.last.as_ref()?.device)
+    }
+
+    /// Adds the bases that go with `version`. That is `reading` of `folder` laid over `earlier`, if
+    /// that is given. [`Self::save`] them once `builder` is committed.
+    pub(super) fn propose(
+        &mut self,
+        (version, earlier): (Top, Option<Hash>),
+        follows: u64,
+        (folder, reading): (&Path, &Reading),
+        builder: &mut Builder,
+    ) -> Result<(), LibraryError> {
+        let mut next = |base: Option<Stored>| {
+            let is_in_step = earlier.is_some() && base.map(|base| base.root) == earlier;
+            if reading.is_whole() || is_in_step {
+                return Ok(Stored { root: version.root, address: Some(version.address) });
+            }
+            self.extend(base, reading, builder)
+        };
+        let last = self.last.as_ref();
+        let [old_device, old_own] = [None, Some(folder)].map(|it| last.map(|last| last.base(it)));
+        let device = next(old_device)?;
+        let is_alike = old_own.map(|it| it.root) == old_device.map(|it| it.root);
+        let own = if is_alike { device } else { next(old_own)? };
+
+        let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
+        if let Some(at) = last.and_then(|last| last.position(folder)) {
+            folders.remove(at);
+        }
+        folders.push((folder.into(), own));
+        folders.drain(..folders.len().saturating_sub(MAX_FOLDERS));
+        self.pending.retain(|it| it.root != version.root);
+        self.pending.push(Publication { root: version.root, follows, device, folders });
+        self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING));
+        Ok(())
+    }
+
+    pub(super) fn save(&self) -> Result<(), LibraryError> {
+        let mut body = vec![u8::from(self.last.is_some())];
+        self.last.iter().chain(&self.pending).for_each(|it| it.write(&mut body));
+        body.extend(*blake3::hash(&body).as_bytes());
+        layout::write(&file(&self.share_dir), &FORMAT, &body)
+    }
+
+    /// A base that cannot be read is given up, so that it knows only of `reading`.
+    fn extend(
+        &self,
+        base: Option<Stored>,
+        reading: &Reading,
+        builder: &mut Builder,
+    ) -> Result<Stored, LibraryError> {
+        let tree = base.and_then(|base| self.open(base));
+        let Top { root, address } = reading
+            .lay_over(tree.as_ref(), Purpose::Base, builder)
+            .or_else(|_| reading.lay_over(None, Purpose::Base, builder))?;
+        Ok(Stored { root, address: Some(address) })
+    }
+
+    fn open(&self, Stored { root, address }: Stored) -> Option<StoredVersion> {
+        StoredVersion::unnamed(self.share_dir.clone(), root, address?).ok()
+    }
+}
+
+impl Base {
+    /// What the folder had at `path`. `None` if that was never read, or cannot be recalled.
+    pub fn seen_at(&self, path: &SharePath) -> Option<Option<Kind>> {
+        let top = self.0.top(Wait::Yes).ok()?;
+        let mut upwards = successors(Some(path.clone()), SharePath::parent).enumerate();
+        let (climbed, found) =
+            upwards.find_map(|(at, it)| Some((at, top.get(&it).transpose()?)))?;
+        let kind = match found.ok()?.at {
+            At::Folder(folder) => Kind::Folder(folder.folder().modified),
+            At::Leaf(target) => target.kind(),
+        };
+        if climbed == 0 { Some(Some(kind)) } else { kind.modified().map(|_| None) }
+    }
+}
+
+impl Publication {
+    fn base(&self, folder: Option<&Path>) -> Stored {
+        folder.and_then(|it| self.position(it)).map_or(self.device, |at| self.folders[at].1)
+    }
+
+    /// A folder is known by its name, as a link to it may be changed, or else by where that leads.
+    fn position(&self, folder: &Path) -> Option<usize> {
+        let names = || self.folders.iter().map(|(name, _)| name);
+        names().rposition(|name| name == folder).or_else(|| {
+            let place = folder.canonicalize().ok()?;
+            names().rposition(|name| name.canonicalize().is_ok_and(|it| it == place))
+        })
+    }
+
+    fn bases(&self) -> impl Iterator<Item = Stored> {
+        self.folders.iter().map(|(_, base)| *base).chain([self.device])
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.root.0);
+        out.extend(self.follows.to_le_bytes());
+        self.device.write(out);
+        out.push(self.folders.len() as u8);
+        for (folder, base) in &self.folders {
+            write_text(folder.as_os_str().as_bytes(), out);
+            base.write(out);
+        }
+    }
+
+    fn read(body: &mut Reader) -> Result<Self, Truncated> {
+        let (root, follows, device) = (Hash(body.array()?), body.u64()?, Stored::read(body)?);
+        let folders = (0..body.u8()?)
+            .map(|_| Ok((OsStr::from_bytes(body.text()?).into(), Stored::read(body)?)))
+            .collect::<Result<_, Truncated>>()?;
+        Ok(Self { root, follows, device, folders })
+    }
+}
+
+impl Stored {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.root.0);
+        out.push(self.address.is_some().into());
+        if let Some((place, totals)) = self.address.map(Address::stored) {
+            place.write(out);
+            totals.write(out);
+        }
+    }
+
+    fn read(body: &mut Reader) -> Result<Self, Truncated> {
+        let (root, has_address) = (Hash(body.array()?), body.u8()? != 0);
+        Ok(Self { root, address: has_address.then(|| Address::read(body)).transpose()? })
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<(Option<Publication>, Vec<Publication>)> {
+    let (body, sum) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+    let mut body = Reader(Some(body).filter(|body| blake3::hash(body) == *sum)?);
+    let has_last = body.u8().ok()? != 0;
+    let last = has_last.then(|| Publication::read(&mut body)).transpose().ok()?;
+    let mut pending = Vec::new();
+    while !body.0.is_empty() {
+        pending.push(Publication::read(&mut body).ok()?);
+    }
+    Some((last, pending))
+}
+
+fn file(share_dir: &ShareDir) -> PathBuf {
+    share_dir.dir.join("bases")
+}

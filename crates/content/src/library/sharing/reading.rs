@@ -1,0 +1,232 @@
+//! What a run has read from a folder, and how that is laid over a stored version.
+//!
+//! Folders that were read whole are stored once. The others stay open: those on the way to the
+//! run's paths, and those above an unfinished file. Each version that the reading is laid over
+//! gives them the rest of their rows.
+
+use std::collections::{BTreeSet, HashMap};
+
+use countdown_model::{Hash, Scope, SharePath};
+use rustix::fs::FileType;
+
+use crate::Modified;
+use crate::fault::Fault;
+use crate::folder::Folder;
+use crate::folder_ref::FolderRef;
+use crate::library::LibraryError;
+use crate::library::layout::ShareDir;
+use crate::library::scan::{Item, Scan};
+use crate::library::stored_folder::{Address, Below, FolderWriter, Held, StoredFolder};
+use crate::library::stored_version::StoredVersion;
+use crate::row::{Row, Target};
+
+/// Stores the folders of one run.
+pub(super) struct Builder<'a> {
+    share_dir: &'a ShareDir,
+    secret: [u8; 32],
+    pub writer: FolderWriter,
+}
+
+pub(super) struct Reading<'a> {
+    only: &'a Scope,
+    /// These stay as they were.
+    unfinished: &'a BTreeSet<SharePath>,
+    open: HashMap<SharePath, OpenFolder>,
+}
+
+/// What [`Reading::lay_over`] makes.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose<'a> {
+    /// A version, without these paths of the earlier one.
+    Version { excluded: &'a BTreeSet<SharePath> },
+    /// A base, in which a folder has a time only if it was ever read whole.
+    Base,
+}
+
+/// The top folder of a tree that is stored.
+#[derive(Clone, Copy)]
+pub(super) struct Top {
+    pub root: Hash,
+    pub address: Address,
+}
+
+#[derive(Default)]
+struct OpenFolder {
+    modified: Option<Modified>,
+    /// All that was read in it, but for `below`.
+    rows: Vec<(Row, Held)>,
+    /// The open folders in it, and how each is spelled.
+    below: Vec<(SharePath, String)>,
+}
+
+/// The folders that are stored, until the folder above takes them.
+type Done = HashMap<SharePath, (FolderRef, Address)>;
+
+impl<'a> Builder<'a> {
+    pub fn new(share_dir: &'a ShareDir, key: &[u8; 32]) -> Result<Self, LibraryError> {
+        let secret = blake3::keyed_hash(key, share_dir.name.as_str().as_bytes()).into();
+        Ok(Self { share_dir, secret, writer: FolderWriter::new(share_dir)? })
+    }
+
+    /// Stores only what `earlier` lacks.
+    fn add(
+        &mut self,
+        path: &SharePath,
+        modified: Option<Modified>,
+        mut rows: Vec<(Row, Held)>,
+        earlier: Option<&StoredVersion>,
+    ) -> Result<(FolderRef, Address), LibraryError> {
+        rows.sort_by(|(one, _), (other, _)| one.name.cmp(&other.name));
+        let (rows, held): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let folder = Folder::keyed(&self.secret, path, modified, rows);
+        let earlier = earlier.and_then(|earlier| earlier.folder(path).ok()?);
+        Ok((folder.reference(), self.writer.add(&folder, &held, earlier)?))
+    }
+}
+
+impl<'a> Reading<'a> {
+    /// Of a `scan` whose files are hashed.
+    pub fn of_scan(
+        scan: &Scan,
+        only: &'a Scope,
+        unfinished: &'a BTreeSet<SharePath>,
+        earlier: Option<&StoredVersion>,
+        builder: &mut Builder,
+    ) -> Result<Self, LibraryError> {
+        let above_unfinished = folders_above(unfinished);
+        let (mut open, mut done) = (HashMap::new(), Done::new());
+        for scanned in scan.folders.iter().rev() {
+            let (path, modified) = (&scanned.path, Some(scanned.modified));
+            let (is_whole, mut folder) = (only.covers(path), OpenFolder::default());
+            for item in &scanned.items {
+                if item.status.kind == FileType::Directory && open.contains_key(&item.path) {
+                    folder.below.push((item.path.clone(), item.spelled().into()));
+                } else {
+                    folder.rows.extend(row_of(item, &mut done));
+                }
+            }
+            if path.is_root() || !is_whole || above_unfinished.contains(path.as_str()) {
+                open.insert(path.clone(), OpenFolder { modified, ..folder });
+            } else {
+                done.insert(path.clone(), builder.add(path, modified, folder.rows, earlier)?);
+            }
+        }
+        Ok(Self { only, unfinished, open })
+    }
+
+    /// The part `only` of a version that was made of the folder.
+    pub fn of_version(version: &StoredVersion, only: &'a Scope) -> Result<Self, Fault> {
+        static NONE: BTreeSet<SharePath> = BTreeSet::new();
+        let (mut open, mut waiting) = (HashMap::new(), vec![SharePath::root()]);
+        while let Some(path) = waiting.pop() {
+            let Some(stored) = version.folder(&path)? else { continue };
+            let mut folder = OpenFolder { modified: stored.folder.modified, ..Default::default() };
+            for (row, held) in stored.folder.rows.iter().zip(&stored.held) {
+                let child = path.join(&row.name)?;
+                if only.covers(&child) {
+                    folder.rows.push((row.clone(), held.clone()));
+                } else if row.target.is_folder() && only.reveals(&child) {
+                    folder.below.push((child.clone(), row.spelled().into()));
+                    waiting.push(child);
+                }
+            }
+            open.insert(path, folder);
+        }
+        Ok(Self { only, unfinished: &NONE, open })
+    }
+
+    /// Whether it leaves nothing of what it is laid over.
+    pub fn is_whole(&self) -> bool {
+        self.only.covers(&SharePath::root()) && self.unfinished.is_empty()
+    }
+
+    /// Stores the tree that has what was read, and all else as `earlier` has it.
+    pub fn lay_over(
+        &self,
+        earlier: Option<&StoredVersion>,
+        purpose: Purpose,
+        builder: &mut Builder,
+    ) -> Result<Top, LibraryError> {
+        let planned = self.plan(earlier, purpose);
+        let planned = planned.map_err(|it| LibraryError::unusable(&builder.share_dir.dir, it))?;
+        let mut done = Done::new();
+        for (path, OpenFolder { modified, mut rows, below }) in planned.into_iter().rev() {
+            for (child, spelled) in below {
+                rows.extend(folder_row(&child, &spelled, &mut done));
+            }
+            let stored = builder.add(&path, modified, rows, earlier)?;
+            done.insert(path, stored);
+        }
+        let (top, address) = done[&SharePath::root()];
+        Ok(Top { root: Hash(top.value()), address })
+    }
+
+    /// The folders that have to be made anew. Each precedes those in it.
+    fn plan(
+        &self,
+        earlier: Option<&StoredVersion>,
+        purpose: Purpose,
+    ) -> Result<Vec<(SharePath, OpenFolder)>, Fault> {
+        let excluded = match purpose {
+            Purpose::Version { excluded } => excluded,
+            Purpose::Base => &BTreeSet::new(),
+        };
+        let (above_excluded, not_read) = (folders_above(excluded), OpenFolder::default());
+        let (mut planned, mut waiting) = (Vec::new(), vec![SharePath::root()]);
+        while let Some(path) = waiting.pop() {
+            let read = self.open.get(&path).unwrap_or(&not_read);
+            let old = match earlier.filter(|_| !self.is_whole()) {
+                Some(earlier) => earlier.folder(&path)?,
+                None => None,
+            };
+            let old_time = old.and_then(|old| old.folder.modified);
+            let modified = match purpose {
+                Purpose::Base if !self.only.covers(&path) => old_time,
+                _ => read.modified.or(old_time),
+            };
+            let (mut rows, mut below) = (read.rows.clone(), read.below.clone());
+            for (row, held) in rows_of(old) {
+                let child = path.join(&row.name)?;
+                let was_read = self.open.contains_key(&child)
+                    || (self.only.covers(&child) && !self.unfinished.contains(&child));
+                if was_read || excluded.contains(&child) {
+                    continue;
+                }
+                let leads_to_a_change = above_excluded.contains(child.as_str())
+                    || (self.only.reveals(&child) && !self.only.covers(&child));
+                if row.target.is_folder() && leads_to_a_change {
+                    below.push((child, row.spelled().into()));
+                } else {
+                    rows.push((row.clone(), held.clone()));
+                }
+            }
+            waiting.extend(below.iter().map(|(child, _)| child.clone()));
+            planned.push((path, OpenFolder { modified, rows, below }));
+        }
+        Ok(planned)
+    }
+}
+
+fn rows_of(folder: Option<&StoredFolder>) -> impl Iterator<Item = (&Row, &Held)> {
+    folder.into_iter().flat_map(|it| it.folder.rows.iter().zip(&it.held))
+}
+
+fn folders_above(paths: &BTreeSet<SharePath>) -> BTreeSet<&str> {
+    paths.iter().flat_map(|path| path.lineage().filter(|it| *it != path.as_str())).collect()
+}
+
+/// `None` for what has gone, or could not be read.
+fn row_of(item: &Item, done: &mut Done) -> Option<(Row, Held)> {
+    let (target, held) = match item.status.kind {
+        FileType::Directory => return folder_row(&item.path, item.spelled(), done),
+        FileType::Symlink => (Target::Link(item.link.clone()?), Held::Nothing),
+        _ => item.copy.as_ref().map(|it| (Target::File(it.entry), Held::File(it.spot.clone())))?,
+    };
+    Some((Row::new(item.path.name(), item.spelled(), target), held))
+}
+
+fn folder_row(path: &SharePath, spelled: &str, done: &mut Done) -> Option<(Row, Held)> {
+    let (folder, address) = done.remove(path)?;
+    let row = Row::new(path.name(), spelled, Target::Folder(folder.into()));
+    Some((row, Held::Folder(Below::new(address))))
+}
