@@ -5,7 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// Differs once the folder is swapped, or a disk in it is mounted or unmounted.
+use countdown_content::Excludes;
+
+/// Differs once the folder is swapped, a disk in it is mounted or unmounted, or its ignore file
+/// changes. That may be a link to where no watch sees it.
 #[derive(PartialEq, Eq)]
 pub struct Anchor {
     /// Canonical.
@@ -13,6 +16,8 @@ pub struct Anchor {
     device_and_inode: (u64, u64),
     /// The lines of the mount table for mounts on or in `top`.
     mounts: Vec<Vec<u8>>,
+    /// The ignore file's inode, size and time of change.
+    ignore_file: Option<(u64, u64, i64, i64)>,
 }
 
 impl Anchor {
@@ -22,7 +27,9 @@ impl Anchor {
         // Without `/proc`, the next walk finds a new disk.
         let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
         let mounts = mounts_within(&table, &top).map(Vec::from).collect();
-        Ok(Self { top, device_and_inode: (metadata.dev(), metadata.ino()), mounts })
+        let ignore_file = top.join(Excludes::FILE).metadata().ok();
+        let ignore_file = ignore_file.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+        Ok(Self { top, device_and_inode: (metadata.dev(), metadata.ino()), mounts, ignore_file })
     }
 }
 

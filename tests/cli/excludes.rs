@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use countdown_client::Client;
+use countdown_content::{Excludes, Library, ShareOptions};
+
 use crate::common::{BINARY, Cluster, eventually, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
@@ -148,4 +151,80 @@ fn no_path_leads_a_devices_key_into_a_version() {
     let told = admin.refused(2, &format!("{SHARE} --exclude /home"));
     assert_eq!(told.matches("private key\n").count(), 3, "{told}");
     assert_eq!(admin.json(&format!("{skip} --exclude /home"))["files"], 2);
+}
+
+#[test]
+fn an_exclude_that_an_exception_undid_can_be_given_again() {
+    let cluster = with_secrets();
+    for options in ["--exclude a.key", "--exclude !*.key --allow-exposure", "--exclude a.key"] {
+        cluster.admin().ok(&format!("{SHARE} {options}"));
+    }
+    assert_eq!(names(&cluster, ""), "budget good");
+}
+
+#[test]
+fn a_pattern_that_is_typed_as_a_shell_completes_it_does_not_pass_in_silence() {
+    let cluster = with_secrets();
+    let (admin, whole) = (cluster.admin(), cluster.path("reel/budget"));
+    for typed in ["./budget", "reel/budget", whole.to_str().unwrap()] {
+        assert!(admin.refused(2, &format!("{SHARE} --exclude {typed}")).contains("write"));
+    }
+    write(cluster.path("reel/.countdownignore"), "./budget\n");
+    let ran = admin.run(&format!("{SHARE} --exclude /a.key --exclude bids/a"));
+    assert!(ran.code == 0 && ran.stderr.contains("no `bids`"), "{ran:?}");
+    assert_eq!(names(&cluster, ""), ".countdownignore good");
+}
+
+#[test]
+fn a_watch_obeys_a_new_line_in_an_ignore_file_that_is_a_link() {
+    let cluster = with_secrets();
+    shell(
+        &cluster,
+        "seq 99 > reel/budget && echo '*.key' > list && ln -s $PWD/list reel/.countdownignore",
+    );
+    let _watch = cluster.admin().start(&format!("{SHARE} --watch"));
+    shell(&cluster, "echo budget >> list");
+    eventually("it is left out", || (names(&cluster, "") == "good").then_some(()));
+}
+
+/// A share that was published as release 0.3 did: it leaves out `budget`, and the group does not know.
+fn with_a_rule_that_only_its_publisher_knew() -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    shell(&cluster, "mkdir -p reel/shot && touch reel/good reel/budget");
+    let (home, name) = (cluster.admin().home, "reel".parse().unwrap());
+    let library = Library::open(home.join("library")).unwrap();
+    let excludes = Some(Excludes::new("budget", &[], &[]).into());
+    let options = ShareOptions { excludes, ..ShareOptions::default() };
+    let version = library.share_with(&name, cluster.path("reel"), &options, drop).unwrap().version;
+    let publish = async { Client::open(&home).unwrap().publish(name.clone(), version).await };
+    let id = tokio::runtime::Runtime::new().unwrap().block_on(publish).unwrap();
+    library.bind(&name, version.root, id).unwrap();
+    cluster
+}
+
+#[test]
+fn what_an_earlier_release_left_out_is_named_and_later_work_is_not() {
+    let cluster = with_a_rule_that_only_its_publisher_knew();
+    let admin = cluster.admin();
+    write(cluster.path("reel/shot/later"), "");
+    admin.ok(&format!("{SHARE} --path shot"));
+    assert!(admin.refused(2, SHARE).contains("left out `budget` on purpose"));
+    admin.ok(&format!("{SHARE} --exclude budget"));
+    shell(&cluster, "touch -d yesterday reel/old");
+    admin.ok(SHARE);
+    assert_eq!(names(&cluster, ""), "good old shot/");
+}
+
+#[test]
+fn new_names_wait_until_every_owner_has_handed_in_its_excludes() {
+    let cluster = with_a_rule_that_only_its_publisher_knew();
+    let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel copy && rm copy/budget");
+    other.ok("share copy --name reel");
+    shell(&cluster, "touch copy/budget copy/new");
+    assert!(other.refused(2, "share copy --name reel").contains("`budget`, `new` on purpose"));
+    admin.ok(&format!("{SHARE} --exclude budget"));
+    other.ok("share copy --name reel");
+    assert_eq!(names(&cluster, ""), "good new shot/");
 }

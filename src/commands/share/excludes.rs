@@ -4,17 +4,21 @@
 //! keeps the texts in its home.
 
 use std::collections::HashSet;
+use std::path::{Path, absolute};
 use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_content::{Catalog, Excludes, FileEntry};
 use countdown_model::excludes::{Basis, ShareExcludes};
-use countdown_model::{GroupId, Hash, Refusal, escape};
+use countdown_model::query::ShareView;
+use countdown_model::{GroupId, Hash, Name, Refusal, escape};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::Share;
+use super::doubts::{Doubts, is_mark};
 use crate::input::shown;
+use crate::output::Output;
 
 /// What a home remembers of the excludes that it last published a share with.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +35,7 @@ pub(super) struct Rules {
     pub excludes: Arc<Excludes>,
     /// The same, for the ledger.
     pub published: ShareExcludes,
+    pub doubts: Doubts,
     /// The `--exclude` patterns and the ignore texts that were in force before.
     earlier: (Vec<String>, Vec<String>),
     file: String,
@@ -40,17 +45,21 @@ pub(super) struct Rules {
 
 impl Share {
     /// Options count only for the `first` publication, so that a watch never undoes a later change.
-    /// `newest` is the share's newest version, if this device has it.
+    /// `live` is the share, unless it is new or has ended, and this device's name. `newest` is its
+    /// newest version, if this device has it.
     pub(super) fn rules(
         &self,
         home: &Home,
         group: GroupId,
         basis: &Basis,
+        live: Option<(&ShareView, &Name)>,
         newest: Option<&Catalog>,
         first: bool,
     ) -> Result<Rules> {
-        let (file, listed) =
-            (format!("excludes-{}.json", self.name), Excludes::read(&self.folder)?);
+        let (file, listed) = (
+            format!("excludes-{}.json", self.name),
+            Excludes::read(&self.folder).map_err(Refusal::from)?,
+        );
         let before: Remembered = home.load(&file)?.unwrap_or_default();
         let earlier_patterns = before.patterns_in_force(group, basis);
         let earlier_texts = match &basis.excludes {
@@ -71,14 +80,20 @@ impl Share {
         let excludes = Arc::new(Excludes::new(&listed, &patterns, &former));
         let ignore_texts: Vec<_> =
             former.into_iter().chain([listed]).filter(|text| !text.is_empty()).collect();
+        let knows_its_own = before.group.is_some_and(|it| it != group);
+        let doubts = match live.filter(|_| !(first && self.allow_exposure)) {
+            Some((share, myself)) => Doubts::of(share, basis, myself, knows_its_own),
+            None => Doubts::default(),
+        };
+        let hashes = ignore_texts.iter().map(|text| hash(text));
         let published = ShareExcludes {
             patterns: patterns.clone(),
-            ignore_texts: ignore_texts.iter().map(|text| hash(text)).collect(),
+            ignore_texts: hashes.chain(doubts.marks(self.paths.is_empty())).collect(),
         };
         published.require_within_limits()?;
         let after = Remembered { patterns, group: Some(group), ignore_texts };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
-        Ok(Rules { excludes, published, earlier, file, before, after })
+        Ok(Rules { excludes, published, doubts, earlier, file, before, after })
     }
 
     fn change_patterns(&self, patterns: &mut Vec<String>, basis: &Basis) -> Result<(), Refusal> {
@@ -93,17 +108,37 @@ impl Share {
             };
             patterns.remove(at);
         }
-        for added in &self.excludes {
-            if patterns.contains(added) {
+        let may_expose = basis.newest.is_none() || self.allow_exposure;
+        add_patterns(patterns, &self.excludes, may_expose).map_err(|exception| {
+            Refusal::BadInput(format!(
+                "`{}` may publish what `{name}` has left out; add --allow-exposure",
+                escape(exception)
+            ))
+        })
+    }
+
+    /// Refuses an `--exclude` that was typed as a path from outside the folder, and notes one that
+    /// leads to nothing in it.
+    pub(super) fn require_patterns_that_can_match(&self, out: Output) -> Result<(), Refusal> {
+        let typed = [Ok(self.folder.clone()), absolute(&self.folder), self.folder.canonicalize()];
+        for pattern in self.excludes.iter().filter(|it| it.trim_end_matches('/').contains('/')) {
+            let first = pattern.split('/').find(|part| !part.is_empty()).unwrap_or_default();
+            let is_plain = !first.contains(['*', '?', '[', '\\', '!']);
+            if !is_plain || self.folder.join(first).symlink_metadata().is_ok() {
                 continue;
             }
-            if added.starts_with('!') && basis.newest.is_some() && !self.allow_exposure {
+            let (path, pattern) = (Path::new(pattern), escape(pattern));
+            if let Some(inside) = typed.iter().flatten().find_map(|it| path.strip_prefix(it).ok()) {
                 return Err(Refusal::BadInput(format!(
-                    "`{}` may publish what `{name}` has left out; add --allow-exposure",
-                    escape(added)
+                    "`{pattern}` would leave nothing out, as a pattern starts inside the folder; \
+                     write `/{}`",
+                    shown(inside)
                 )));
             }
-            patterns.push(added.clone());
+            let first = escape(first);
+            out.note(format_args!(
+                "`{pattern}` leaves nothing out yet: the folder has no `{first}`"
+            ));
         }
         Ok(())
     }
@@ -171,8 +206,40 @@ impl Remembered {
     /// `None` if this device has never seen one of them.
     fn texts_of(&self, hashes: &[Hash], listed: &str) -> Option<Vec<String>> {
         let known = || self.ignore_texts.iter().map(String::as_str).chain([listed]);
-        hashes.iter().map(|it| known().find(|text| hash(text) == *it).map(Into::into)).collect()
+        let hashes = hashes.iter().filter(|it| !is_mark(it));
+        hashes.map(|it| known().find(|text| hash(text) == *it).map(Into::into)).collect()
     }
+}
+
+/// Gives the `added` patterns the last word, but leaves the list as it is where they have it already.
+/// Fails with an exception that would get a new say, unless it `may_expose`.
+fn add_patterns<'a>(
+    patterns: &mut Vec<String>,
+    added: &'a [String],
+    may_expose: bool,
+) -> Result<(), &'a str> {
+    let is_exception = |pattern: &str| pattern.starts_with('!');
+    let before = patterns.clone();
+    for (place, pattern) in added.iter().enumerate() {
+        let is_overruled_in = |list: &[String]| {
+            let after = list.iter().rev().take_while(|it| *it != pattern);
+            let mut rivals = after.filter(|it| is_exception(it) != is_exception(pattern));
+            !list.contains(pattern) || rivals.any(|it| !added[place..].contains(it))
+        };
+        if !is_overruled_in(patterns) {
+            continue;
+        }
+        if is_exception(pattern) && !may_expose && is_overruled_in(&before) {
+            // A command that is repeated must not fail, nor undo what was excluded since.
+            if before.contains(pattern) {
+                continue;
+            }
+            return Err(pattern);
+        }
+        patterns.retain(|it| it != pattern);
+        patterns.push(pattern.clone());
+    }
+    Ok(())
 }
 
 fn hash(text: &str) -> Hash {
@@ -204,11 +271,20 @@ fn as_in_release_0_3(text: &str) -> String {
         let close = unescaped('}', &line).first().copied().filter(|_| done.len() < MOST_BYTES);
         match close.and_then(|close| Some((unescaped('{', &line[..close]).pop()?, close))) {
             Some((open, close)) if !line.starts_with('#') => {
-                let with = |choice| format!("{}{choice}{}", &line[..open], &line[close + 1..]);
+                // A choice must not turn the line into a comment or an exception.
+                let with = |choice: &str| {
+                    let is_a_sign = open == 0 && choice.starts_with(['#', '!']);
+                    let start = if is_a_sign { "\\" } else { &line[..open] };
+                    format!("{start}{choice}{}", &line[close + 1..])
+                };
                 waiting.extend(line[open + 1..close].rsplit(',').map(with));
             }
             _ if line.is_empty() => {}
-            _ => done.extend([&line, "\n"]),
+            _ => {
+                // A bracket that is never closed stood for itself.
+                let (closed, rest) = line.split_at(line.rfind(']').map_or(0, |at| at + 1));
+                done.extend([closed, &rest.replace(r"\[", "[").replace('[', r"\["), "\n"]);
+            }
         }
     }
     done
@@ -229,7 +305,23 @@ mod tests {
     }
 
     #[test]
+    fn a_pattern_that_is_given_again_has_the_last_word_but_exposes_nothing_unasked() {
+        let list = |text: &str| Vec::from_iter(text.split(' ').map(String::from));
+        let after = |old, added, may_expose| {
+            let mut patterns = list(old);
+            add_patterns(&mut patterns, &list(added), may_expose).ok().map(|()| patterns.join(" "))
+        };
+        assert_eq!(after("a !b", "a", false).unwrap(), "!b a");
+        assert_eq!(after("a !b c", "a !b", false).unwrap(), "a !b c");
+        assert_eq!(after("a !b !c", "a !b", false).unwrap(), "!c a !b");
+        assert_eq!(after("!b a", "!b", false).unwrap(), "!b a");
+        assert_eq!(after("!b a", "!b", true).unwrap(), "a !b");
+        assert_eq!(after("a", "!b", false), None);
+    }
+
+    #[test]
     fn old_patterns_keep_their_meaning() {
+        assert_eq!(as_in_release_0_3("{#*#,*~}\n*[old*"), "\\#*#\n*~\n*\\[old*\n");
         let old = "*.{key,pem}\t\n\n\\{a,b\\}\n{a,b}/{c,d}\nend\\ ";
         assert_eq!(as_in_release_0_3(old), "*.key\n*.pem\n\\{a,b\\}\na/c\na/d\nb/c\nb/d\nend\\ \n");
     }

@@ -1,6 +1,7 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
 mod bases;
+mod doubts;
 mod excludes;
 mod options;
 mod publish;
@@ -27,6 +28,7 @@ impl Share {
                 "`{folder}` is a mirror's own, and changes with its share; share a copy of it"
             )));
         }
+        self.require_patterns_that_can_match(context.out)?;
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;
         let only = self.only().await?;

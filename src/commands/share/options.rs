@@ -25,7 +25,8 @@ pub struct Share {
     /// End one of the share's excludes, and publish what it left out. May be repeated
     #[arg(long = "unexclude", value_name = "GLOB")]
     pub(super) unexcludes: Vec<String>,
-    /// Publish what `.countdownignore` used to leave out, and no longer does
+    /// Publish what `.countdownignore` used to leave out, or what is in doubt after an upgrade or a
+    /// restore
     #[arg(long)]
     pub(super) allow_exposure: bool,
     /// Publish even if that undoes changes that this folder has not seen
@@ -50,6 +51,11 @@ pub(super) fn pattern(text: &str) -> Result<String, &'static str> {
             Err("it has several lines; give each its own --exclude")
         }
         _ if text.starts_with('#') => Err(r"that is a comment; write `\#` for a name's first `#`"),
+        _ if text.contains("//")
+            || text.trim_start_matches('!').split('/').any(|part| matches!(part, "." | "..")) =>
+        {
+            Err("it can match nothing; write a path as `/a/b`, from the top of the shared folder")
+        }
         _ => Ok(text.into()),
     }
 }

@@ -106,7 +106,7 @@ impl Share {
             return Ok(shared);
         }
 
-        if let Some(share) = start.live().filter(|_| !(self.allow_revert && last.is_none())) {
+        if let Some(share) = start.live() {
             let candidate = Candidate {
                 share,
                 newest: start.catalog.as_ref(),
@@ -117,7 +117,10 @@ impl Share {
                 scope: &scope,
                 rules: &start.rules,
             };
-            candidate.require_no_revert(context, client, library, &bases).await?;
+            if !(self.allow_revert && last.is_none()) {
+                candidate.require_no_revert(context, client, library, &bases).await?;
+            }
+            candidate.require_no_exposure(context, client, library).await?;
         }
         start.rules.keep_texts(&context.home)?;
         self.announce(context, client, library, &start, version).await?;
@@ -174,8 +177,9 @@ impl Share {
         let basis = Basis { newest: share.as_ref().map(|share| share.newest.root), ..basis? };
         let catalog = share.as_ref().and_then(|it| library.catalog(it.id, it.newest.root).ok());
         let group = client.group().roster().group;
-        let rules =
-            block_in_place(|| self.rules(&context.home, group, &basis, catalog.as_ref(), first))?;
+        let live = share.as_ref().filter(|share| !share.ended).map(|share| (share, &myself.name));
+        let rules = || self.rules(&context.home, group, &basis, live, catalog.as_ref(), first);
+        let rules = block_in_place(rules)?;
         Ok(Start { myself, share, basis, catalog, rules })
     }
 

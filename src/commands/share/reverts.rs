@@ -1,10 +1,8 @@
-//! Refuses a version that would undo work that its folder has not seen.
+//! Refuses a version that would undo work that its folder has not seen, or expose what was left out.
 //!
 //! Each path is compared three ways: in the new version, in the share's newest, and in the base,
 //! which has it as it was when this device last published it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -14,15 +12,13 @@ use countdown_model::query::ShareView;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use super::excludes::Rules;
-use super::wording::named;
+use super::wording::{Entries, deepest, folders_above, named};
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;
 
 /// How many earlier versions are searched for a file that this device has never published.
 const VERSIONS_SEARCHED: usize = 16;
-
-pub(super) type Entries = BTreeMap<SharePath, Kind>;
 
 /// A new version, and the one that it would replace.
 pub(super) struct Candidate<'a> {
@@ -53,6 +49,21 @@ enum Change {
 }
 
 impl Candidate<'_> {
+    pub async fn require_no_exposure(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+    ) -> Result<()> {
+        if self.rules.doubts.is_empty() {
+            return Ok(());
+        }
+        // If that cannot be listed, every name is new.
+        let newest = self.newest_entries(context, client).await.ok().flatten().unwrap_or_default();
+        let mine = library.unbound_catalog(&self.share.name, self.root)?.entries(self.scope)?;
+        Ok(self.rules.doubts.require_no_exposure(self.share, self.folder, &mine, &newest)?)
+    }
+
     pub async fn require_no_revert(
         &self,
         context: &Context,
@@ -164,11 +175,7 @@ impl Candidate<'_> {
     }
 
     /// `None` if no peer is left that holds the newest version, so that there is nothing to undo.
-    pub async fn newest_entries(
-        &self,
-        context: &Context,
-        client: &Client,
-    ) -> Result<Option<Entries>> {
+    async fn newest_entries(&self, context: &Context, client: &Client) -> Result<Option<Entries>> {
         let ShareView { name, publisher, owners, newest, .. } = self.share;
         let list = async |newest: &Contents| newest.entries(self.scope).await;
         let (root, everything) = (Some(newest.root), Selection::default());
@@ -220,18 +227,6 @@ impl std::fmt::Display for Moved {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("the share has moved")
     }
-}
-
-/// The nearest comes first.
-pub(super) fn folders_above(path: &SharePath) -> impl Iterator<Item = SharePath> {
-    successors(path.parent(), SharePath::parent)
-}
-
-/// Leaves out each folder that has another of `paths` in it.
-fn deepest(mut paths: Vec<SharePath>) -> Vec<SharePath> {
-    let above: BTreeSet<_> = paths.iter().flat_map(folders_above).collect();
-    paths.retain(|path| !above.contains(path));
-    paths
 }
 
 /// Times do not count, as many a copy loses them. Versions before release 0.3 have no modes.

@@ -1,10 +1,16 @@
 //! How `share` shows paths and progress.
 
-use countdown_content::Progress;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+
+use countdown_content::{Kind, Progress};
 use countdown_model::SharePath;
 use indicatif::ProgressBar;
 
 use crate::output::number;
+
+/// A version's paths, and what each is.
+pub(super) type Entries = BTreeMap<SharePath, Kind>;
 
 /// The first few of `paths`, for a message.
 pub(crate) fn named(paths: &[SharePath]) -> String {
@@ -14,6 +20,18 @@ pub(crate) fn named(paths: &[SharePath]) -> String {
         0 => first.join(", "),
         more => format!("{} and {} more", first.join(", "), number(more as u64)),
     }
+}
+
+/// The nearest comes first.
+pub(super) fn folders_above(path: &SharePath) -> impl Iterator<Item = SharePath> {
+    successors(path.parent(), SharePath::parent)
+}
+
+/// Leaves out each folder that has another of `paths` in it.
+pub(super) fn deepest(mut paths: Vec<SharePath>) -> Vec<SharePath> {
+    let above: BTreeSet<_> = paths.iter().flat_map(folders_above).collect();
+    paths.retain(|path| !above.contains(path));
+    paths
 }
 
 /// Shows a library's progress on `bar`.

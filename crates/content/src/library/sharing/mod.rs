@@ -20,6 +20,7 @@ use super::hashing::{Cause, Job};
 use super::run::Run;
 use super::scan::Scan;
 use super::shrink::{self, Disks};
+use super::stored_folder::Held;
 use super::stored_version::StoredVersion;
 use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, peaks};
 use crate::fault::Fault;
@@ -106,7 +107,13 @@ impl Library {
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
         let unmatched = unmatched(&scan, &only, known.as_ref()).map_err(unusable)?;
-        let larger = versions_to_keep_up_with(&run, options)?;
+        let (excluded, excluded_bytes) = match known.as_ref().filter(|_| options.has_new_excludes) {
+            // A run that reads all can do without the record, which may be damaged.
+            Some(newest) if is_whole => excluded(newest, &excludes).unwrap_or_default(),
+            Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
+            None => Default::default(),
+        };
+        let larger = versions_to_keep_up_with(&run, options, excluded_bytes)?;
         require_no_early_loss(&run, &mut scan, &only, known.as_ref(), &larger, options)?;
         if let Some(earlier) = hashed_before.filter(|_| options.watched.is_some())
             && let Err(error) = super::recent::keep(&run, &scan, earlier)
@@ -119,10 +126,6 @@ impl Library {
         let mut builder = Builder::new(&run.share_dir, &self.key)?;
         let reading = Reading::of_scan(&scan, &only, &unfinished, hashed_before, &mut builder)?;
         let under = if reading.is_whole() { hashed_before } else { known.as_ref() };
-        let excluded = match under.filter(|_| options.has_new_excludes && !is_whole) {
-            Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
-            None => BTreeSet::new(),
-        };
         let top =
             reading.lay_over(under, Purpose::Version { excluded: &excluded }, &mut builder)?;
         if let Some(number) = options.number {
@@ -158,14 +161,17 @@ impl Library {
     }
 }
 
-/// The versions of which the next may not lose half.
+/// The versions of which the next may not lose half. A few large files that are left out on purpose
+/// are no sign of a missing disk, so their bytes do not count.
 fn versions_to_keep_up_with(
     run: &Run,
     options: &ShareOptions,
+    excluded_bytes: u64,
 ) -> Result<Vec<Version>, LibraryError> {
     let Some(newest) = options.newest else { return Ok(Vec::new()) };
     let peaks = peaks::note(&run.share_dir, &options.replaced, newest)?;
-    Ok([newest].into_iter().chain(peaks).filter(|_| !options.allow_shrink).collect())
+    let all = [newest].into_iter().chain(peaks).filter(|_| !options.allow_shrink);
+    Ok(all.map(|it| Version { bytes: it.bytes.saturating_sub(excluded_bytes), ..it }).collect())
 }
 
 /// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.
@@ -217,19 +223,26 @@ fn without(all: Totals, files: u64, bytes: u64) -> Totals {
     Totals { files: all.files.saturating_sub(files), bytes: all.bytes.saturating_sub(bytes), ..all }
 }
 
-/// The paths of `version` that `excludes` leave out, but for those below another.
-fn excluded(version: &StoredVersion, excludes: &Excludes) -> Result<BTreeSet<SharePath>, Fault> {
-    let mut excluded = BTreeSet::new();
+/// The paths of `version` that `excludes` leave out, but for those below another, and their bytes.
+fn excluded(
+    version: &StoredVersion,
+    excludes: &Excludes,
+) -> Result<(BTreeSet<SharePath>, u64), Fault> {
+    let (mut excluded, mut bytes) = (BTreeSet::new(), 0);
     for folder in version.folders(0, |path, _| !excludes.hide(path, true)) {
         let folder = folder?;
-        for row in &folder.folder.rows {
+        for (row, held) in folder.folder.rows.iter().zip(&folder.held) {
             let path = folder.path.join(&row.name)?;
             if excludes.exclude(path.as_str(), row.target.is_folder()) {
                 excluded.insert(path);
+                bytes += match held {
+                    Held::Folder(below) => below.address.stored().1.bytes,
+                    _ => row.target.kind().file().map_or(0, |file| file.size),
+                };
             }
         }
     }
-    Ok(excluded)
+    Ok((excluded, bytes))
 }
 
 /// The first item of `only` that is neither on disk nor in `newest`.

@@ -1,0 +1,101 @@
+//! Keeps new names out of a share while some of its excludes may be unknown.
+//!
+//! Release 0.3 kept each owner's patterns in that owner's home, and a restored group lacks those
+//! that came after its backup. Each owner hands its own in by publishing. Until then the share's
+//! excludes have a mark for that owner, among the hashes of the ignore file's texts.
+
+use std::fs::Metadata;
+use std::path::Path;
+use std::time::SystemTime;
+
+use countdown_content::FileEntry;
+use countdown_model::excludes::Basis;
+use countdown_model::query::{Confirmer, ShareView};
+use countdown_model::{Hash, Name, Refusal, SharePath};
+
+use super::wording::{Entries, deepest, named};
+
+/// A mark starts with this many zeros, as no hash does.
+const ZEROS: usize = 24;
+/// Past this, one mark stands for all owners, and only `--allow-exposure` ends it.
+const MAX_MARKS: usize = 32;
+
+/// Whose excludes one publication cannot be sure of.
+#[derive(Default)]
+pub(super) struct Doubts {
+    others: Vec<Hash>,
+    /// This device's own mark. Its patterns are of a release that read them in another way.
+    own: Option<Hash>,
+}
+
+impl Doubts {
+    /// `knows_its_own` is whether this home has patterns that an earlier group was told.
+    pub fn of(share: &ShareView, basis: &Basis, myself: &Name, knows_its_own: bool) -> Self {
+        let published = basis.excludes.iter().flat_map(|it| &it.ignore_texts);
+        let mut marks: Vec<_> = published.copied().filter(is_mark).collect();
+        if basis.excludes.is_none() || share.unconfirmed == Some(Confirmer::AnyOwner) {
+            marks.extend(share.owners.iter().map(mark));
+        }
+        marks.sort_unstable();
+        marks.dedup();
+        let own = marks.extract_if(.., |it| *it == mark(myself)).next();
+        let others = if marks.len() > MAX_MARKS { vec![Hash([0; 32])] } else { marks };
+        Self { others, own: own.filter(|_| !knows_its_own) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.others.is_empty() && self.own.is_none()
+    }
+
+    /// What is left of them after a publication, which `is_whole` if it looks at all of the folder.
+    pub fn marks(&self, is_whole: bool) -> impl Iterator<Item = Hash> {
+        self.others.iter().copied().chain(self.own.filter(|_| !is_whole))
+    }
+
+    /// Refuses the names of `mine` that may have been left out of `newest` on purpose.
+    pub fn require_no_exposure(
+        &self,
+        share: &ShareView,
+        folder: &Path,
+        mine: &Entries,
+        newest: &Entries,
+    ) -> Result<(), Refusal> {
+        let added = mine.keys().filter(|path| !path.is_root() && !newest.contains_key(*path));
+        let is_in_doubt =
+            |path: &&SharePath| !self.others.is_empty() || was_there_already(folder, path, newest);
+        let doubtful = deepest(added.filter(is_in_doubt).cloned().collect());
+        if doubtful.is_empty() {
+            return Ok(());
+        }
+        let cause = match self.others.is_empty() {
+            true => "it was there when an earlier release made the newest version",
+            false => "some owner has not shared it since the upgrade or the restore",
+        };
+        Err(Refusal::BadInput(format!(
+            "nothing was published, as `{}` may have left out {} on purpose: {cause}; --exclude what \
+             must stay out, and add --allow-exposure once",
+            share.name,
+            named(&doubtful)
+        )))
+    }
+}
+
+pub(super) fn is_mark(hash: &Hash) -> bool {
+    hash.0[..ZEROS] == [0; ZEROS]
+}
+
+fn mark(owner: &Name) -> Hash {
+    let mut mark = FileEntry::of(owner.as_str().as_bytes()).hash;
+    mark.0[..ZEROS].fill(0);
+    mark
+}
+
+/// Whether `path` is no later than the folder above it is in `newest`. Making a name dates its folder.
+fn was_there_already(folder: &Path, path: &SharePath, newest: &Entries) -> bool {
+    let Some(then) = path.parent().and_then(|above| newest.get(&above)?.modified()) else {
+        return false;
+    };
+    let earliest = |it: Metadata| it.created().into_iter().chain(it.modified()).min();
+    let since = folder.join(path.as_str()).symlink_metadata().ok().and_then(earliest);
+    since.is_none_or(|since| since <= SystemTime::from(then))
+}
