@@ -334,3 +334,48 @@ fn allow_shrink_counts_for_the_first_version_of_a_watch() {
     await_note(&cluster, "--allow-shrink");
     assert_eq!(files(&cluster), 1);
 }
+
+#[test]
+fn a_watch_outlasts_an_ignore_file_that_is_away() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let _watch =
+        watch_in_namespace(&cluster, "touch list; ln -s ../list reel/.countdownignore", "");
+    shell(&cluster, "mv list away; touch reel/b");
+    await_note(&cluster, "a file that is missing");
+    cluster.admin().refused(2, "share reel --name reel");
+    shell(&cluster, "mv away list");
+    catch_up(&cluster);
+}
+
+#[test]
+fn a_watch_whose_output_is_gone_goes_on() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let _watch = Process::spawn(cluster.admin().command(WATCH).stdout(full));
+    (0..3).for_each(|_| catch_up(&cluster));
+}
+
+#[test]
+fn a_watch_that_starts_in_an_outage_waits() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let (away, told) = (["grantor-1", "grantor-2"], File::create(cluster.path("told")).unwrap());
+    away.iter().for_each(|grantor| cluster.stop(grantor));
+    let _watch = Process::spawn(cluster.admin().command(WATCH).stderr(told));
+    await_note(&cluster, "not published yet");
+    away.iter().for_each(|grantor| cluster.restart(grantor));
+    cluster.admin().once_available("shares");
+    catch_up(&cluster);
+}
+
+#[test]
+fn a_watch_of_the_working_folder_sees_it_swapped() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let mut watch = cluster.admin().command("share . --name reel --watch");
+    let _watch = Process::start(watch.current_dir(cluster.path("reel")));
+    shell(&cluster, "cp -r reel next; echo -n next > next/b; mv reel retired; mv next reel");
+    await_bytes(&cluster, "b", "next");
+}

@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::input::{shown, with_whole_sequences};
 
 impl Share {
-    pub async fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(mut self, context: &Context) -> Result<()> {
         let (client, library) = (context.client()?, context.library()?);
         if is_a_mirrors_own(&context.home, &self.folder) {
             let folder = shown(&self.folder);
@@ -29,12 +29,14 @@ impl Share {
             )));
         }
         self.require_patterns_that_can_match(context.out)?;
-        // After a restore this may publish, which must not happen in the middle of a publication.
-        ShareRecords::new(&context.home).review(&client).await?;
         let only = self.only().await?;
         if self.watch {
+            // `.` would stay with the folder when another takes its name.
+            self.folder = std::path::absolute(&self.folder)?;
             return self.watch(context, &client, &library, only).await;
         }
+        // After a restore this may publish, which must not happen in the middle of a publication.
+        ShareRecords::new(&context.home).review(&client).await?;
         self.publish(context, &client, &library, Round { only, ..Round::default() }).await.map(drop)
     }
 

@@ -130,12 +130,19 @@ impl Share {
 
         if last.is_none() {
             warn_if_unreachable(client, &start.myself, context.out).await;
-            let mut troubles = start.share.iter().flat_map(|share| &share.watch_troubles);
-            if troubles.any(|trouble| trouble.device == start.myself.name) {
+        }
+        let mut troubles = start.share.iter().flat_map(|share| &share.watch_troubles);
+        let reported = async {
+            if last.is_none() && troubles.any(|trouble| trouble.device == start.myself.name) {
                 client.report_watch(self.name.clone(), None).await?;
             }
+            self.report(client, &shared, context.out).await
+        };
+        match reported.await {
+            // A watch's lines are a log, and its version stands without them.
+            Err(error) if self.watch => context.out.note(format_args!("published, but {error:#}")),
+            reported => reported?,
         }
-        self.report(client, &shared, context.out).await?;
         if self.wait {
             mirror::wait(client, &self.name, Wanted::Version(version.root), context.out).await?;
         } else {

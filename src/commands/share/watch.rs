@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Library, Watched};
-use countdown_model::{Name, Outcome, Refusal, Scope};
+use countdown_mirror::ShareRecords;
+use countdown_model::excludes::ShareExcludes;
+use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
 use futures::FutureExt;
 use tokio::task::block_in_place;
 
@@ -32,7 +34,16 @@ struct Told {
     repeat_at: Option<Instant>,
 }
 
+/// A watch that has begun to look at its folder.
+struct Looking {
+    watcher: Watcher,
+    /// Those that `watcher` goes by, and when the group was last asked for them.
+    excludes: ShareExcludes,
+    asked_at: Instant,
+}
+
 impl Share {
+    /// Ends only at a denial, or at bad usage. All else is tried again.
     pub(super) async fn watch(
         &self,
         context: &Context,
@@ -43,49 +54,88 @@ impl Share {
         // Hashing cannot be interrupted, and needs no tidying up.
         tokio::spawn(stop_signal()?.map(|()| std::process::exit(0)));
         let watched = only.clone().unwrap_or_else(Scope::everything);
-        let mut excludes = self.start(context, client, library, true).await?.rules.published;
+        let (mut backlog, mut told) = (Backlog::default(), Told::default());
+        let (mut looking, mut root, mut is_first_try) = (None::<Looking>, None, true);
+        backlog.add(vec![SharePath::root()]);
+        loop {
+            if let Some(changed) = backlog.due(Instant::now()) {
+                let is_narrow = changed.iter().all(|path| watched.covers(path));
+                let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
+                let attempt = async {
+                    let looking = match &mut looking {
+                        Some(looking) => looking,
+                        None => {
+                            looking.insert(self.look(context, client, library, &watched).await?)
+                        }
+                    };
+                    let (watched, changes) =
+                        (looking.watcher.watched(), root.map(|it| (it, changes)));
+                    let round = Round { only: only.clone(), watched: Some(watched), changes };
+                    self.publish(context, client, library, round).await
+                };
+                match attempt.await {
+                    Ok(shared) => {
+                        root = Some(shared.version.root);
+                        backlog.published(shared.unfinished, Instant::now());
+                    }
+                    Err(error) if ends_a_watch(&error, is_first_try) => return Err(error),
+                    Err(error) => {
+                        context.out.note(format_args!("not published yet: {error:#}"));
+                        backlog.failed(format!("{error:#}"), Instant::now());
+                    }
+                }
+                if !std::mem::take(&mut is_first_try) {
+                    tokio::time::sleep(PAUSE).await;
+                }
+            }
+            let trouble = backlog.trouble(Instant::now());
+            let trouble = trouble.or_else(|| looking.as_ref()?.watcher.trouble());
+            told.update(trouble, client, &self.name, context.out).await;
+            match &mut looking {
+                Some(looking) => backlog.add(looking.changes(client, &self.name).await),
+                None => tokio::time::sleep(PAUSE).await,
+            }
+        }
+    }
+
+    async fn look(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        watched: &Scope,
+    ) -> Result<Looking> {
+        ShareRecords::new(&context.home).review(client).await?;
+        let excludes = self.start(context, client, library, true).await?.rules.published;
         let start = || Watcher::start(&self.folder, watched.clone(), excludes.patterns.clone());
-        let (watcher, mut asked_at) = (block_in_place(start)?, Instant::now());
+        let watcher = block_in_place(start)?;
         // So that the files which were finished just before this are in the first version.
         tokio::time::sleep(Watched::QUIET).await;
-        let first = Round { only: only.clone(), watched: Some(watcher.watched()), changes: None };
-        let shared = self.publish(context, client, library, first).await?;
-        let (mut root, mut backlog) = (shared.version.root, Backlog::default());
-        backlog.published(shared.unfinished, Instant::now());
-        let mut told = Told::default();
-        loop {
-            let trouble = backlog.trouble(Instant::now()).or_else(|| watcher.trouble());
-            told.update(trouble, client, &self.name, context.out).await;
-            if asked_at.elapsed() > EXCLUDES_INTERVAL {
-                let now = client.basis(self.name.clone()).await.ok().and_then(|it| it.excludes);
-                if let Some(now) = now.filter(|now| *now != excludes) {
-                    block_in_place(|| watcher.set_excludes(now.patterns.clone()));
-                    excludes = now;
-                }
-                asked_at = Instant::now();
+        Ok(Looking { watcher, excludes, asked_at: Instant::now() })
+    }
+}
+
+impl Looking {
+    /// Waits a moment for changes.
+    async fn changes(&mut self, client: &Client, name: &Name) -> Vec<SharePath> {
+        if self.asked_at.elapsed() > EXCLUDES_INTERVAL {
+            let now = client.basis(name.clone()).await.ok().and_then(|it| it.excludes);
+            if let Some(now) = now.filter(|now| *now != self.excludes) {
+                block_in_place(|| self.watcher.set_excludes(now.patterns.clone()));
+                self.excludes = now;
             }
-            backlog.add(watcher.changed(Instant::now() + PAUSE).await);
-            let Some(changed) = backlog.due(Instant::now()) else { continue };
-            let is_narrow = changed.iter().all(|path| watched.covers(path));
-            let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
-            let (watched, changes) = (Some(watcher.watched()), Some((root, changes)));
-            let round = Round { only: only.clone(), watched, changes };
-            match self.publish(context, client, library, round).await {
-                Ok(shared) => {
-                    root = shared.version.root;
-                    backlog.published(shared.unfinished, Instant::now());
-                }
-                Err(error) if error.is::<Moved>() => return Err(error),
-                Err(error) => match error.downcast::<Refusal>()? {
-                    refusal if refusal.outcome() == Outcome::Denied => bail!(refusal),
-                    refusal => {
-                        context.out.note(format_args!("not published yet: {refusal}"));
-                        backlog.failed(refusal.to_string(), Instant::now());
-                    }
-                },
-            }
-            tokio::time::sleep(PAUSE).await;
+            self.asked_at = Instant::now();
         }
+        self.watcher.changed(Instant::now() + PAUSE).await
+    }
+}
+
+/// Bad input ends only the first try, when whoever gave it is still there to see that.
+fn ends_a_watch(error: &anyhow::Error, is_first_try: bool) -> bool {
+    match error.downcast_ref().map(Refusal::outcome) {
+        Some(Outcome::Denied) => true,
+        Some(Outcome::BadInput | Outcome::NotFound) => is_first_try || error.is::<Moved>(),
+        _ => false,
     }
 }
 
