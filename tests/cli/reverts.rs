@@ -228,3 +228,17 @@ fn a_failure_just_after_publishing_costs_no_base() {
     write(cluster.path("reel/a/own"), "second");
     admin.ok(&share);
 }
+
+#[test]
+fn a_path_waits_for_the_devices_own_mirror() {
+    let cluster = two_owners();
+    let (second, share) = (cluster.device("peer-1"), format!("{SECOND} --path b"));
+    assert!(second.refused(2, &share).contains("mirror add reel --to peer-1"));
+    cluster.admin().ok("mirror add reel --to peer-1 --path b");
+    cluster.stop("peer-1");
+    write(cluster.path("reel/a/plate"), "fixed");
+    cluster.admin().run(FIRST);
+    second.refused(6, &share);
+    cluster.restart("peer-1");
+    assert_eq!(second.once_available(&share).code, 0);
+}

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
@@ -14,7 +15,7 @@ use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, Publication, ShareView, VersionView};
 use countdown_model::ways::Ways;
-use countdown_model::{Hash, Refusal, Scope};
+use countdown_model::{Hash, Refusal, Scope, SharePath};
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -29,6 +30,10 @@ use crate::context::Context;
 use crate::input::shown;
 use crate::output::{Output, counted, number};
 use crate::reach;
+
+/// How long `--path` waits for this device's mirror, and how often it looks.
+const MIRROR_WAIT: Duration = Duration::from_secs(10);
+const MIRROR_POLL: Duration = Duration::from_millis(100);
 
 /// What one publication looks at.
 #[derive(Default)]
@@ -88,9 +93,8 @@ impl Share {
         library: &Library,
         round: Round,
     ) -> Result<Shared> {
-        let turn = (self.take_turn(context)?, hold_off_pruning(&context.home, &self.name).await?);
         let last = round.changes.as_ref().map(|(root, _)| *root);
-        let start = self.start(context, client, library, last.is_none()).await?;
+        let (turn, start) = self.start_in_turn(context, client, library, &round).await?;
         let bases = match start.live() {
             Some(share) => {
                 bases::settle(&context.home, client, library, share, &start.myself).await?
@@ -149,6 +153,42 @@ impl Share {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
         Ok(shared)
+    }
+
+    /// [`Self::start`], with the locks to hold until the version is published. For `--path` it also
+    /// waits until this device's mirror has the record of the newest version.
+    async fn start_in_turn(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        round: &Round,
+    ) -> Result<([File; 2], Start)> {
+        let (name, began) = (&self.name, Instant::now());
+        let is_whole = round.only.as_ref().is_none_or(|only| only.covers(&SharePath::root()));
+        loop {
+            let turn = [self.take_turn(context)?, hold_off_pruning(&context.home, name).await?];
+            let start = self.start(context, client, library, round.changes.is_none()).await?;
+            if is_whole || start.catalog.is_some() || !start.is_by_another() {
+                return Ok((turn, start));
+            }
+            let Some(share) = start.live() else { return Ok((turn, start)) };
+            let myself = &start.myself.name;
+            if !share.appointments.iter().any(|(peer, _)| peer == myself) {
+                bail!(Refusal::BadInput(format!(
+                    "--path builds on the newest version, which this device lacks; first run \
+                     `countdown mirror add {name} --to {myself}`, with --path if it needs no more"
+                )));
+            }
+            if began.elapsed() > MIRROR_WAIT {
+                bail!(Refusal::Unavailable(format!(
+                    "--path builds on the newest version, which this device has yet to copy; see \
+                     `countdown mirror list {name}`, and try again"
+                )));
+            }
+            drop(turn);
+            tokio::time::sleep(MIRROR_POLL).await;
+        }
     }
 
     /// Waits for any other publication of the share from this home, such as a watch's.

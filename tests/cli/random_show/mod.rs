@@ -5,6 +5,7 @@
 //! `COUNTDOWN_SHOW_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not how the
 //! processes interleave with them, so a failure may take several runs to come back.
 
+mod owners;
 mod studio;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,10 @@ struct Show<'a> {
 
 #[test]
 fn whatever_happens_only_finished_files_arrive_and_all_copies_converge() {
+    for_each_seed(play);
+}
+
+fn for_each_seed(play: fn(u64)) {
     let seeds = std::env::var("COUNTDOWN_SHOW_SEEDS").map_or(SEEDS, |seeds| {
         let (first, end) = seeds.split_once("..").expect("COUNTDOWN_SHOW_SEEDS is a range");
         first.parse().unwrap()..end.parse().unwrap()

@@ -1,0 +1,340 @@
+//! Three owners, each with a folder and a shot of its own, edit, write slowly, exclude, watch, prune
+//! and share. The test keeps its own record of what each folder has held, and judges by that:
+//!
+//! - A published file was finished under that name, and is not excluded.
+//! - A path changes only as it did in some owner's folder, and never goes back.
+//! - Sharing one's own shot is never refused, nor is a folder that is up to date.
+//! - A watch publishes all that is finished.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use countdown_client::Client;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::common::{Cluster, Process, eventually, write};
+
+const STEPS: usize = 120;
+/// The last has only its own shot in its folder.
+const DEVICES: [&str; 3] = ["admin", "peer-1", "peer-2"];
+const ENDINGS: [&str; 6] = ["exr", "exr", "exr", "tmp", "key", "bak"];
+/// They never change, so no deletion is a loss of half.
+const PLATES: usize = 60;
+
+/// A file's text, which no other file ever has, and whether it is executable.
+type State = (String, bool);
+type Files = BTreeMap<String, State>;
+
+struct Owner {
+    device: &'static str,
+    top: PathBuf,
+    shot: String,
+    /// The finished files in its folder.
+    files: Files,
+    /// All that each path has been in its folder, after being absent.
+    history: HashMap<String, Vec<Option<State>>>,
+    /// A path that is half written, and the whole of its text.
+    saving: Option<(String, File, String)>,
+    watch: Option<Process>,
+}
+
+struct Studio<'a> {
+    cluster: &'a Cluster,
+    follower: String,
+    owners: Vec<Owner>,
+    texts: HashMap<[u8; 32], String>,
+    excluded: BTreeSet<&'static str>,
+    /// The last version that was looked at, and what earlier ones had that it has not.
+    newest: Files,
+    replaced: BTreeSet<(String, State)>,
+}
+
+#[test]
+fn no_owner_undoes_another_and_none_is_refused_its_own_work() {
+    super::for_each_seed(|seed| {
+        let (cluster, mut random) = (Cluster::with(2, 1), StdRng::seed_from_u64(seed));
+        let mut studio = Studio::new(&cluster);
+        for step in 0..STEPS {
+            let at = random.random_range(0..DEVICES.len());
+            let done = studio.step(at, &mut random);
+            eprintln!("seed {seed}, step {step}: {} {done}", DEVICES[at]);
+            studio.inspect();
+        }
+        for at in 0..DEVICES.len() {
+            studio.owners[at].finish_saving();
+            studio.await_watches();
+            studio.share_shot(at, "");
+        }
+    });
+}
+
+impl<'a> Studio<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        let owner = |device| Owner {
+            device,
+            top: cluster.path(format!("{device}-show")),
+            shot: format!("shots/{device}"),
+            files: Files::new(),
+            history: HashMap::new(),
+            saving: None,
+            watch: None,
+        };
+        let mut studio = Self {
+            cluster,
+            follower: String::new(),
+            owners: DEVICES.map(owner).into(),
+            texts: HashMap::new(),
+            excluded: BTreeSet::new(),
+            newest: Files::new(),
+            replaced: BTreeSet::new(),
+        };
+        let plates = (0..PLATES).map(|number| format!("plates/{number}.exr"));
+        for path in plates.chain(["common/cut.edl", "common/scrap.tmp"].map(String::from)) {
+            let text = studio.new_text();
+            studio.owners[0].set(&path, Some((text, false)));
+        }
+        let admin = cluster.admin();
+        admin.ok("share admin-show --name reel");
+        admin.ok("owners reel --add peer-1 peer-2");
+        admin.ok("mirror add reel --to peer-1 peer-2");
+        studio.follower = admin.ok("grant reel --to agent-1 --reads 1m --follow");
+        studio.inspect();
+        studio.catch_up(1);
+        studio
+    }
+
+    /// Has one owner do one thing, and says which.
+    fn step(&mut self, at: usize, random: &mut StdRng) -> String {
+        let (text, has_all) = (self.new_text(), at + 1 < DEVICES.len());
+        let owner = &mut self.owners[at];
+        let folder = if has_all && random.random_ratio(1, 3) { "common" } else { &owner.shot };
+        let new =
+            format!("{folder}/{}.{}", random.random_range(0..4), ENDINGS.choose(random).unwrap());
+        let old =
+            owner.files.keys().filter(|path| path.starts_with(folder)).choose(random).cloned();
+        let is_own = folder == owner.shot;
+        if owner.saving.is_some() && random.random_ratio(2, 3) {
+            owner.finish_saving();
+            return "finishes its save".into();
+        }
+        match (random.random_range(0..20), old) {
+            _ if owner.saving.is_some() => "pauses".into(),
+            (0..2, Some(path)) => {
+                owner.set(&path, Some((owner.files[&path].0.clone(), true)));
+                format!("makes {path} executable")
+            }
+            (2..4, Some(path)) => {
+                owner.set(&path, None);
+                format!("deletes {path}")
+            }
+            (4..6, Some(path)) if is_own => {
+                owner.start_saving(&path, text);
+                format!("starts to save {path}")
+            }
+            (6, _) if !has_all && owner.top.join("shots").exists() => {
+                owner.files.clone().keys().for_each(|path| owner.set(path, None));
+                fs::remove_dir_all(owner.top.join("shots")).unwrap();
+                self.share_shot(at, "");
+                "deletes its shots".into()
+            }
+            (7..10, _) => {
+                self.share_shot(at, "");
+                "shares its shot".into()
+            }
+            (10, _) if random.random() => {
+                let ending = ENDINGS[3..].choose(random).unwrap();
+                self.share_shot(at, ending);
+                format!("excludes *.{ending}")
+            }
+            (11..13, _) if has_all => {
+                let options = if random.random() { "" } else { " --path common" };
+                format!("shares{options}, with exit {}", self.share(at, options, &[0, 2]))
+            }
+            (13, _) if has_all => {
+                self.catch_up(at);
+                "catches up".into()
+            }
+            (14, _) => self.start_or_kill_watch(at),
+            (15, _) if random.random() => {
+                let ran = self.cluster.device(owner.device).run("prune reel --keep 1");
+                format!("prunes, with exit {}", ran.code)
+            }
+            _ => {
+                owner.set(&new, Some((text, false)));
+                format!("saves {new}")
+            }
+        }
+    }
+
+    fn start_or_kill_watch(&mut self, at: usize) -> String {
+        if let Some(mut watch) = self.owners[at].watch.take() {
+            assert!(watch.is_running());
+            watch.kill();
+            return "kills its watch".into();
+        }
+        let Owner { device, shot, top, .. } = &self.owners[at];
+        fs::create_dir_all(top.join(shot)).unwrap();
+        let line = format!("share {device}-show --name reel --watch --path {shot}");
+        self.owners[at].watch = Some(self.cluster.device(device).start(&line));
+        "starts a watch".into()
+    }
+
+    /// Also excludes the files with `ending`, unless that is empty.
+    fn share_shot(&mut self, at: usize, ending: &'static str) {
+        let Owner { shot, top, .. } = &self.owners[at];
+        let mut options = format!(" --path {shot}");
+        if !ending.is_empty() {
+            options += &format!(" --exclude *.{ending}");
+        }
+        // A path that is neither on disk nor in the share is taken for a slip.
+        let codes: &[_] = if top.join(shot).exists() { &[0] } else { &[0, 3] };
+        if self.share(at, &options, codes) == 0 && !ending.is_empty() {
+            self.excluded.insert(ending);
+        }
+        self.inspect();
+        assert!(self.has_shot_of(at), "{} has not published its shot", DEVICES[at]);
+    }
+
+    fn share(&self, at: usize, options: &str, codes: &[i32]) -> i32 {
+        let Owner { device, top, .. } = &self.owners[at];
+        fs::create_dir_all(top).unwrap();
+        let line = format!("share {device}-show --name reel{options}");
+        let ran = self.cluster.device(device).once_available(&line);
+        assert!(codes.contains(&ran.code), "`{line}`: {ran:?}");
+        ran.code
+    }
+
+    /// Makes all but the owner's shot as it is in the newest version, and shares the whole folder.
+    fn catch_up(&mut self, at: usize) {
+        self.await_watches();
+        let (_, folders) = self.list();
+        let paths = self.newest.keys().chain(self.owners[at].files.keys());
+        let paths: Vec<_> = paths.filter(|path| !self.is_excluded(path)).cloned().collect();
+        let owner = &mut self.owners[at];
+        for path in paths.iter().filter(|path| !path.starts_with(&owner.shot)).collect::<Vec<_>>() {
+            owner.set(path, self.newest.get(path).cloned());
+        }
+        for other in DEVICES.iter().filter(|device| **device != owner.device) {
+            let shot = format!("shots/{other}");
+            if !folders.contains(&shot) && owner.top.join(&shot).exists() {
+                owner.files.retain(|path, _| !path.starts_with(&shot));
+                fs::remove_dir_all(owner.top.join(shot)).unwrap();
+            }
+        }
+        folders.iter().for_each(|folder| fs::create_dir_all(owner.top.join(folder)).unwrap());
+        self.share(at, "", &[0]);
+    }
+
+    fn await_watches(&mut self) {
+        eventually("every watch has published its shot", || {
+            self.inspect();
+            let mut watching = (0..DEVICES.len()).filter(|at| self.owners[*at].watch.is_some());
+            watching.all(|at| self.has_shot_of(at)).then_some(())
+        });
+    }
+
+    fn has_shot_of(&self, at: usize) -> bool {
+        let Owner { shot, files, saving, .. } = &self.owners[at];
+        let counts = |path: &&String| {
+            path.starts_with(shot)
+                && !self.is_excluded(path)
+                && saving.as_ref().is_none_or(|(open, ..)| open != *path)
+        };
+        let mut paths = files.keys().chain(self.newest.keys()).filter(counts);
+        paths.all(|path| files.get(path) == self.newest.get(path))
+    }
+
+    /// Judges the newest version.
+    fn inspect(&mut self) {
+        let (now, _) = self.list();
+        for path in now.keys().chain(self.newest.keys()) {
+            let (before, after) = (self.newest.get(path), now.get(path));
+            if self.is_excluded(path) {
+                assert_eq!(after, None, "`{path}` is excluded");
+            } else if before != after {
+                let is_work = self.owners.iter().any(|owner| owner.has_made(path, before, after));
+                let is_old =
+                    after.is_some_and(|it| self.replaced.contains(&(path.clone(), it.clone())));
+                assert!(is_work && !is_old, "`{path}` went from {before:?} to {after:?}");
+            }
+        }
+        let earlier = std::mem::replace(&mut self.newest, now).into_iter();
+        self.replaced.extend(earlier.filter(|(path, state)| self.newest.get(path) != Some(state)));
+    }
+
+    /// The newest version's files and folders, as a holder sees them.
+    fn list(&self) -> (Files, Vec<String>) {
+        let walk = || async {
+            let client = Client::open(&self.cluster.agent(1).home)?;
+            client.capability(self.follower.parse().unwrap()).walk(None).await
+        };
+        let runtime =
+            || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let listed = eventually("it is listed", || runtime().block_on(walk()).ok());
+        let files = listed.files.iter().map(|(path, entry)| {
+            let text =
+                self.texts.get(&entry.hash.0).unwrap_or_else(|| panic!("`{path}` is unfinished"));
+            (path.to_string(), (text.clone(), entry.attributes.executable))
+        });
+        let folders = listed.dates.iter().filter(|(path, _)| !path.is_root());
+        (files.collect(), folders.map(|(path, _)| path.to_string()).collect())
+    }
+
+    fn is_excluded(&self, path: &str) -> bool {
+        self.excluded.iter().any(|ending| path.ends_with(ending))
+    }
+
+    fn new_text(&mut self) -> String {
+        let text = format!("take {:04}", self.texts.len());
+        self.texts.insert(blake3::hash(text.as_bytes()).into(), text.clone());
+        text
+    }
+}
+
+impl Owner {
+    /// Saves as an editor does, by renaming.
+    fn set(&mut self, path: &str, state: Option<State>) {
+        if self.files.get(path) == state.as_ref() {
+            return;
+        }
+        let (place, draft) = (self.top.join(path), self.top.with_extension("draft"));
+        self.note(path, state.clone());
+        let Some((text, is_executable)) = state else { return fs::remove_file(place).unwrap() };
+        write(&draft, text);
+        let mode = if is_executable { 0o755 } else { 0o644 };
+        fs::set_permissions(&draft, PermissionsExt::from_mode(mode)).unwrap();
+        fs::create_dir_all(place.parent().unwrap()).unwrap();
+        fs::rename(draft, place).unwrap();
+    }
+
+    fn start_saving(&mut self, path: &str, text: String) {
+        let mut file = File::create(self.top.join(path)).unwrap();
+        file.write_all(&text.as_bytes()[..4]).unwrap();
+        self.saving = Some((path.into(), file, text));
+    }
+
+    fn finish_saving(&mut self) {
+        let Some((path, mut file, text)) = self.saving.take() else { return };
+        file.write_all(&text.as_bytes()[4..]).unwrap();
+        self.note(&path, Some((text, self.files[&path].1)));
+    }
+
+    fn note(&mut self, path: &str, state: Option<State>) {
+        self.history.entry(path.into()).or_insert_with(|| vec![None]).push(state.clone());
+        match state {
+            Some(state) => self.files.insert(path.into(), state),
+            None => self.files.remove(path),
+        };
+    }
+
+    /// Whether its folder had `before` at `path`, and later `after`.
+    fn has_made(&self, path: &str, before: Option<&State>, after: Option<&State>) -> bool {
+        let mut history = self.history.get(path).into_iter().flatten().map(Option::as_ref);
+        history.any(|state| state == before) && history.any(|state| state == after)
+    }
+}
