@@ -39,6 +39,9 @@ pub async fn prune(
     let (home, name) = (home.clone(), name.clone());
     blocking(move || {
         let _alone = alone;
+        if kept.is_empty() {
+            library.clear_bases(&name)?;
+        }
         // The next version builds on this one, and a killed `share` may yet have published it.
         // After an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
         if !kept.is_empty() || is_awaited {

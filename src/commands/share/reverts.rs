@@ -140,8 +140,8 @@ impl Candidate<'_> {
             let (own, theirs) = (mine.get(*path), newest.get(*path));
             let excludes = if own.is_some() { &earlier_excludes } else { &*self.rules.excludes };
             let is_a_new_way = theirs.is_none() && !self.scope.covers(path);
-            !(path.is_root() || is_same(own, theirs) || is_a_new_way)
-                && !excludes.hide(path, kind.is_folder())
+            let is_no_change = path.is_root() || is_same(own, theirs) || is_a_new_way;
+            !is_no_change && !excludes.hide(path, kind.is_folder())
         };
         all.filter(is_changed).map(|(path, _)| path).collect()
     }

@@ -8,7 +8,8 @@
 //! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
-//! shares/NAME/mounts           the disks that were mounted inside its folder
+//! shares/NAME/bases            what its folders held when this device last published them
+//! shares/NAME/mounts           the disks that were mounted on its folder or inside it
 //! shares/NAME/peaks            its largest versions of the last week
 //! shares/NAME/recent/HASH      the plain bytes of a small file that keeps changing
 //! shares/NAME/withdrawn/...    one note for each withdrawn file

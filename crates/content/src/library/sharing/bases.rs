@@ -163,6 +163,11 @@ impl Bases {
         (self.last, self.pending) = (None, Vec::new());
     }
 
+    /// The version that this device last published.
+    pub(super) fn last_root(&self) -> Option<Hash> {
+        self.last.as_ref().map(|last| last.root)
+    }
+
     pub(super) fn device_tree(&self) -> Option<StoredVersion> {
         self.open(self.last.as_ref()?.device)
     }

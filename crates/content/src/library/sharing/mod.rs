@@ -120,7 +120,12 @@ impl Library {
         {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
-        let (hashed_bytes, unfinished) = hash(&run, &mut scan, hashed_before, options, &progress)?;
+        // The latest run may be that of this device's mirror, whose copies are not the folder's.
+        let own =
+            bases.last_root().filter(|it| hashed_before.is_none_or(|other| other.root != *it));
+        let own = own.and_then(|root| run.version(root));
+        let earlier = Vec::from_iter(hashed_before.into_iter().chain(&own));
+        let (hashed_bytes, unfinished) = hash(&run, &mut scan, &earlier, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
 
         let mut builder = Builder::new(&run.share_dir, &self.key)?;
@@ -281,18 +286,20 @@ fn unmatched(
 fn hash(
     run: &Run,
     scan: &mut Scan,
-    earlier: Option<&StoredVersion>,
+    earlier: &[&StoredVersion],
     options: &ShareOptions,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<(u64, BTreeSet<SharePath>), LibraryError> {
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
     let mut files: Vec<_> = items.filter(|it| it.is_file()).collect();
-    if let Some(earlier) = earlier {
+    for earlier in earlier {
         run.recognise(&mut files, earlier);
+        files.retain(|item| item.copy.is_none());
     }
-    let unknown = files.into_iter().filter(|item| item.copy.is_none());
-    let jobs: Vec<_> =
-        unknown.map(|item| Job { site: &run.site, tree: Some(&run.tree), item }).collect();
+    let jobs: Vec<_> = files
+        .into_iter()
+        .map(|item| Job { site: &run.site, tree: Some(&run.tree), item })
+        .collect();
     let count = jobs.len();
     let writers = Writers::new(options.watched.as_ref());
     let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
