@@ -1,6 +1,6 @@
 //! Tells lines and runs what the latest steps have done to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_ledger::LineKey;
 use countdown_model::refill::{RunStatus, Verdict};
@@ -28,19 +28,25 @@ impl Allocator {
             let lines = open.chain(self.parking.lines_of(leaf)).collect();
             self.turn_away(lines, Verdict::Revoked);
         }
+        let mut reappointed = BTreeMap::<_, BTreeSet<_>>::new();
         for (run, share) in std::mem::take(&mut self.draft.effects.reappointed) {
+            reappointed.entry(run).or_default().insert(share);
+        }
+        // A run's lines are gone through once, however many of its appointments have ended.
+        for (run, mut shares) in reappointed {
             let Found::At(slot) = self.draft.ledger.runs().find(run) else { continue };
-            if self.advancer.is_enrolled(run, share) {
+            if shares.iter().any(|share| self.advancer.is_enrolled(run, *share)) {
                 self.advancer.unenrol(&mut self.draft, run);
             }
-            if self.draft.ledger.may_serve(slot, share) {
+            shares.retain(|share| !self.draft.ledger.may_serve(slot, *share));
+            if shares.is_empty() {
                 continue;
             }
             let mut lines = BTreeSet::from_iter(self.draft.ledger.lines_of(slot));
             lines.extend(self.parking.lines_of_run(run));
             let cap = |line: &LineKey| &self.draft.ledger.caps()[line.leaf];
             lines.retain(|line| {
-                cap(line).share == share && !self.draft.ledger.caps().is_revoked(line.leaf)
+                shares.contains(&cap(line).share) && !self.draft.ledger.caps().is_revoked(line.leaf)
             });
             self.turn_away(lines, Verdict::NotAppointed);
         }

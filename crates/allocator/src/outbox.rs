@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
+use countdown_catalogue::pages::ANSWER_BYTES;
 use countdown_ledger::{Step, Steps};
 use countdown_model::limits::BATCH_LINES;
-use countdown_model::refill::{Epoch, Notice, RunStatus, Update};
+use countdown_model::refill::{Epoch, Notice, RunStatus, Terms, Update};
 use countdown_model::{DeviceId, RunId, encode_into};
 use foldhash::fast::FixedState;
 
@@ -246,7 +246,8 @@ impl Pending {
 fn fitting(updates: &[Update]) -> usize {
     let mut bytes = 0;
     let fits = |update: &&Update| {
-        bytes += update.terms.as_ref().map_or(0, encoded_size);
+        bytes +=
+            update.terms.as_ref().map_or(0, |it| size_of::<Terms>() + it.scope.encoded_bytes());
         bytes <= ANSWER_BYTES
     };
     updates.iter().take(BATCH_LINES).take_while(fits).count().max(updates.len().min(1))

@@ -1,6 +1,6 @@
 //! The versions that each mirror holds whole.
 
-use countdown_model::{Hash, Scope, ShareId};
+use countdown_model::{Effort, Hash, Scope, ShareId};
 use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
@@ -47,12 +47,13 @@ impl HeldVersions {
         self.0.remove(&(share, peer));
     }
 
-    /// `peer` is now appointed to `scope`, and serves nothing else.
-    pub fn appointed(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope) {
+    /// `peer` is now appointed to `scope`, and serves nothing else. A copy whose paths take too long
+    /// to compare is forgotten until the peer reports again.
+    pub fn appointed(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, effort: &Effort) {
         let Some(copy) = self.0.get_mut(&(share, peer)) else { return };
-        if copy.scope.first_outside(scope).is_none() {
+        if copy.scope.includes_within(scope, effort) == Ok(true) {
             copy.scope = scope.clone();
-        } else if scope.first_outside(&copy.scope).is_some() {
+        } else if scope.includes_within(&copy.scope, effort) != Ok(true) {
             self.forget(share, peer);
         }
     }

@@ -1,66 +1,106 @@
-//! Finds the running peers that serve a path, without looking at every appointment.
+//! Finds the peers that are appointed to a path, without looking at every appointment.
+//!
+//! The index is not stored, and no entry's result depends on it. It has a peer whether that runs or
+//! not, and may still have one whose appointment has ended. So a peer's start or stop does not touch
+//! it, and a command that ends many appointments leaves it to be tidied later.
 
-use std::cell::Cell;
+use std::sync::Arc;
 
-use countdown_model::{Frames, Scope, SharePath};
+use countdown_model::limits::SCOPE_ITEMS;
+use countdown_model::{Effort, Frames, Scope, ShareId, SharePath};
 use countdown_tables::DeviceRef;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// About the most comparisons with frame ranges for one answer, during which other queries wait.
-const COMPARISONS_PER_ANSWER: usize = 1 << 22;
-
-/// The comparisons that one answer has taken so far.
-#[derive(Default)]
-pub struct Comparisons(pub Cell<usize>);
+/// Going to the next item of the index takes as long as this many comparisons.
+const STEPS_PER_ITEM: usize = 4;
+/// Putting a peer in an item, or taking it out, takes as long as this many.
+const STEPS_PER_CHANGE: usize = 128;
 
 /// A path, or a frame range under the path of its folder.
 pub type Item = (String, Option<Frames>);
-pub type Peers = imbl::OrdSet<DeviceRef>;
+/// In order.
+pub type Peers = Arc<[DeviceRef]>;
 
-/// The running peers of one share, by each item that they are appointed to.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Mirrors(
-    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<Item, Peers>,
-);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Copy,
+    OnDemand,
+}
 
-impl Comparisons {
-    pub fn add(&self, comparisons: usize) {
-        self.0.set(self.0.get().saturating_add(comparisons));
+/// The [`Mirrors`] of every share.
+#[derive(Clone, Default)]
+pub struct MirrorIndex {
+    shares: imbl::OrdMap<(ShareId, Kind), Mirrors>,
+    /// Appointments that have ended, and are still indexed.
+    ended: imbl::OrdSet<(ShareId, Kind, DeviceRef)>,
+}
+
+/// One share's peers of one kind, by each item that they are appointed to.
+#[derive(Clone, Default)]
+pub struct Mirrors {
+    by_item: imbl::OrdMap<Item, Peers>,
+    scopes: imbl::OrdMap<DeviceRef, Scope>,
+}
+
+/// The place at which earlier formats stored the index. What they stored is passed over.
+#[derive(Clone, Default)]
+pub struct FormerIndex;
+
+impl MirrorIndex {
+    pub fn of(&self, share: ShareId, kind: Kind) -> Mirrors {
+        self.shares.get(&(share, kind)).cloned().unwrap_or_default()
     }
 
-    pub fn is_spent(&self) -> bool {
-        self.0.get() > COMPARISONS_PER_ANSWER
+    /// `peer` is now appointed to `scope`, or to nothing.
+    pub fn set(&mut self, share: ShareId, kind: Kind, peer: DeviceRef, scope: Option<&Scope>) {
+        if scope.is_some() {
+            self.ended.remove(&(share, kind, peer));
+            self.shares.entry((share, kind)).or_default().set(peer, scope);
+        } else if self.scope(share, kind, peer).is_some() {
+            self.ended.insert((share, kind, peer));
+        }
+    }
+
+    /// Takes out ended appointments with as many items as one command can put in, and so keeps the
+    /// index within the memory that appointments have had at once.
+    pub fn tidy(&mut self) {
+        let mut items = 0;
+        while items < SCOPE_ITEMS
+            && let Some((share, kind, peer)) = self.ended.remove_min()
+        {
+            items += self.scope(share, kind, peer).map_or(0, Scope::size);
+            self.shares[&(share, kind)].set(peer, None);
+        }
+    }
+
+    /// The appointments that it has, without those that have ended.
+    pub fn appointments(&self) -> impl Iterator<Item = (ShareId, Kind, DeviceRef, &Scope)> {
+        let all = self.shares.iter().flat_map(|(&(share, kind), mirrors)| {
+            mirrors.scopes.iter().map(move |(&peer, scope)| (share, kind, peer, scope))
+        });
+        all.filter(|&(share, kind, peer, _)| !self.ended.contains(&(share, kind, peer)))
+    }
+
+    fn scope(&self, share: ShareId, kind: Kind, peer: DeviceRef) -> Option<&Scope> {
+        self.shares.get(&(share, kind))?.scopes.get(&peer)
     }
 }
 
 impl Mirrors {
-    pub fn set(&mut self, peer: DeviceRef, scope: &Scope, running: bool) {
-        let paths = scope.paths().iter().map(|path| (path.as_str().into(), None));
-        let frames = scope.frames().iter().map(|f| (f.folder.as_str().into(), Some(f.clone())));
-        for item in paths.chain(frames) {
-            if running {
-                self.0.entry(item).or_default().insert(peer);
-            } else if let Some(peers) = self.0.get_mut(&item) {
-                peers.remove(&peer);
-                if peers.is_empty() {
-                    self.0.remove(&item);
-                }
-            }
-        }
-    }
-
-    /// The items that cover all of `path`, nearest first.
+    /// The items that cover all of `path`, nearest first. Once `effort` is spent, no more frame ranges.
     pub fn covering<'a>(
         &'a self,
         path: &'a SharePath,
-        effort: &Comparisons,
+        effort: &Effort,
     ) -> Vec<(&'a Item, &'a Peers)> {
         let mut found = Vec::new();
         let mut names = path.parts();
         for folder in path.lineage() {
             let name = names.next();
-            let here = self.from(folder).take_while(|((at, _), _)| at == folder);
-            found.extend(here.inspect(|_| effort.add(1)).filter(|((_, frames), _)| match frames {
+            let here = self.from(folder, effort).take_while(|((at, frames), _)| {
+                at == folder && (frames.is_none() || (name.is_some() && !effort.is_spent()))
+            });
+            found.extend(here.filter(|((_, frames), _)| match frames {
                 Some(frames) => name.is_some_and(|name| frames.number_of(name).is_some()),
                 None => true,
             }));
@@ -69,33 +109,88 @@ impl Mirrors {
         found
     }
 
-    /// The items inside `path` that may meet `scope`, some of them more than once. The work follows
-    /// the size of the scope, not that of the share.
+    /// The items inside `path` that may meet `scope`, some of them more than once, until `effort` is
+    /// spent. The work follows the size of the scope, not that of the share.
     pub fn visible<'a>(
         &'a self,
         path: &'a SharePath,
         scope: &'a Scope,
-        effort: &'a Comparisons,
+        effort: &'a Effort,
     ) -> impl Iterator<Item = (&'a Item, &'a Peers)> {
-        let whole = scope.covers(path);
+        let whole = scope.covers_counting(path, effort);
         let parts = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
         let parts = parts.filter(move |part| !whole && part.is_within(path));
-        let parts = parts.take_while(|_| !effort.is_spent());
-        let around =
-            parts.flat_map(|part| self.covering(part, effort).into_iter().chain(self.inside(part)));
-        whole.then(|| self.inside(path)).into_iter().flatten().chain(around)
+        let around = parts.take_while(|_| !effort.is_spent()).flat_map(|part| {
+            self.covering(part, effort).into_iter().chain(self.inside(part, effort))
+        });
+        let all = whole.then(|| self.inside(path, effort)).into_iter().flatten().chain(around);
+        all.take_while(|_| !effort.is_spent())
     }
 
     /// The items that lie inside `path`.
-    fn inside<'a>(&'a self, path: &'a SharePath) -> impl Iterator<Item = (&'a Item, &'a Peers)> {
-        let below = if path.is_root() { String::new() } else { format!("{}/", path.as_str()) };
-        let here = self.from(path.as_str()).take_while(|((at, _), _)| at == path.as_str());
-        let deeper = self.from(&below).skip_while(|((at, _), _)| at.is_empty());
-        let deeper = deeper.take_while(move |((at, _), _)| at.starts_with(&below));
+    fn inside<'a>(
+        &'a self,
+        path: &'a SharePath,
+        effort: &'a Effort,
+    ) -> impl Iterator<Item = (&'a Item, &'a Peers)> {
+        let here = self.from(path.as_str(), effort).take_while(|((at, _), _)| at == path.as_str());
+        // No path holds a NUL, so everything but the top folder sorts after one.
+        let below = if path.is_root() { "\0".into() } else { format!("{}/", path.as_str()) };
+        let deeper = self.from(&below, effort);
+        let deeper =
+            deeper.take_while(move |((at, _), _)| path.is_root() || at.starts_with(&below));
         here.filter(|((_, frames), _)| frames.is_some()).chain(deeper)
     }
 
-    fn from<'a>(&'a self, path: &str) -> impl Iterator<Item = (&'a Item, &'a Peers)> + use<'a> {
-        self.0.range::<_, Item>((path.to_owned(), None)..)
+    fn from<'a, 'e>(
+        &'a self,
+        path: &str,
+        effort: &'e Effort,
+    ) -> impl Iterator<Item = (&'a Item, &'a Peers)> + use<'a, 'e> {
+        effort.add_search(self.by_item.len(), path.len());
+        self.by_item.range::<_, Item>((path.to_owned(), None)..).inspect(|((at, frames), _)| {
+            effort.add(STEPS_PER_ITEM, frames.as_ref().map_or(at.len(), Frames::text_bytes));
+        })
+    }
+
+    fn set(&mut self, peer: DeviceRef, scope: Option<&Scope>) {
+        if self.scopes.get(&peer) == scope {
+            return;
+        }
+        for item in self.scopes.remove(&peer).iter().flat_map(items) {
+            let others = self.by_item[&item].iter().copied().filter(|it| *it != peer);
+            match Peers::from_iter(others) {
+                none if none.is_empty() => self.by_item.remove(&item),
+                others => self.by_item.insert(item, others),
+            };
+        }
+        for item in scope.into_iter().flat_map(items) {
+            let others = self.by_item.get(&item).map_or(&[][..], |peers| peers);
+            let (before, after) = others.split_at(others.partition_point(|it| *it < peer));
+            self.by_item.insert(item, [before, &[peer], after].concat().into());
+        }
+        self.scopes.extend(scope.map(|scope| (peer, scope.clone())));
+    }
+}
+
+/// The items of a scope that is put in or taken out. Tests see their work in the count of steps.
+fn items(scope: &Scope) -> impl Iterator<Item = Item> {
+    Effort::unlimited().add(STEPS_PER_CHANGE * scope.size(), 0);
+    let paths = scope.paths().iter().map(|path| (path.as_str().into(), None));
+    paths.chain(scope.frames().iter().map(|it| (it.folder.as_str().into(), Some(it.clone()))))
+}
+
+/// A map is encoded as a list of its pairs.
+type Stored = Vec<(Item, Vec<DeviceRef>)>;
+
+impl Serialize for FormerIndex {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::new().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for FormerIndex {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Stored::deserialize(deserializer).map(|_| Self)
     }
 }

@@ -4,7 +4,7 @@ use countdown_model::{Scope, ShareId};
 use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
-use crate::mirrors::Mirrors;
+use crate::mirrors::FormerIndex;
 use crate::scopes::weight;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,19 +22,10 @@ pub struct OnDemand {
 pub struct Appointed {
     #[serde(deserialize_with = "countdown_tables::map")]
     pub appointments: imbl::OrdMap<DeviceRef, Scope>,
-    /// Those that are running, by path.
-    pub running: Mirrors,
+    pub running: FormerIndex,
 }
 
 impl OnDemand {
-    /// The same appointments, with no peer running.
-    pub fn restored(&self) -> Self {
-        let stopped = |(share, it): (&ShareId, &Appointed)| {
-            (*share, Appointed { running: Mirrors::default(), ..it.clone() })
-        };
-        Self { shares: self.shares.iter().map(stopped).collect(), ..self.clone() }
-    }
-
     pub fn of(&self, share: ShareId) -> Appointed {
         self.shares.get(&share).cloned().unwrap_or_default()
     }
@@ -42,13 +33,6 @@ impl OnDemand {
     /// The shares, from `first` on, that `peer` serves on demand.
     pub fn served_by(&self, peer: DeviceRef, first: ShareId) -> impl Iterator<Item = ShareId> {
         self.by_peer.range((peer, first)..=(peer, ShareId::MAX)).map(|(_, share)| *share)
-    }
-
-    pub fn set_running(&mut self, peer: DeviceRef, is_running: bool) {
-        for share in Vec::from_iter(self.served_by(peer, 0)) {
-            let Appointed { appointments, running } = &mut self.shares[&share];
-            running.set(peer, &appointments[&peer], is_running);
-        }
     }
 
     pub fn on_pruned(&mut self, share: ShareId) {

@@ -12,7 +12,6 @@ use countdown_tables::{DeviceRef, ScopeRef, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::fair::FairQueue;
-use crate::pages::encoded_size;
 
 /// Most bytes of scopes in use that are charged to one device.
 const IN_USE_BYTES: u64 = 256 << 20;
@@ -173,7 +172,7 @@ impl Index<ScopeRef> for Scopes {
 
 /// About what it takes in memory. The same on every platform, as replicas must agree.
 pub fn weight(scope: &Scope) -> u32 {
-    (OVERHEAD_BYTES + encoded_size(scope) + 32 * scope.paths().len() + 128 * scope.frames().len())
+    (OVERHEAD_BYTES + scope.encoded_bytes() + 32 * scope.paths().len() + 128 * scope.frames().len())
         as u32
 }
 

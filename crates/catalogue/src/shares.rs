@@ -1,14 +1,15 @@
 //! Shares, their versions, and the peers appointed to serve them.
 
+use std::collections::BTreeSet;
 use std::ops::Index;
 
 use countdown_model::command::Version;
-use countdown_model::{Name, Refusal, Scope, ShareId};
+use countdown_model::{Effort, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Paged, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::lookalikes::Lookalikes;
-use crate::mirrors::Mirrors;
+use crate::mirrors::FormerIndex;
 
 /// Some file systems keep times only to this, and a copy there must still tell versions apart.
 pub const DATE_STEP_MS: u64 = 2_000;
@@ -30,8 +31,7 @@ pub struct Share {
     /// The publisher is among them, for everything, unless it is no owner and was dismissed.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub appointments: imbl::OrdMap<DeviceRef, Scope>,
-    /// The appointments of running peers, by path.
-    pub mirrors: Mirrors,
+    pub mirrors: FormerIndex,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -72,8 +72,31 @@ impl Shares {
     }
 
     /// Whether the appointment of `peer` covers all of `scope`.
-    pub fn is_appointed_to(&self, share: ShareId, peer: DeviceRef, scope: &Scope) -> bool {
-        self.appointment(share, peer).is_some_and(|own| own.first_outside(scope).is_none())
+    pub fn is_appointed_to(
+        &self,
+        share: ShareId,
+        peer: DeviceRef,
+        scope: &Scope,
+        effort: &Effort,
+    ) -> Result<bool, Refusal> {
+        self.appointment(share, peer).map_or(Ok(false), |own| own.includes_within(scope, effort))
+    }
+
+    /// The first of `peers` whose appointment does not cover all of `scope`.
+    pub fn first_unappointed(
+        &self,
+        share: ShareId,
+        peers: &[DeviceRef],
+        scope: &Scope,
+        effort: &Effort,
+    ) -> Result<Option<DeviceRef>, Refusal> {
+        let mut seen = BTreeSet::new();
+        for &peer in peers.iter().filter(|peer| seen.insert(**peer)) {
+            if !self.is_appointed_to(share, peer, scope, effort)? {
+                return Ok(Some(peer));
+            }
+        }
+        Ok(None)
     }
 
     /// The shares, from `first` on, that `peer` publishes or mirrors.
@@ -113,11 +136,9 @@ impl Shares {
         true
     }
 
-    /// The same shares and appointments, with no peer running and no capability.
+    /// The same shares and appointments, with no capability.
     pub fn restored(&self) -> Self {
-        let mut shares = Self { grants: Default::default(), ..self.clone() };
-        (0..self.count()).for_each(|share| shares.all[share].mirrors = Mirrors::default());
-        shares
+        Self { grants: Default::default(), ..self.clone() }
     }
 }
 

@@ -9,18 +9,18 @@ use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Reader};
-use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
+use countdown_model::{CapId, Effort, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, ScopeRef, Slot};
 
 use crate::call::Call;
 use crate::state::Ledger;
 
-/// The work of one page, in records looked at. It is done on a copy of the ledger.
+/// The work of one page, in records looked at and steps of comparing. It is done on a copy of the ledger.
 const PAGE_WORK: usize = 1 << 24;
 /// Records whose scopes are brought into the processor's cache together.
 const WARMED: Slot = 64;
-/// Comparing two scopes takes about as long as looking at this many records, for each item.
-const WORK_PER_ITEM: usize = 2;
+/// Most steps that comparing may take for what has no pages: one scope, a share's mirrors, or a receipt.
+const STEPS_AT_ONCE: usize = 1 << 25;
 
 /// Compares scopes with the wanted one, and keeps count of the work.
 struct Comparer<'a> {
@@ -52,22 +52,19 @@ impl<'a> Comparer<'a> {
         black_box(live);
     }
 
-    fn meets(&mut self, scope: ScopeRef) -> bool {
+    fn meets(&mut self, scope: ScopeRef, effort: &Effort) -> Result<bool, Refusal> {
         if self.wants_all {
-            return true;
+            return Ok(true);
         }
         if let Some((_, meets)) = self.last.filter(|(last, _)| *last == scope) {
-            return meets;
+            return Ok(meets);
         }
         // A revoked record's paths may have been dropped, and it may have covered anything.
-        let meets = self.ledger.scopes.get(scope).is_none_or(|own| {
-            let size = |it: &Scope| it.paths().len() + it.frames().len();
-            let ranges = own.frames().len().max(self.wanted.frames().len());
-            self.work += WORK_PER_ITEM * size(own).min(size(self.wanted)) * (1 + ranges);
-            own.meets(self.wanted)
-        });
+        let (own, before) = (self.ledger.scopes.get(scope), effort.steps());
+        let meets = own.map_or(Ok(true), |own| own.meets_within(self.wanted, effort))?;
+        self.work += effort.steps() - before;
         self.last = Some((scope, meets));
-        meets
+        Ok(meets)
     }
 }
 
@@ -84,7 +81,7 @@ impl Ledger {
     ) -> Result<Access, Refusal> {
         let share = self.overseen_share(by, name, "see who can read it")?;
         let mut page =
-            if first == 0 { self.standing_access(share, wanted) } else { <_>::default() };
+            if first == 0 { self.standing_access(share, wanted)? } else { <_>::default() };
         let mut comparer = Comparer::new(self, wanted);
         for slot in first..self.caps.slots() {
             comparer.work += 1;
@@ -102,7 +99,7 @@ impl Ledger {
             comparer.work += self.caps.fences().len();
             let is_revoked = self.caps.is_revoked(slot);
             let can_read = !is_revoked || (cap.window() > 0 && listing != Listing::Grants);
-            if can_read && comparer.meets(cap.scope) {
+            if can_read && comparer.meets(cap.scope, &Effort::new(STEPS_AT_ONCE))? {
                 page.count += 1;
                 page.capabilities.extend((listing != Listing::None).then(|| self.reader(slot)));
             }
@@ -147,12 +144,15 @@ impl Ledger {
             let cap = &self.caps[slot];
             cap.share == share && cap.parent.is_none() && self.caps.is_revoked(slot)
         };
-        let mut leaves = self.busy_leaves(self.shares.grants_of(share, 0), is_chosen);
-        let mut comparer = Comparer::new(self, wanted);
-        leaves.retain(|leaf| {
-            let grant = self.caps.lineage(*leaf).last().unwrap_or(*leaf);
-            comparer.meets(self.caps[grant].scope)
-        });
+        let busy = self.busy_leaves(self.shares.grants_of(share, 0), is_chosen);
+        let scope = |leaf| self.caps[self.caps.lineage(leaf).last().unwrap_or(leaf)].scope;
+        let mut busy = Vec::from_iter(busy.into_iter().map(|leaf| (scope(leaf), leaf)));
+        busy.sort_unstable();
+        let (mut comparer, effort) = (Comparer::new(self, wanted), &Effort::new(STEPS_AT_ONCE));
+        let mut leaves = Vec::new();
+        for (scope, leaf) in busy {
+            leaves.extend(comparer.meets(scope, effort)?.then_some(leaf));
+        }
         Ok(self.receipt(&leaves))
     }
 
@@ -167,17 +167,18 @@ impl Ledger {
     }
 
     /// The devices that need no grant.
-    fn standing_access(&self, id: ShareId, wanted: &Scope) -> Access {
+    fn standing_access(&self, id: ShareId, wanted: &Scope) -> Result<Access, Refusal> {
         let (share, on_demand) = (&self.shares[id], self.format5.on_demand.of(id));
         let appointed = share.appointments.iter().chain(&on_demand.appointments);
-        let mirrors = appointed.filter(|(peer, scope)| {
-            !share.is_owner(**peer) && !self.devices[**peer].removed && scope.meets(wanted)
-        });
         let name = |device: &DeviceRef| self.devices[*device].name.clone();
-        let mut mirrors = Vec::from_iter(mirrors.map(|(peer, _)| name(peer)));
+        let (mut mirrors, effort) = (Vec::new(), &Effort::new(STEPS_AT_ONCE));
+        for (peer, scope) in appointed {
+            let is_mirror = !share.is_owner(*peer) && !self.devices[*peer].removed;
+            mirrors.extend((is_mirror && scope.meets_within(wanted, effort)?).then(|| name(peer)));
+        }
         mirrors.sort_unstable();
         mirrors.dedup();
-        Access { owners: share.owners.iter().map(name).collect(), mirrors, ..Access::default() }
+        Ok(Access { owners: share.owners.iter().map(name).collect(), mirrors, ..Access::default() })
     }
 
     fn reader(&self, slot: Slot) -> Reader {

@@ -1,9 +1,9 @@
 //! Changes appointments, and keeps routes, quotas and copies in step. The caller revokes what lapses.
 
 use countdown_catalogue::audit::Row;
-use countdown_catalogue::on_demand::{Appointed, OnDemand};
+use countdown_catalogue::mirrors::Kind;
+use countdown_catalogue::on_demand::OnDemand;
 use countdown_catalogue::scopes::weight;
-use countdown_catalogue::shares::Share;
 use countdown_model::query::AuditAction;
 use countdown_model::{Scope, ShareId};
 use countdown_tables::DeviceRef;
@@ -26,13 +26,12 @@ impl Ledger {
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);
         self.owned_mut(share).appointed_bytes += u64::from(scope.as_ref().map_or(0, weight));
-        let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
-        if let Some(earlier) = appointments.remove(&peer) {
-            mirrors.set(peer, &earlier, false);
+        self.mirror_index.set(share, Kind::Copy, peer, scope.as_ref());
+        let appointments = &mut self.shares.all[share].appointments;
+        if appointments.remove(&peer).is_some() {
             self.shares.by_peer.remove(&(peer, share));
         }
         if let Some(scope) = scope {
-            mirrors.set(peer, &scope, self.devices[peer].address.is_some());
             appointments.insert(peer, scope);
             self.shares.by_peer.insert((peer, share));
         }
@@ -43,29 +42,44 @@ impl Ledger {
         self.owned_mut(share).appointed_bytes -= u64::from(before);
         self.owned_mut(share).appointed_bytes += u64::from(scope.map_or(0, weight));
         let OnDemand { shares, by_peer, .. } = &mut self.format5.on_demand;
-        let Appointed { appointments, running } = shares.entry(share).or_default();
-        if let Some(earlier) = appointments.remove(&peer) {
-            running.set(peer, &earlier, false);
+        self.mirror_index.set(share, Kind::OnDemand, peer, scope);
+        let appointments = &mut shares.entry(share).or_default().appointments;
+        if appointments.remove(&peer).is_some() {
             by_peer.remove(&(peer, share));
         }
         if let Some(scope) = scope {
-            running.set(peer, scope, self.devices[peer].address.is_some());
             appointments.insert(peer, scope.clone());
             by_peer.insert((peer, share));
         }
     }
 
-    /// Records where `peer` listens, or that it does not, and keeps routes in step.
+    /// Records where `peer` listens, or that it does not.
     pub(crate) fn set_address(&mut self, peer: DeviceRef, address: Option<String>) {
-        let running = address.is_some();
-        if std::mem::replace(&mut self.devices[peer].address, address).is_some() == running {
-            return;
+        self.devices[peer].address = address;
+    }
+
+    /// Works out the index of mirrors, which a snapshot lacks.
+    pub(crate) fn index_mirrors(&mut self) {
+        let mut index = std::mem::take(&mut self.mirror_index);
+        for (share, kind, peer, scope) in self.all_appointments() {
+            index.set(share, kind, peer, Some(scope));
         }
-        self.format5.on_demand.set_running(peer, running);
-        for share in self.shares.served_by(peer, 0).collect::<Vec<_>>() {
-            let Share { appointments, mirrors, .. } = &mut self.shares.all[share];
-            mirrors.set(peer, &appointments[&peer], running);
-        }
+        self.mirror_index = index;
+    }
+
+    pub(crate) fn mirrors_are_indexed(&self) -> bool {
+        let mut all = Vec::from_iter(self.all_appointments());
+        all.sort_by_key(|&(share, kind, peer, _)| (share, kind, peer));
+        self.mirror_index.appointments().eq(all)
+    }
+
+    fn all_appointments(&self) -> impl Iterator<Item = (ShareId, Kind, DeviceRef, &Scope)> {
+        let copies = self.shares.all.iter().map(|(id, it)| (id, Kind::Copy, &it.appointments));
+        let on_demand = self.format5.on_demand.shares.iter();
+        let on_demand = on_demand.map(|(id, it)| (*id, Kind::OnDemand, &it.appointments));
+        copies.chain(on_demand).flat_map(|(share, kind, appointments)| {
+            appointments.iter().map(move |(peer, scope)| (share, kind, *peer, scope))
+        })
     }
 
     /// Has the leader follow up a change to the appointment of `device`.

@@ -74,9 +74,9 @@ impl Ledger {
 
     fn may_go_on(&self, issue: &BulkIssue, holders: &[DeviceRef]) -> bool {
         let Cap { parent, share, scope, for_mirror, .. } = issue.model;
-        let may_hold = |holder: &DeviceRef| {
-            !self.devices[*holder].removed
-                && (!for_mirror || self.shares.is_appointed_to(share, *holder, &self.scopes[scope]))
+        let are_appointed = || {
+            self.shares.first_unappointed(share, holders, &self.scopes[scope], &self.effort())
+                == Ok(None)
         };
         let has_leaves = |parent| self.require_leaves(parent, WINDOW * holders.len() as u64, 0);
         let anchors = if self.replays_format4() { &issue.made[..1] } else { &issue.made };
@@ -85,7 +85,8 @@ impl Ledger {
             && (parent.is_some() || self.shares[share].is_owner(issue.by))
             && parent.is_none_or(|parent| has_leaves(parent).is_ok())
             && self.require_room_for_capabilities(share, holders.len()).is_ok()
-            && holders.iter().all(may_hold)
+            && holders.iter().all(|holder| !self.devices[*holder].removed)
+            && (!for_mirror || are_appointed())
     }
 
     fn may_finish(&self, issue: &BulkIssue, funded: &[CapId]) -> bool {

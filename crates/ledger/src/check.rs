@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use countdown_counts::{Cap, Subtree};
+use countdown_model::Effort;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::limits::{COUNT, WINDOW};
 use countdown_model::query::Units;
 use countdown_tables::{Slot, ensure};
 
+use crate::credit::within;
 use crate::state::Ledger;
 use crate::state::credit::{AwaitedClaims, Index};
 
@@ -54,6 +56,7 @@ impl Ledger {
         }
         ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
         self.check_on_demand()?;
+        ensure!(self.mirrors_are_indexed(), "the mirrors are not indexed");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
@@ -149,10 +152,14 @@ impl Ledger {
         if let Some(credit) = cap.credit() {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
             ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
-            let mut claimants = self.claimants(slot, credit.epoch, Slot::MAX);
+            let is_claimant = |run| {
+                self.added.claims.awaited.contains(&(run, cap.share, slot))
+                    || self.may_have_credit(run, slot, &Effort::unlimited())
+            };
             let is_spare = credit.units > 0 && self.caps.is_revoked(slot);
             let is_own = credit.epoch == self.epoch() && !cap.is_revoked() && !is_spare;
-            let may_be_claimed = credit.epoch < self.epoch() && claimants.next().is_some();
+            let may_be_claimed = credit.epoch < self.epoch()
+                && within(&self.credits.enrolled, cap.share, credit.epoch).any(is_claimant);
             ensure!(is_own || may_be_claimed, "its credit is stranded");
             window += credit.units;
         }

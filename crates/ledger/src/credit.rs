@@ -7,12 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::refill::Epoch;
-use countdown_model::{Scope, ShareId, SharePath};
+use countdown_model::{Effort, Scope, ShareId, SharePath};
 use countdown_tables::Slot;
 
 use crate::call::Effects;
+use crate::credit_paths::{may_meet, met_in_format5};
 use crate::state::Ledger;
 use crate::state::credit::{AwaitedClaims, Enrolment, Index, SealKey};
+
+/// What an entry may spend on finding the runs that a fallen leader's credit waits for.
+const CLAIM_STEPS: usize = 1 << 24;
 
 /// The runs or leaves of one share and epoch.
 pub fn within(index: &Index, share: ShareId, epoch: Epoch) -> impl Iterator<Item = Slot> {
@@ -73,13 +77,17 @@ impl Ledger {
         self.added.claims.paths.get(&(share, self.runs[run].enrolment.epoch, run))
     }
 
-    /// Whether the leader that enrolled `run` may advance it the credit of `leaf`.
-    pub fn may_have_credit(&self, run: Slot, leaf: Slot) -> bool {
+    /// Whether the leader that enrolled `run` may advance it the credit of `leaf`. Once `effort` is
+    /// spent, that holds for every leaf of the run's shares.
+    pub fn may_have_credit(&self, run: Slot, leaf: Slot, effort: &Effort) -> bool {
         let cap = &self.caps[leaf];
         // A revoked leaf's paths may have been forgotten.
         let compared = self.enrolled_paths(run, cap.share).zip(self.scopes.get(cap.scope));
         self.runs[run].enrolment.shares.contains(&cap.share)
-            && compared.is_none_or(|(enrolled, own)| enrolled.meets(own))
+            && compared.is_none_or(|(enrolled, own)| match self.replays_format5() {
+                true => met_in_format5(enrolled, own),
+                false => may_meet(enrolled, own, effort),
+            })
     }
 
     /// The runs in slots up to `last` that may have the leaf's credit of `epoch`, highest first.
@@ -88,10 +96,14 @@ impl Ledger {
         leaf: Slot,
         epoch: Epoch,
         last: Slot,
+        effort: &Effort,
     ) -> impl Iterator<Item = Slot> {
         let share = self.caps[leaf].share;
         let enrolled = self.credits.enrolled.range((share, epoch, 0)..=(share, epoch, last));
-        enrolled.rev().map(|(.., run)| *run).filter(move |run| self.may_have_credit(*run, leaf))
+        enrolled
+            .rev()
+            .map(|(.., run)| *run)
+            .filter(move |run| self.may_have_credit(*run, leaf, effort))
     }
 
     /// Whether the run may have advances of an earlier leader that the ledger does not know.
@@ -102,8 +114,9 @@ impl Ledger {
 
     /// Ends a run's enrolment. If it `owes_claims`, it has either just made them or is `dead`.
     pub(crate) fn unenrol(&mut self, run: Slot, dead: bool, effects: &mut Effects) {
+        let effort = &self.claims_effort();
         if dead && self.owes_claims(run) {
-            self.lose_credit_of(run);
+            self.lose_credit_of(run, effort);
         }
         let Enrolment { epoch, shares } = std::mem::take(&mut self.runs[run].enrolment);
         for share in shares {
@@ -113,7 +126,7 @@ impl Ledger {
             let leaves = awaited.range((run, share, 0)..=(run, share, Slot::MAX));
             let leaves: Vec<_> = leaves.map(|(.., leaf)| *leaf).collect();
             leaves.iter().for_each(|leaf| _ = awaited.remove(&(run, share, *leaf)));
-            self.await_claims(leaves, epoch, run, effects);
+            self.await_claims(leaves, epoch, run, effort, effects);
             self.end_unclaimed(share, epoch, effects);
         }
     }
@@ -126,15 +139,23 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn claims_effort(&self) -> Effort {
+        self.effort_of(CLAIM_STEPS)
+    }
+
     /// Marks the credit that a dead run may have spent.
-    fn lose_credit_of(&mut self, run: Slot) {
+    fn lose_credit_of(&mut self, run: Slot, effort: &Effort) {
         let Enrolment { epoch, shares } = self.runs[run].enrolment.clone();
         for share in shares {
             if self.enrolled_paths(run, share).is_none() {
                 self.credits.lost.insert((share, epoch));
             } else {
                 let leaves = within(&self.credits.leaves, share, epoch);
-                let lost: Vec<_> = leaves.filter(|leaf| self.may_have_credit(run, *leaf)).collect();
+                let mut by_scope = BTreeMap::new();
+                let lost = Vec::from_iter(leaves.filter(|leaf| {
+                    let known = by_scope.entry(self.caps[*leaf].scope);
+                    *known.or_insert_with(|| self.may_have_credit(run, *leaf, effort))
+                }));
                 self.added.claims.lost.extend(lost);
             }
         }
@@ -146,13 +167,14 @@ impl Ledger {
         leaves: Vec<Slot>,
         epoch: Epoch,
         last: Slot,
+        effort: &Effort,
         effects: &mut Effects,
     ) {
         let mut by_scope = BTreeMap::new();
         for leaf in leaves {
             let (share, scope) = (self.caps[leaf].share, self.caps[leaf].scope);
-            match *by_scope.entry(scope).or_insert_with(|| self.claimants(leaf, epoch, last).next())
-            {
+            let first = || self.claimants(leaf, epoch, last, effort).next();
+            match *by_scope.entry(scope).or_insert_with(first) {
                 Some(run) => _ = self.added.claims.awaited.insert((run, share, leaf)),
                 None => {
                     let lost = self.credits.lost.contains(&(share, epoch));

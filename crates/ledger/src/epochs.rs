@@ -33,10 +33,11 @@ impl Ledger {
         self.orphan_credit(position);
         let epochs = BTreeSet::from_iter(self.credits.enrolled.iter().map(|it| it.1));
         self.added.claims.keys.retain(|epoch, _| epochs.contains(epoch));
+        let effort = &self.claims_effort();
         let partial = self.added.claims.paths.keys().filter(|it| it.1 == fallen);
         for share in BTreeSet::from_iter(partial.map(|it| it.0)) {
             let leaves = within(&self.credits.leaves, share, fallen).collect();
-            self.await_claims(leaves, fallen, Slot::MAX, &mut Effects::default());
+            self.await_claims(leaves, fallen, Slot::MAX, effort, &mut Effects::default());
         }
     }
 

@@ -12,10 +12,14 @@ use countdown_catalogue::pages::page;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
 use countdown_model::query::{Page, UnheldShare, VersionView};
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{Effort, Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
 use crate::state::Ledger;
+
+/// What each item costs when scopes are put together, and each distinct one costs besides.
+const STEPS_TO_GATHER: usize = 8;
+const STEPS_TO_MERGE: usize = 64;
 
 impl Ledger {
     /// `peer` has all of `scope` in this version.
@@ -41,14 +45,15 @@ impl Ledger {
         share: ShareId,
         edition: Edition,
         scope: &Scope,
+        effort: &Effort,
     ) -> Result<(), Refusal> {
         let follows = edition.version.root == NEWEST;
         let root = if follows { self.shares[share].newest.root } else { edition.version.root };
-        if self.is_held(share, root, scope) {
+        if self.is_held(share, root, scope, effort)? {
             return Ok(());
         }
         let (name, number) = (&self.shares[share].name, edition.number);
-        let way_out = match self.latest_held(share, scope) {
+        let way_out = match self.latest_held(share, scope, effort) {
             Some(other) => {
                 format!("version {other} is held, so `--version {other}` would grant it")
             }
@@ -72,17 +77,18 @@ impl Ledger {
     /// The shares, from `first` on, that `device` published or mirrored and whose newest version no
     /// peer holds whole.
     pub(crate) fn unheld_page(&self, device: DeviceRef, first: ShareId) -> Page<UnheldShare> {
-        let everything = Scope::everything();
+        let (everything, effort) = (Scope::everything(), &Effort::unlimited());
         let unheld = (first..self.shares.count()).filter(|&share| {
             let served = self.shares[share].publisher == device
                 || self.shares.appointment(share, device).is_some();
             served
                 && !self.is_ended(share)
-                && !self.is_held(share, self.shares[share].newest.root, &everything)
+                && self.is_held(share, self.shares[share].newest.root, &everything, effort)
+                    != Ok(true)
         });
         page(unheld.map(|share| {
             let (name, newest) = (self.shares[share].name.clone(), self.newest_edition(share));
-            let latest_whole = self.latest_held(share, &everything);
+            let latest_whole = self.latest_held(share, &everything, effort);
             (share.into(), UnheldShare { share: name, newest: newest.number, latest_whole })
         }))
     }
@@ -119,29 +125,36 @@ impl Ledger {
     }
 
     /// The number of the latest version in which peers hold all of `scope`.
-    fn latest_held(&self, share: ShareId, scope: &Scope) -> Option<u64> {
+    fn latest_held(&self, share: ShareId, scope: &Scope, effort: &Effort) -> Option<u64> {
         let mut editions = self.latest_editions(share, MISSED_VERSIONS + 1);
-        editions.find(|it| self.is_held(share, it.version.root, scope)).map(|it| it.number)
+        let is_held =
+            |it: &Edition| self.is_held(share, it.version.root, scope, effort) == Ok(true);
+        editions.find(is_held).map(|it| it.number)
     }
 
-    fn is_held(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
+    fn is_held(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        effort: &Effort,
+    ) -> Result<bool, Refusal> {
         if self.shares[share].newest.root == root
             && self.serves(share, self.shares[share].publisher)
         {
-            return true;
+            return Ok(true);
         }
-        let held: Vec<_> = self.copies_of(share).filter(|copy| copy.has(root)).collect();
-        let paths: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.paths()).collect();
-        let frames: BTreeSet<_> = held.iter().flat_map(|copy| copy.scope.frames()).collect();
-        let covers = |held: &Scope| held.first_outside(scope).is_none();
-        match Scope::new(
-            paths.into_iter().cloned().collect(),
-            frames.into_iter().cloned().collect(),
-        ) {
-            Ok(together) => covers(&together),
-            // Together they have more items than a scope can, or none.
-            Err(_) => held.iter().any(|copy| covers(&copy.scope)),
+        let held = self.copies_of(share).filter(|copy| copy.has(root));
+        let held = Vec::from_iter(held.map(|copy| &copy.scope));
+        for copy in &held {
+            if copy.includes_within(scope, effort)? {
+                return Ok(true);
+            }
         }
+        if held.len() < 2 || *scope == Scope::everything() {
+            return Ok(false);
+        }
+        together(&held, effort)?.map_or(Ok(false), |all| all.includes_within(scope, effort))
     }
 
     fn copies_of(&self, share: ShareId) -> impl Iterator<Item = &MirrorCopy> {
@@ -152,4 +165,17 @@ impl Ledger {
     fn serves(&self, share: ShareId, peer: DeviceRef) -> bool {
         self.shares.appointment(share, peer).is_some() && !self.devices[peer].removed
     }
+}
+
+/// What some scopes cover together, unless that takes more items than a scope can have.
+fn together(scopes: &[&Scope], effort: &Effort) -> Result<Option<Scope>, Refusal> {
+    for scope in scopes {
+        effort.add(STEPS_TO_GATHER * scope.size(), scope.encoded_bytes() / scope.size());
+    }
+    effort.check()?;
+    let paths = BTreeSet::from_iter(scopes.iter().flat_map(|scope| scope.paths()));
+    let frames = BTreeSet::from_iter(scopes.iter().flat_map(|scope| scope.frames()));
+    effort.add(STEPS_TO_MERGE * (paths.len() + frames.len()), 0);
+    effort.check()?;
+    Ok(Scope::new(paths.into_iter().cloned().collect(), frames.into_iter().cloned().collect()).ok())
 }

@@ -54,6 +54,7 @@ impl Import {
     /// Ends the runs and the access that today's rules would have ended.
     pub fn finish(self) -> Ledger {
         let mut new = self.0;
+        new.index_mirrors();
         let runs = Vec::from_iter(new.runs.iter().map(|(run, _)| run));
         runs.into_iter().for_each(|run| new.forget_run_if_done(run));
         finish_removals(&mut new);

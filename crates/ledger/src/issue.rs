@@ -5,7 +5,7 @@ use countdown_counts::Cap;
 use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
-use countdown_model::{CapId, Name, Refusal, Scope, ShareId};
+use countdown_model::{CapId, Effort, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
@@ -21,7 +21,8 @@ impl Ledger {
         for_mirror: bool,
     ) -> Result<Done, Refusal> {
         let share = self.shares.named(name)?;
-        if for_mirror && self.is_own_repair(call.by, share, issue) {
+        let effort = &self.effort();
+        if for_mirror && self.is_own_repair(call.by, share, issue, effort)? {
             self.require_room_for_repair(share, call.by)?;
         } else {
             self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
@@ -31,15 +32,15 @@ impl Ledger {
         let everything = Scope::everything();
         let scope = issue.scope.as_ref().unwrap_or(&everything);
         // A grant that was sent while an appointment was being narrowed must not widen it again.
-        for &peer in holders.iter().filter(|_| for_mirror) {
-            if !self.shares.is_appointed_to(share, peer, scope) {
-                let peer = &self.devices[peer].name;
-                let fault = format!("`{peer}` does not serve those paths of `{name}`; appoint it");
-                return Err(Refusal::Denied(fault));
-            }
+        if for_mirror
+            && let Some(peer) = self.shares.first_unappointed(share, &holders, scope, effort)?
+        {
+            let peer = &self.devices[peer].name;
+            let fault = format!("`{peer}` does not serve those paths of `{name}`; appoint it");
+            return Err(Refusal::Denied(fault));
         }
         if !for_mirror && !self.replays_format3() {
-            self.require_held(share, edition, scope)?;
+            self.require_held(share, edition, scope, effort)?;
         }
         let model = Cap {
             share,
@@ -70,8 +71,10 @@ impl Ledger {
         if self.caps.lineage(slot).count() >= DEPTH {
             return Err(Refusal::over_limit("levels of delegation", DEPTH));
         }
-        let wider = issue.scope.as_ref().and_then(|s| self.scopes[parent.scope].first_outside(s));
-        if let Some(item) = wider {
+        if let Some(scope) = &issue.scope
+            && let Some(item) =
+                self.scopes[parent.scope].first_outside_within(scope, &self.effort())?
+        {
             let fault = format!("`{item}` is outside the parent's paths; name only paths within");
             return Err(Refusal::Denied(fault));
         }
@@ -223,10 +226,16 @@ impl Ledger {
     }
 
     /// A mirror may fetch again what it is appointed to hold, but may pass that on to nobody.
-    fn is_own_repair(&self, by: DeviceRef, share: ShareId, issue: &Issue) -> bool {
-        issue.scope.as_ref().is_some_and(|wanted| self.shares.is_appointed_to(share, by, wanted))
-            && issue.leaves == Some(1)
-            && issue.to == [self.devices[by].name.clone()]
+    fn is_own_repair(
+        &self,
+        by: DeviceRef,
+        share: ShareId,
+        issue: &Issue,
+        effort: &Effort,
+    ) -> Result<bool, Refusal> {
+        let is_own = issue.leaves == Some(1) && issue.to == [self.devices[by].name.clone()];
+        let wanted = issue.scope.as_ref().filter(|_| is_own);
+        wanted.map_or(Ok(false), |wanted| self.shares.is_appointed_to(share, by, wanted, effort))
     }
 
     fn require_free(&self, parent: Slot, asked: u64) -> Result<(), Refusal> {

@@ -1,5 +1,7 @@
 //! Appointing and dismissing mirrors, and revoking what they may no longer copy or fetch.
 
+use std::collections::BTreeMap;
+
 use countdown_catalogue::audit::Row;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
@@ -26,7 +28,8 @@ impl Ledger {
         self.set_appointment(share, peer, Some(scope.clone()));
         self.format5.consents.sponsors.insert((peer, share), call.by);
         self.on_reappointed(peer, share, call.effects);
-        self.added.held.appointed(share, peer, scope);
+        let effort = &self.effort();
+        self.added.held.appointed(share, peer, scope, effort);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::Appointed);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
@@ -92,7 +95,8 @@ impl Ledger {
         self.revoke_all(call, self.held_for_mirroring(share, peer).collect())
     }
 
-    /// Revokes the capabilities that `peer` has for copying paths that it is not appointed to.
+    /// Revokes the capabilities that `peer` has for copying paths that it is not appointed to, and
+    /// those that would take too long to compare. It grants itself new ones as it needs them.
     pub(crate) fn revoke_beyond_appointment(
         &mut self,
         call: &mut Call,
@@ -101,12 +105,16 @@ impl Ledger {
     ) {
         let live = self.held_for_mirroring(share, peer).filter(|cap| !self.caps[*cap].is_revoked());
         let fetched = self.fetch_scope(share, peer);
+        let (effort, mut known) = (&self.effort(), BTreeMap::new());
+        let is_beyond = |scope: &Scope, fetches| match fetches {
+            true => fetched.as_ref() != Some(scope),
+            false => self.shares.is_appointed_to(share, peer, scope, effort) != Ok(true),
+        };
         let beyond = live.filter(|cap| {
-            let scope = &self.scopes[self.caps[*cap].scope];
-            match self.caps[*cap].fetches() {
-                true => fetched.as_ref() != Some(scope),
-                false => !self.shares.is_appointed_to(share, peer, scope),
-            }
+            let (scope, fetches) = (self.caps[*cap].scope, self.caps[*cap].fetches());
+            *known
+                .entry((scope, fetches))
+                .or_insert_with(|| is_beyond(&self.scopes[scope], fetches))
         });
         self.revoke_all(call, beyond.collect());
     }

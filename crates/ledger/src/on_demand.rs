@@ -1,6 +1,5 @@
 //! Answers questions about on-demand mirrors, and about what a mirror may fetch.
 
-use countdown_catalogue::mirrors::Mirrors;
 use countdown_catalogue::on_demand::{Appointed, OnDemand};
 use countdown_catalogue::pages::page;
 use countdown_model::ShareId;
@@ -33,17 +32,14 @@ impl Ledger {
     pub(crate) fn check_on_demand(&self) -> Result<(), &'static str> {
         let OnDemand { shares, by_peer, .. } = &self.format5.on_demand;
         let mut listed = imbl::OrdSet::new();
-        for (&share, Appointed { appointments, running }) in shares {
+        for (&share, Appointed { appointments, .. }) in shares {
             ensure!(share < self.shares.count(), "an on-demand mirror has no share");
-            let mut expected = Mirrors::default();
-            for (&peer, scope) in appointments {
+            for &peer in appointments.keys() {
                 ensure!(peer < self.devices.count(), "an on-demand mirror is no device");
                 let is_barred = self.devices[peer].removed || self.shares[share].publisher == peer;
                 ensure!(!is_barred && !self.is_ended(share), "an on-demand appointment has lasted");
-                expected.set(peer, scope, self.devices[peer].address.is_some());
                 listed.insert((peer, share));
             }
-            ensure!(*running == expected, "the running on-demand mirrors are not indexed");
         }
         ensure!(listed == *by_peer, "on-demand appointments are not indexed");
         for (slot, cap) in self.caps.records().filter(|(_, cap)| cap.fetches()) {

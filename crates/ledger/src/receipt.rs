@@ -63,8 +63,9 @@ impl Ledger {
             }
         }
         // Any run that may yet claim a leaf's credit of an earlier leader may have all of it.
+        let effort = &self.effort();
         for ((epoch, ..), (leaf, units)) in orphaned.into_iter().filter(|(_, it)| it.1 > 0) {
-            for run in self.claimants(leaf, epoch, Slot::MAX) {
+            for run in self.claimants(leaf, epoch, Slot::MAX, effort) {
                 *held.entry(self.runs[run].device).or_default() += units;
             }
         }

@@ -45,7 +45,10 @@ impl Ledger {
     /// Applies one step, and adds to `effects` what the leader must follow up.
     pub fn apply(&mut self, step: &Step, effects: &mut Effects) {
         match *step {
-            Step::Command(ref request) => effects.result = Some(self.execute(request, effects)),
+            Step::Command(ref request) => {
+                effects.result = Some(self.execute(request, effects));
+                self.mirror_index.tidy();
+            }
             Step::Refused(ref refused) => self.remember_refusal(refused),
             Step::Batch { run, sequence } if self.runs.get(run).is_some() => {
                 self.runs[run].sequence = sequence.max(self.runs[run].sequence);
@@ -75,7 +78,8 @@ impl Ledger {
                 let epoch = ledger.runs[line.run].enrolment.epoch;
                 let continues = ledger.line(at).totals.granted == before.granted;
                 let is_due = ledger.owes_claims(line.run)
-                    && (ledger.replays_format3() || ledger.may_have_credit(line.run, line.leaf));
+                    && (ledger.replays_format3()
+                        || ledger.may_have_credit(line.run, line.leaf, &ledger.effort()));
                 let units = if continues && is_due { units } else { 0 };
                 ledger.caps.grant_from_credit(at, epoch, units.into())
             }),

@@ -71,6 +71,7 @@ impl Ledger {
         ledger.added.relays = self.added.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
         ledger.added.pruning.ended = self.added.pruning.ended.clone();
+        ledger.index_mirrors();
         ledger.drop_ended_appointments();
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use countdown_catalogue::devices::Device;
-use countdown_catalogue::mirrors::{Comparisons, Item, Mirrors, Peers};
+use countdown_catalogue::mirrors::{Item, Kind, Mirrors, Peers};
 use countdown_catalogue::on_demand::Appointed;
 use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
 use countdown_catalogue::shares::Share;
@@ -12,10 +12,9 @@ use countdown_counts::Cap;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::Named;
 use countdown_model::group::Endpoint;
-use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Mirror, Role, Routes};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, DeviceId, Frames, Name, Refusal, Scope, SharePath};
+use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Paged, Slot};
 use foldhash::quality::FixedState;
 
@@ -29,6 +28,8 @@ const ON_DEMAND_PER_ITEM: usize = 6;
 const PEERS_PER_ANSWER: usize = 512;
 /// Most items below the path that one answer looks at.
 const ITEMS_PER_ANSWER: usize = 4_096;
+/// Most steps for each part of one answer, during which other queries wait.
+const STEPS_PER_SEARCH: usize = 1 << 22;
 
 /// All that one capability's routes depend on. It takes little to copy and shares no page that
 /// refills change, so the ledger can move on while the routes are worked out.
@@ -37,6 +38,8 @@ pub struct RouteTable {
     /// Picks the on-demand mirrors that are named.
     on_demand_spread: u64,
     on_demand: Appointed,
+    on_demand_index: Mirrors,
+    copies_index: Mirrors,
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
@@ -46,7 +49,7 @@ pub struct RouteTable {
 }
 
 /// A path or else a frame range, and the peers that are appointed to it, in order.
-type Holders = (Result<SharePath, Frames>, Vec<DeviceRef>);
+type Holders = (Result<SharePath, Frames>, Peers);
 
 /// Clips appointments to one capability's scope.
 ///
@@ -58,7 +61,7 @@ struct ScopeClipper<'a> {
     items: Option<Vec<Holders>>,
     /// By which of the items a peer holds.
     clipped: BTreeMap<u128, Option<Scope>>,
-    effort: Comparisons,
+    effort: Effort,
 }
 
 impl Ledger {
@@ -74,7 +77,12 @@ impl Ledger {
         // A full copy is made from full copies.
         let on_demand =
             if for_mirror { Appointed::default() } else { self.format5.on_demand.of(share) };
-        let terms = self.terms(slot);
+        let on_demand_index = if for_mirror {
+            Mirrors::default()
+        } else {
+            self.mirror_index.of(share, Kind::OnDemand)
+        };
+        let (terms, copies_index) = (self.terms(slot), self.mirror_index.of(share, Kind::Copy));
         let share = self.shares[terms.share].clone();
         let dated = self.caps.lineage(slot).find(|it| !self.caps[*it].inherits_version());
         let published_unix_ms = self.caps[dated.unwrap_or(slot)].published_unix_ms;
@@ -83,6 +91,8 @@ impl Ledger {
             cap,
             on_demand_spread,
             on_demand,
+            on_demand_index,
+            copies_index,
             terms,
             published_unix_ms,
             named,
@@ -108,23 +118,30 @@ impl RouteTable {
     /// Some of the peers that are appointed to `path` and not running. It looks at every
     /// appointment, which is why [`Self::routes`] leaves them out.
     pub fn stopped_peers(&self, path: &SharePath) -> Vec<Name> {
-        let visible = self.terms.scope.reveals(path);
-        let appointed = self.share.appointments.iter();
-        let peers = appointed.filter(|(_, scope)| visible && scope.reveals(path));
-        let stopped = peers.map(|(peer, _)| &self.devices[*peer]);
-        let stopped = stopped.filter(|peer| peer.address.is_none() && !peer.removed);
+        let (visible, effort) = (self.terms.scope.reveals(path), Effort::new(STEPS_PER_SEARCH));
+        let appointed =
+            self.share.appointments.iter().take_while(|_| visible && !effort.is_spent());
+        let stopped = appointed.filter_map(|(peer, scope)| {
+            let peer = &self.devices[*peer];
+            (peer.address.is_none() && !peer.removed && scope.reveals_counting(path, &effort))
+                .then_some(peer)
+        });
         stopped.take(PEERS_PER_ITEM).map(|peer| peer.name.clone()).collect()
     }
 
     /// The running peers at, above and below `path`.
     pub fn routes(self, path: &SharePath, brief: bool) -> Routes {
-        let Appointed { appointments, running } = &self.on_demand;
-        let on_demand =
-            Pool { appointments, running, spread: self.on_demand_spread, is_on_demand: true };
-        let Share { appointments, mirrors: running, .. } = &self.share;
+        let on_demand = Pool {
+            appointments: &self.on_demand.appointments,
+            index: &self.on_demand_index,
+            devices: &self.devices,
+            spread: self.on_demand_spread,
+            is_on_demand: true,
+        };
         let copies = Pool {
-            appointments,
-            running,
+            appointments: &self.share.appointments,
+            index: &self.copies_index,
+            devices: &self.devices,
             spread: u64::from_be_bytes(self.cap.0),
             is_on_demand: false,
         };
@@ -154,13 +171,14 @@ impl RouteTable {
     fn name(&self, pool: &Pool, path: &SharePath, mirrors: &mut Vec<Mirror>) -> bool {
         let scope = &self.terms.scope;
         let (top, searching, narrowing) =
-            (SharePath::root(), Comparisons::default(), Comparisons::default());
-        let covering = pool.running.covering(path, &searching);
+            (SharePath::root(), Effort::new(STEPS_PER_SEARCH), Effort::new(STEPS_PER_SEARCH));
+        let covering = pool.covering(path, &searching);
         // On-demand mirrors of the whole share are all that a reader needs of that kind.
-        let whole = pool.running.covering(&top, &searching);
+        let whole = pool.covering(&top, &searching);
         let suffices = pool.is_on_demand && !whole.is_empty();
         let visible = |path, effort| {
-            (!suffices).then(|| pool.running.visible(path, scope, effort)).into_iter().flatten()
+            let items = (!suffices).then(|| pool.index.visible(path, scope, effort));
+            items.into_iter().flatten().filter(move |(_, peers)| pool.has_running(peers, effort))
         };
         let covering = if suffices { whole.clone() } else { covering };
         let near = whole.into_iter().chain(visible(&top, &narrowing));
@@ -175,10 +193,10 @@ impl RouteTable {
             if index >= must_name && (enough || searching.is_spent()) {
                 return false;
             }
-            if !SharePath::canonical(at).is_ok_and(|at| scope.reveals(&at)) {
+            if !SharePath::canonical(at).is_ok_and(|at| scope.reveals_counting(&at, &searching)) {
                 continue;
             }
-            searching.add(peers.len());
+            searching.add(peers.len(), 0);
             for peer in pool.some_of(peers).filter(|peer| seen.insert(*peer)) {
                 let device = &self.devices[peer];
                 let scope = clipper.clip(peer, || &pool.appointments[&peer]);
@@ -205,18 +223,36 @@ impl RouteTable {
 /// A share's peers of one kind.
 struct Pool<'a> {
     appointments: &'a imbl::OrdMap<DeviceRef, Scope>,
-    running: &'a Mirrors,
+    /// It also has peers that are stopped, or no longer appointed.
+    index: &'a Mirrors,
+    devices: &'a Paged<Device>,
     spread: u64,
     is_on_demand: bool,
 }
 
 impl Pool<'_> {
-    /// Some of `peers`, picked by `spread`, so that capabilities favour different ones.
+    /// The items that cover all of `path` and have a running peer, nearest first.
+    fn covering<'a>(&'a self, path: &'a SharePath, effort: &Effort) -> Vec<(&'a Item, &'a Peers)> {
+        let mut items = self.index.covering(path, effort);
+        items.retain(|(_, peers)| self.has_running(peers, effort));
+        items
+    }
+
+    fn has_running(&self, peers: &Peers, effort: &Effort) -> bool {
+        peers.iter().inspect(|_| effort.add(1, 0)).any(|peer| self.is_running(*peer))
+    }
+
+    fn is_running(&self, peer: DeviceRef) -> bool {
+        self.devices[peer].address.is_some() && self.appointments.contains_key(&peer)
+    }
+
+    /// Some of the running `peers`, picked by `spread`, so that capabilities favour different ones.
     fn some_of(&self, peers: &Peers) -> impl Iterator<Item = DeviceRef> + use<> {
         let most = if self.is_on_demand { ON_DEMAND_PER_ITEM } else { PEERS_PER_ITEM };
         // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
         let order = |peer: &DeviceRef| FixedState::with_seed(self.spread).hash_one(peer);
-        let mut some = Vec::from_iter(peers.iter().map(|peer| (order(peer), *peer)));
+        let running = peers.iter().filter(|peer| self.is_running(**peer));
+        let mut some = Vec::from_iter(running.map(|peer| (order(peer), *peer)));
         if some.len() > most {
             some.select_nth_unstable(most);
             some.truncate(most);
@@ -232,11 +268,11 @@ impl<'a> ScopeClipper<'a> {
                 Some(range) => Err(range.clone()),
                 None => Ok(SharePath::canonical(at).ok()?),
             };
-            Some((item, peers.iter().copied().collect()))
+            Some((item, peers.clone()))
         };
         let items =
             items.map(|all| BTreeMap::from_iter(all).into_iter().filter_map(holders).collect());
-        Self { allowed, items, clipped: BTreeMap::new(), effort: Comparisons::default() }
+        Self { allowed, items, clipped: BTreeMap::new(), effort: Effort::new(STEPS_PER_SEARCH) }
     }
 
     fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
@@ -245,7 +281,7 @@ impl<'a> ScopeClipper<'a> {
             return Some(appointed().clone());
         }
         let Some(items) = items else { return clip(appointed(), allowed, effort) };
-        let holds = |(bit, (_, peers)): (usize, &(_, Vec<_>))| {
+        let holds = |(bit, (_, peers)): (usize, &Holders)| {
             u128::from(peers.binary_search(&peer).is_ok()) << bit
         };
         let key: u128 = items.iter().enumerate().map(holds).sum();
@@ -265,27 +301,12 @@ impl<'a> ScopeClipper<'a> {
 
 /// What both scopes cover, if anything. Once `effort` is spent it is all that is allowed, and the
 /// client learns the rest by asking.
-fn clip(appointed: &Scope, allowed: &Scope, effort: &Comparisons) -> Option<Scope> {
-    if effort.is_spent() {
-        return Some(allowed.clone());
-    }
-    let (own, asked) = (appointed.frames().len(), allowed.frames().len());
-    let spelled = if asked > 0 { SCOPE_ITEMS } else { 0 };
-    effort.add(own * (allowed.paths().len() + asked + spelled) + appointed.paths().len() * asked);
-    if appointed.first_outside(allowed).is_none() {
-        return Some(allowed.clone());
-    }
-    let (mut paths, mut frames) = (Vec::new(), Vec::new());
-    for (one, other) in [(appointed, allowed), (allowed, appointed)] {
-        paths.extend(one.paths().iter().filter(|path| other.covers(path)).cloned());
-        frames.extend(one.frames().iter().filter(|range| other.covers(&range.folder)).cloned());
-    }
-    for own in appointed.frames() {
-        let start = allowed.frames().partition_point(|range| range.folder < own.folder);
-        let nearby =
-            allowed.frames()[start..].iter().take_while(|range| range.folder == own.folder);
-        frames.extend(nearby.filter_map(|range| own.overlap(range)));
-    }
+fn clip(appointed: &Scope, allowed: &Scope, effort: &Effort) -> Option<Scope> {
+    let common = match appointed.includes_within(allowed, effort) {
+        Ok(false) => appointed.common_within(allowed, effort).ok(),
+        _ => None,
+    };
+    let Some((paths, frames)) = common else { return Some(allowed.clone()) };
     if paths.is_empty() && frames.is_empty() {
         return None;
     }

@@ -1,13 +1,15 @@
 //! What the leader judges before it logs a command. Replicas never repeat these checks, so they may
 //! change from one release to the next.
 
+use std::collections::BTreeSet;
+
 use countdown_catalogue::lookalikes::ORDERS;
 use countdown_catalogue::pages::encoded_size;
-use countdown_model::Refusal;
 use countdown_model::command::Command;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
-use countdown_model::limits::COMMAND_BYTES;
+use countdown_model::limits::{COMMAND_BYTES, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
+use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
 
 use crate::call::unfinished;
@@ -49,8 +51,30 @@ impl Ledger {
                 Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. },
                 _,
             ) => self.require_consent(by, share, peer),
+            (Command::Grant { share, issue, for_mirror: true }, _) => {
+                self.require_room_on_mirrors(share, &issue.to)
+            }
+            (Command::GrantCopy { share, .. }, _) => {
+                self.require_room_on_mirrors(share, &[self.devices[by].name.clone()])
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Each change to an appointment goes through all that its mirror holds for the share. Any other
+    /// fault is left for the command.
+    fn require_room_on_mirrors(&self, share: &Name, peers: &[Name]) -> Result<(), Refusal> {
+        let Ok(share) = self.shares.named(share) else { return Ok(()) };
+        let peers =
+            peers.iter().take(HOLDERS_PER_CALL).filter_map(|it| self.devices.named(it).ok());
+        let is_full = |peer| {
+            let held = self.held_for_mirroring(share, peer);
+            held.filter(|cap| self.caps[*cap].in_force()).nth(MIRROR_CAPABILITIES - 1).is_some()
+        };
+        if BTreeSet::from_iter(peers).into_iter().any(is_full) {
+            return Err(Refusal::over_limit("capabilities of one mirror", MIRROR_CAPABILITIES));
+        }
+        Ok(())
     }
 
     /// Works out what [`Self::screen`] needs and a snapshot lacks.

@@ -69,6 +69,7 @@ impl Ledger {
         }
         let mut ledger: Self = envelope.decode()?;
         ledger.index_names();
+        ledger.index_mirrors();
         ledger.raise_fences();
         ledger.caps.derived = ledger.caps.derive();
         ledger.check().map_err(|fault| damaged(&fault))?;

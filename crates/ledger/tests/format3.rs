@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "85028aec598b1c6f864ca4b84e7695bee84d62d187407b3453ae0ea7e558df04",
+        "b2a32eb630d78154dcd446836562468034540640e955c091cce09fa9d3de24a1",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -21,10 +21,8 @@ pub struct Frames {
 impl Frames {
     /// The path of frame `number`.
     pub fn path(&self, number: u32) -> Result<SharePath, Refusal> {
-        let width = usize::from(self.width);
-        let Self { folder, prefix, suffix, .. } = self;
-        let (folder, slash) = (folder.as_str(), if folder.is_root() { "" } else { "/" });
-        SharePath::in_any_form(&format!("{folder}{slash}{prefix}{number:0width$}{suffix}"))
+        let (folder, slash) = (self.folder.as_str(), if self.folder.is_root() { "" } else { "/" });
+        SharePath::in_any_form(&format!("{folder}{slash}{}", self.name(number)))
     }
 
     /// The frame that `name` spells, if it lies in this range.
@@ -32,23 +30,25 @@ impl Frames {
         // An empty string's pointer dangles, which sends glibc's `memcmp` down a slow path.
         let rest = if self.prefix.is_empty() { name } else { name.strip_prefix(&self.prefix)? };
         let digits = if self.suffix.is_empty() { rest } else { rest.strip_suffix(&self.suffix)? };
-        let number: u32 = digits.parse().ok()?;
-        let length = number.checked_ilog10().map_or(1, |log| log + 1).max(self.width.into());
-        let exact = digits.len() == length as usize && !digits.starts_with('+');
+        let lengths = self.digits(self.first)..=self.digits(self.last);
+        let number: u32 = lengths.contains(&digits.len()).then(|| digits.parse().ok())??;
+        let exact = digits.len() == self.digits(number) && !digits.starts_with('+');
         (exact && (self.first..=self.last).contains(&number)).then_some(number)
     }
 
-    /// The frames that are also in `other`, a range of the same folder.
-    pub fn overlap(&self, other: &Self) -> Option<Self> {
-        let (mut first, last) = (self.first.max(other.first), self.last.min(other.last));
-        if self.width != other.width {
-            // Different paddings spell the same name only for numbers that need neither.
-            let digits = self.width.max(other.width);
-            first =
-                first.max(if digits > 1 { 10u32.checked_pow(u32::from(digits) - 1)? } else { 0 });
-        }
-        let same_names = self.prefix == other.prefix && self.suffix == other.suffix;
-        (same_names && first <= last).then(|| Self { first, last, ..other.clone() })
+    /// The bytes of its folder, prefix and suffix.
+    pub fn text_bytes(&self) -> usize {
+        self.folder.as_str().len() + self.prefix.len() + self.suffix.len()
+    }
+
+    pub(crate) fn name(&self, number: u32) -> String {
+        let (Self { prefix, suffix, .. }, width) = (self, usize::from(self.width));
+        format!("{prefix}{number:0width$}{suffix}")
+    }
+
+    /// How many digits `number` is spelled with.
+    pub(crate) fn digits(&self, number: u32) -> usize {
+        number.checked_ilog10().map_or(1, |log| log + 1).max(self.width.into()) as usize
     }
 
     pub(crate) fn same_sequence(&self, other: &Self) -> bool {

@@ -21,20 +21,27 @@ pub mod upkeep;
 pub mod ways;
 
 mod backoff;
+mod comparing;
+mod effort;
 mod encoding;
 mod endpoint;
 mod frames;
 mod ids;
 mod load;
 mod notation;
+mod overlap;
 mod path;
 mod refusal;
 mod release;
 mod round_trip;
 mod scope;
+mod sorted_frames;
 mod version;
 
 pub use backoff::Backoff;
+pub use effort::Effort;
+#[cfg(debug_assertions)]
+pub use effort::steps_taken;
 pub use encoding::encode_into;
 pub use frames::Frames;
 pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};

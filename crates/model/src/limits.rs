@@ -18,6 +18,8 @@ pub const HOLDERS_PER_CALL: usize = 20_000;
 pub const SCOPE_ITEMS: usize = 4_096;
 /// Most bytes in all the paths of one scope.
 pub const SCOPE_BYTES: usize = 512 << 10;
+/// Most [steps](crate::Effort) that one command takes to compare paths.
+pub const COMMAND_STEPS: usize = 1 << 22;
 /// Most bytes in a path inside a share.
 pub const PATH_BYTES: usize = 4_096;
 /// Most bytes in the name of a device or a share.
@@ -66,6 +68,9 @@ pub const APPOINTED_BYTES: usize = 256 << 20;
 
 /// A mirror that has this many capabilities for copying a share may not grant itself another.
 pub const OPEN_COPIES: usize = 64;
+
+/// A mirror that has this many capabilities for one share gets no more for copying it, even from an owner.
+pub const MIRROR_CAPABILITIES: usize = 32_768;
 
 /// Most replaced versions that a mirror still copies when it has fallen behind.
 pub const MISSED_VERSIONS: usize = 16;

@@ -104,7 +104,7 @@ pub enum Query {
 impl Query {
     /// Whether it takes so long that a grantor must answer it from a copy of the ledger.
     pub fn reads_every_record(&self) -> bool {
-        matches!(self, Self::Access { .. } | Self::Usage { .. })
+        matches!(self, Self::Access { .. } | Self::OutstandingIn { .. } | Self::Usage { .. })
     }
 }
 

@@ -1,15 +1,15 @@
 //! The paths that a capability or an appointment covers.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::frames::Frames;
-use crate::{Refusal, SharePath, limits, notation};
+use crate::sorted_frames::{self, common_bytes, in_folder};
+use crate::{Effort, Refusal, SharePath, limits, notation};
 
-/// About the most work that [`Scope::meets`] does for frame ranges.
-const FRAME_COMPARISONS: usize = 1 << 16;
 /// The most items that [`Scope::parse`] holds before it merges them and checks the limits.
 const UNMERGED_ITEMS: usize = 16 * limits::SCOPE_ITEMS;
 
@@ -23,25 +23,27 @@ pub struct Scope(Arc<Items>);
 struct Items {
     paths: Box<[SharePath]>,
     frames: Box<[Frames]>,
+    #[serde(skip)]
+    encoded_bytes: usize,
 }
 
 impl Scope {
     /// The whole share.
     pub fn everything() -> Self {
-        Self(Arc::new(Items { paths: [SharePath::root()].into(), frames: [].into() }))
+        Self::of_sorted([SharePath::root()].into(), [].into())
     }
 
     /// The union of the `listed` paths and `frames`. Refused if empty or past the limits.
     pub fn new(mut listed: Vec<SharePath>, mut frames: Vec<Frames>) -> Result<Self, Refusal> {
         listed.sort_unstable();
-        let mut paths = Vec::with_capacity(listed.len());
+        let (mut paths, effort) = (Vec::with_capacity(listed.len()), &Effort::unlimited());
         for path in listed {
-            if !earlier_cover(&paths, &path) {
+            if !earlier_cover(&paths, &path, effort) {
                 paths.push(path);
             }
         }
         frames.iter().try_for_each(Frames::check)?;
-        frames.retain(|range| !any_covers(&paths, &range.folder));
+        frames.retain(|range| !any_covers(&paths, &range.folder, effort));
         frames.sort();
         frames.dedup_by(|next, kept| {
             let touches = kept.same_sequence(next) && next.first <= kept.last.saturating_add(1);
@@ -60,8 +62,14 @@ impl Scope {
             _ if bytes > limits::SCOPE_BYTES => {
                 Err(Refusal::over_limit("bytes in a scope", limits::SCOPE_BYTES))
             }
-            _ => Ok(Self(Arc::new(Items { paths: paths.into(), frames: frames.into() }))),
+            _ => Ok(Self::of_sorted(paths.into(), frames.into())),
         }
+    }
+
+    fn of_sorted(paths: Box<[SharePath]>, frames: Box<[Frames]>) -> Self {
+        let counter = postcard::ser_flavors::Size::default();
+        let size = postcard::serialize_with_flavor(&(&paths, &frames), counter);
+        Self(Arc::new(Items { paths, frames, encoded_bytes: size.expect("a scope encodes") }))
     }
 
     /// Reads typed items: each a file, a folder, or frames such as `p.####.exr@1-9x2,20`.
@@ -92,6 +100,16 @@ impl Scope {
         &self.0.frames
     }
 
+    /// How many paths and frame ranges it has.
+    pub fn size(&self) -> usize {
+        self.paths().len() + self.frames().len()
+    }
+
+    /// What it takes in a message.
+    pub fn encoded_bytes(&self) -> usize {
+        self.0.encoded_bytes
+    }
+
     /// The frame ranges, grouped by sequence. A step or a list may well name frames that are missing,
     /// so it is a whole sequence that must match something.
     pub fn sequences(&self) -> impl Iterator<Item = Vec<&Frames>> {
@@ -106,20 +124,6 @@ impl Scope {
         self.frames().iter().filter(is_new).map(|it| u64::from(it.last - it.first) + 1).sum()
     }
 
-    /// The parts of `range` that this scope covers.
-    pub fn clip(&self, range: &Frames) -> Vec<Frames> {
-        if self.covers(&range.folder) {
-            return vec![range.clone()];
-        }
-        let beside = self.paths().iter().filter(|it| it.parent().as_ref() == Some(&range.folder));
-        let named = beside.filter_map(|path| range.number_of(path.name()));
-        let named = named.map(|number| Frames { first: number, last: number, ..range.clone() });
-        self.frames_in(range.folder.as_str())
-            .filter_map(|own| own.overlap(range))
-            .chain(named)
-            .collect()
-    }
-
     /// Each item as a person would type it, escaped.
     pub fn items(&self) -> impl Iterator<Item = String> {
         let paths = self.paths().iter().map(SharePath::to_string);
@@ -128,114 +132,74 @@ impl Scope {
 
     /// Whether `path`, and everything below it, may be read.
     pub fn covers(&self, path: &SharePath) -> bool {
-        any_covers(self.paths(), path)
-            || (!self.frames().is_empty() && path.lineage().any(|up| self.has_frame(up)))
+        self.covers_counting(path, &Effort::unlimited())
     }
 
     /// Whether `path` may be named: it is covered, or is a folder on the way to something covered.
     pub fn reveals(&self, path: &SharePath) -> bool {
-        self.covers(path) || self.leads_through(path)
+        self.reveals_counting(path, &Effort::unlimited())
     }
 
     /// Whether `folder` is the top one, or some item lies below it.
     pub fn leads_through(&self, folder: &SharePath) -> bool {
-        // Whether `path` sorts before the folder's name and a slash.
-        let is_before = |path: &SharePath| match path.as_str().strip_prefix(folder.as_str()) {
-            Some(rest) => rest.as_bytes().first() < Some(&b'/'),
-            None => path < folder,
-        };
-        let next_path = self.paths().partition_point(is_before);
-        let next_range = self.frames().partition_point(|range| is_before(&range.folder));
+        self.leads_through_counting(folder, &Effort::unlimited())
+    }
+
+    /// [`Self::covers`]. Its steps, at most a few searches for each item, are added to `effort`.
+    pub fn covers_counting(&self, path: &SharePath, effort: &Effort) -> bool {
+        any_covers(self.paths(), path, effort)
+            || (!self.frames().is_empty()
+                && sorted_frames::cover(self.frames(), path.as_str(), effort))
+    }
+
+    /// [`Self::reveals`], with its steps added to `effort`.
+    pub fn reveals_counting(&self, path: &SharePath, effort: &Effort) -> bool {
+        self.covers_counting(path, effort) || self.leads_through_counting(path, effort)
+    }
+
+    fn leads_through_counting(&self, folder: &SharePath, effort: &Effort) -> bool {
         folder.is_root()
-            || self.frames_in(folder.as_str()).next().is_some()
-            || self.paths().get(next_path).is_some_and(|listed| listed.is_within(folder))
-            || self.frames().get(next_range).is_some_and(|range| range.folder.is_within(folder))
-    }
-
-    /// The first item of `other` that this scope does not cover, if there is one.
-    ///
-    /// A range that no one item holds is compared frame by frame. Past [`limits::SCOPE_ITEMS`] such
-    /// frames in all it counts as outside, which bounds the work that one delegation can cause.
-    pub fn first_outside(&self, other: &Self) -> Option<String> {
-        let mut allowance = 0..limits::SCOPE_ITEMS;
-        let mut holds = |range: &Frames| {
-            let named = |number| range.path(number).is_ok_and(|path| self.names(path.as_str()));
-            self.covers(&range.folder)
-                || self.has_range_around(range)
-                || (range.first..=range.last).all(|n| allowance.next().is_some() && named(n))
-        };
-        let path = other.paths().iter().find(|path| !self.covers(path)).map(SharePath::to_string);
-        path.or_else(|| other.frames().iter().find(|range| !holds(range)).map(Frames::to_string))
-    }
-
-    /// Whether both scopes cover some path. Scopes with too many frame ranges to compare count as
-    /// meeting.
-    pub fn meets(&self, other: &Self) -> bool {
-        let size = |scope: &Self| scope.paths().len() + scope.frames().len();
-        let (few, many) = if size(self) <= size(other) { (self, other) } else { (other, self) };
-        if size(few) * many.frames().len() + few.frames().len() * size(many) > FRAME_COMPARISONS {
-            return true;
-        }
-        let in_range = |range: &Frames| {
-            let holds = |path: &SharePath| path.is_within(&range.folder) && few.covers(path);
-            let overlaps = |own: &Frames| {
-                few.covers(&own.folder)
-                    || (own.folder == range.folder && own.overlap(range).is_some())
-            };
-            many.reveals(&range.folder)
-                && (many.covers(&range.folder)
-                    || many.paths().iter().any(holds)
-                    || many.frames().iter().any(overlaps))
-        };
-        few.paths().iter().any(|path| many.reveals(path)) || few.frames().iter().any(in_range)
-    }
-
-    /// Whether `path` itself is an item, or a frame of one.
-    fn names(&self, path: &str) -> bool {
-        lists(self.paths(), path) || self.has_frame(path)
-    }
-
-    fn has_frame(&self, path: &str) -> bool {
-        let (folder, name) = path.rsplit_once('/').unwrap_or((&path[..0], path));
-        self.frames_in(folder).any(|range| range.number_of(name).is_some())
-    }
-
-    /// The ranges of one sequence are apart, so only the last that starts in time can hold `range`.
-    fn has_range_around(&self, range: &Frames) -> bool {
-        let latest = Frames { last: u32::MAX, ..range.clone() };
-        let before = &self.frames()[..self.frames().partition_point(|own| *own <= latest)];
-        before.last().is_some_and(|own| own.same_sequence(range) && range.last <= own.last)
-    }
-
-    fn frames_in(&self, folder: &str) -> impl Iterator<Item = &Frames> + use<'_> {
-        let start = self.frames().partition_point(|range| range.folder.as_str() < folder);
-        let rest = &self.frames()[start..];
-        rest[..rest.partition_point(|range| range.folder.as_str() == folder)].iter()
+            || !inside(self.paths(), |path| path, folder, effort).is_empty()
+            || !in_folder(self.frames(), folder.as_str(), effort).is_empty()
+            || !inside(self.frames(), |range| &range.folder, folder, effort).is_empty()
     }
 }
 
 /// Whether `path` is or lies below one of `items`, which are sorted and of which none covers another.
-fn any_covers(items: &[SharePath], path: &SharePath) -> bool {
-    earlier_cover(&items[..items.partition_point(|item| item <= path)], path)
+fn any_covers(items: &[SharePath], path: &SharePath, effort: &Effort) -> bool {
+    earlier_cover(effort.split(items, path.as_str().len(), |item| item <= path).0, path, effort)
 }
 
 /// Like [`any_covers`], if no item sorts after `path`.
 ///
 /// Only lookalikes sort between a folder and what is in it: `a`, `a.txt`, `a/b`. So the one item that
 /// could cover `path` is the text that it has in common with the last.
-fn earlier_cover(items: &[SharePath], path: &SharePath) -> bool {
+fn earlier_cover(items: &[SharePath], path: &SharePath, effort: &Effort) -> bool {
     let Some(last) = items.last() else { return false };
     let (text, last_text) = (path.as_str(), last.as_str());
-    let common = text.bytes().zip(last_text.bytes()).take_while(|(a, b)| a == b).count();
+    let common = common_bytes(text.as_bytes(), last_text.as_bytes());
     match text.as_bytes().get(common) {
         None | Some(b'/') if common == last_text.len() => true,
-        Some(b'/') => lists(items, &text[..common]),
+        Some(b'/') => !effort.find(items, common, |it| it.as_str().cmp(&text[..common])).is_empty(),
         _ => last.is_root(),
     }
 }
 
-fn lists(sorted: &[SharePath], path: &str) -> bool {
-    sorted.binary_search_by(|item| item.as_str().cmp(path)).is_ok()
+/// The `sorted` items whose `path` lies below `folder`.
+pub(crate) fn inside<'a, T>(
+    sorted: &'a [T],
+    path: impl Fn(&T) -> &SharePath,
+    folder: &SharePath,
+    effort: &Effort,
+) -> &'a [T] {
+    effort.find(sorted, folder.as_str().len(), |item| {
+        match path(item).as_str().strip_prefix(folder.as_str()) {
+            Some("") => Ordering::Less,
+            Some(_) if folder.is_root() => Ordering::Equal,
+            Some(rest) => rest.as_bytes()[0].cmp(&b'/'),
+            None => path(item).cmp(folder),
+        }
+    })
 }
 
 impl TryFrom<Items> for Scope {

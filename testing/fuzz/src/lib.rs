@@ -6,6 +6,7 @@ mod group;
 mod input;
 mod merging;
 mod relaying;
+mod scopes;
 
 /// One way in for bytes from outside.
 pub struct Target {
@@ -16,7 +17,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     Target { name: "to-grantor", run: group::to_grantor, seeds: group::to_grantor_seeds },
     Target { name: "from-grantor", run: group::from_grantor, seeds: group::from_grantor_seeds },
     Target { name: "from-merger", run: merging::from_merger, seeds: merging::from_merger_seeds },
@@ -24,6 +25,7 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "to-relay", run: relaying::to_relay, seeds: relaying::to_relay_seeds },
     Target { name: "from-relay", run: relaying::from_relay, seeds: relaying::from_relay_seeds },
     Target { name: "ways", run: relaying::ways, seeds: relaying::ways_seeds },
+    Target { name: "scopes", run: scopes::scopes, seeds: scopes::scopes_seeds },
     Target { name: "snapshot", run: group::snapshot, seeds: group::snapshot_seeds },
     Target { name: "to-peer", run: content::to_peer, seeds: content::to_peer_seeds },
     Target { name: "read-proof", run: content::read_proof, seeds: content::read_proof_seeds },

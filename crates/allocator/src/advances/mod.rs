@@ -12,8 +12,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hint::black_box;
 
 use countdown_ledger::{LineKey, Step};
+use countdown_model::limits::COMMAND_STEPS;
 use countdown_model::refill::{Advance, Batch, LineAdvance, LineTotals};
-use countdown_model::{CapId, RunId, ShareId};
+use countdown_model::{CapId, Effort, RunId, ShareId};
 use countdown_tables::{Found, Slot};
 use foldhash::fast::FixedState;
 
@@ -61,6 +62,8 @@ pub struct Advances {
     at_once: Vec<LineAdvance>,
     /// By the entry whose commit puts their units in the credit.
     deferred: BTreeMap<u64, Vec<LineAdvance>>,
+    /// For comparing leaves' paths with the run's.
+    effort: Effort,
 }
 
 /// Lets one grant be advanced.
@@ -131,7 +134,8 @@ impl Advancer {
         }
         let at_once = Vec::with_capacity(if batch.near { batch.reports.len() } else { 0 });
         let (entry, deferred) = (draft.outbox.serial(), BTreeMap::new());
-        Advances { run: batch.run, sequence, entry, at_once, deferred }
+        let effort = Effort::new(COMMAND_STEPS);
+        Advances { run: batch.run, sequence, entry, at_once, deferred, effort }
     }
 
     /// Notes that an appointed run asks for units of `cap`, and enrols it if the leaf has credit.
@@ -166,7 +170,15 @@ impl Advancer {
             if known.len() > 2 * watched {
                 known.clear();
             }
-            *known.entry(cap).or_insert_with(|| draft.ledger.may_have_credit(run, slot))
+            // Past the batch's allowance the units are logged first, which needs no enrolment.
+            known.get(&cap).copied().unwrap_or_else(|| {
+                !advances.effort.is_spent()
+                    && *known.entry(cap).or_insert(draft.ledger.may_have_credit(
+                        run,
+                        slot,
+                        &advances.effort,
+                    ))
+            })
         });
         if *entry > *committed || !is_covered {
             return (true, None);
@@ -221,7 +233,7 @@ impl Advancer {
         draft: &Draft,
         advances: Advances,
     ) -> Result<impl Iterator<Item = Advance> + use<>, Vec<LineAdvance>> {
-        let Advances { run, sequence, entry, at_once, deferred } = advances;
+        let Advances { run, sequence, entry, at_once, deferred, .. } = advances;
         if entry != draft.outbox.serial() {
             return Err(at_once);
         }

@@ -63,7 +63,7 @@ impl Format5 {
     pub fn restored(&self) -> Self {
         Self {
             in_force: true,
-            on_demand: self.on_demand.restored(),
+            on_demand: self.on_demand.clone(),
             excludes: self.excludes.clone(),
             consents: self.consents.clone(),
             quotas: self.quotas.clone(),

@@ -9,6 +9,7 @@ pub mod slices;
 use countdown_catalogue::audit::Trail;
 use countdown_catalogue::copies::Copies;
 use countdown_catalogue::devices::Devices;
+use countdown_catalogue::mirrors::MirrorIndex;
 use countdown_catalogue::requests::Requests;
 use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
@@ -43,6 +44,8 @@ pub struct Ledger {
     pub(crate) totals: Totals,
     #[serde(skip)]
     pub(crate) recent: Recent,
+    #[serde(skip)]
+    pub(crate) mirror_index: MirrorIndex,
     pub(crate) added: Format4,
     pub(crate) format5: Format5,
     /// Stays last. New state goes inside it.
@@ -99,6 +102,7 @@ impl Ledger {
             audit: Default::default(),
             totals: Default::default(),
             recent: Default::default(),
+            mirror_index: Default::default(),
             added: Default::default(),
             format5: Default::default(),
             format6: Default::default(),

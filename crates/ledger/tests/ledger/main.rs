@@ -3,6 +3,8 @@
 mod advances;
 mod answers;
 mod backlogs;
+#[cfg(debug_assertions)]
+mod bounds;
 mod capabilities;
 mod copies;
 mod devices;
@@ -30,7 +32,7 @@ mod seals;
 mod state;
 mod sweeps;
 mod trail;
-#[cfg(debug_assertions)]
 mod versions;
+#[cfg(debug_assertions)]
 mod work;
 mod world;

@@ -7,7 +7,7 @@ mod dates;
 
 use countdown_catalogue::audit::{Row, Trail};
 use countdown_catalogue::devices::{Device, Devices, Invitation, Owned};
-use countdown_catalogue::mirrors::Mirrors;
+use countdown_catalogue::mirrors::FormerIndex;
 use countdown_catalogue::scopes::{Scopes, Stored};
 use countdown_catalogue::shares::{Share, Shares};
 use countdown_counts::{Cap, Caps, Counts, Subtree};
@@ -158,10 +158,6 @@ fn shares(
 ) -> Shares {
     let grants = caps.records().filter(|(_, cap)| cap.parent.is_none());
     let share = |old: &old::shares::Share| {
-        let mut mirrors = Mirrors::default();
-        for (peer, scope) in &old.appointments {
-            mirrors.set(*peer, scope, devices[*peer].address.is_some());
-        }
         let old::messages::Version { root, files, bytes } = old.newest;
         Share {
             name: old.name.clone(),
@@ -171,7 +167,7 @@ fn shares(
             appointments: old.appointments.clone(),
             newest: Version { root, files, bytes },
             published_unix_ms: 0,
-            mirrors,
+            mirrors: FormerIndex,
         }
     };
     Shares {

@@ -1,0 +1,167 @@
+//! Compares two scopes. Every answer is exact. A comparison that passes its [`Effort`] is refused.
+
+use std::slice;
+
+use crate::overlap::overlap;
+use crate::scope::inside;
+use crate::sorted_frames::{self, beside, first_name, folders, in_folder, sequences};
+use crate::{Effort, Frames, Refusal, Scope, SharePath, limits};
+
+impl Scope {
+    /// The first item of `other` that this scope does not cover, if there is one.
+    ///
+    /// A range that no one item holds is compared frame by frame. Past [`limits::SCOPE_ITEMS`] such
+    /// frames in all it counts as outside.
+    pub fn first_outside(&self, other: &Self) -> Option<String> {
+        Effort::in_full(|effort| self.first_outside_within(other, effort))
+    }
+
+    /// [`Self::first_outside`], within an allowance.
+    pub fn first_outside_within(
+        &self,
+        other: &Self,
+        effort: &Effort,
+    ) -> Result<Option<String>, Refusal> {
+        effort.check()?;
+        if self.encoded_bytes() == other.encoded_bytes() {
+            effort.add(self.size(), 0);
+            if self == other {
+                return Ok(None);
+            }
+        }
+        for path in other.paths() {
+            effort.check()?;
+            if !self.covers_counting(path, effort) {
+                return Ok(Some(path.to_string()));
+            }
+        }
+        let mut one_by_one = 0..limits::SCOPE_ITEMS;
+        for ranges in folders(other.frames(), effort) {
+            let folder = &ranges[0].folder;
+            effort.check()?;
+            if self.covers_counting(folder, effort) {
+                continue;
+            }
+            let own = in_folder(self.frames(), folder.as_str(), effort);
+            let files = inside(self.paths(), |path| path, folder, effort);
+            for range in ranges {
+                let lacks = |number| {
+                    let name = range.name(number);
+                    let is_file = |path: &SharePath| below(path, folder).cmp(&name);
+                    effort.add(8, name.len());
+                    Ok(one_by_one.next().is_none()
+                        || (!sorted_frames::name(own, &name, effort)
+                            && effort.find(files, name.len(), is_file).is_empty()))
+                };
+                effort.check()?;
+                if !sorted_frames::surround(own, range, effort)
+                    && effort.any(range.first..=range.last, lacks)?
+                {
+                    return Ok(Some(range.to_string()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether it covers all of `other`, as [`Self::first_outside`] judges.
+    pub fn includes_within(&self, other: &Self, effort: &Effort) -> Result<bool, Refusal> {
+        Ok(self.first_outside_within(other, effort)?.is_none())
+    }
+
+    /// Whether both scopes cover some path.
+    pub fn meets(&self, other: &Self) -> bool {
+        Effort::in_full(|effort| self.meets_within(other, effort))
+    }
+
+    /// [`Self::meets`], within an allowance. The work follows the smaller scope, and what the larger
+    /// has in the folders of the smaller one's frames.
+    pub fn meets_within(&self, other: &Self, effort: &Effort) -> Result<bool, Refusal> {
+        let (few, many) = if self.size() <= other.size() { (self, other) } else { (other, self) };
+        let meets_frames = |ranges: &[Frames]| {
+            let folder = &ranges[0].folder;
+            let is_in_frame = |path: &SharePath| {
+                effort.add(1, path.as_str().len());
+                Ok(sorted_frames::name(ranges, first_name(below(path, folder)), effort))
+            };
+            let deeper = inside(many.frames(), |range| &range.folder, folder, effort);
+            let theirs = in_folder(many.frames(), folder.as_str(), effort);
+            Ok(many.covers_counting(folder, effort)
+                || effort.any(inside(many.paths(), |path| path, folder, effort), is_in_frame)?
+                || effort.any(folders(deeper, effort), |it| is_in_frame(&it[0].folder))?
+                || shared_frames(ranges, theirs, effort, |_| true)?)
+        };
+        Ok(effort.any(few.paths(), |path| Ok(many.reveals_counting(path, effort)))?
+            || effort.any(folders(few.frames(), effort), meets_frames)?)
+    }
+
+    /// The paths and the frames that both scopes cover. They may be more than a scope can have.
+    pub fn common_within(
+        &self,
+        other: &Self,
+        effort: &Effort,
+    ) -> Result<(Vec<SharePath>, Vec<Frames>), Refusal> {
+        let (mut paths, mut frames) = (Vec::new(), Vec::new());
+        for (one, other) in [(self, other), (other, self)] {
+            for path in one.paths() {
+                effort.check()?;
+                paths.extend(other.covers_counting(path, effort).then(|| path.clone()));
+            }
+            for ranges in folders(one.frames(), effort) {
+                effort.check()?;
+                if other.covers_counting(&ranges[0].folder, effort) {
+                    effort.add(8 * ranges.len(), 0);
+                    frames.extend_from_slice(ranges);
+                }
+            }
+        }
+        for ranges in folders(other.frames(), effort) {
+            let own = in_folder(self.frames(), ranges[0].folder.as_str(), effort);
+            shared_frames(ranges, own, effort, keep_in(&mut frames))?;
+        }
+        Ok((paths, frames))
+    }
+
+    /// The parts of `range` that this scope covers.
+    pub fn clip(&self, range: &Frames) -> Vec<Frames> {
+        if self.covers(&range.folder) {
+            return vec![range.clone()];
+        }
+        Effort::in_full(|effort| {
+            let mut parts = Vec::new();
+            let own = in_folder(self.frames(), range.folder.as_str(), effort);
+            shared_frames(slice::from_ref(range), own, effort, keep_in(&mut parts))?;
+            let files = inside(self.paths(), |path| path, &range.folder, effort).iter();
+            let named = files.filter_map(|path| range.number_of(below(path, &range.folder)));
+            parts.extend(named.map(|it| Frames { first: it, last: it, ..range.clone() }));
+            Ok(parts)
+        })
+    }
+}
+
+/// Gives `is_enough` the frames of `own` that are also in `other`, until it says so. Both are of one
+/// folder.
+fn shared_frames(
+    own: &[Frames],
+    other: &[Frames],
+    effort: &Effort,
+    mut is_enough: impl FnMut(Frames) -> bool,
+) -> Result<bool, Refusal> {
+    effort.any(sequences(own, effort).take_while(|_| !other.is_empty()), |own| {
+        effort.any(beside(other, &own[0], effort), |other| {
+            effort.any(overlap(own, other, effort), |frames| Ok(is_enough(frames)))
+        })
+    })
+}
+
+fn keep_in(all: &mut Vec<Frames>) -> impl FnMut(Frames) -> bool {
+    |frames| {
+        all.push(frames);
+        false
+    }
+}
+
+/// The rest of `path`, which lies below `folder`.
+fn below<'a>(path: &'a SharePath, folder: &SharePath) -> &'a str {
+    &path.as_str()[folder.as_str().len() + usize::from(!folder.is_root())..]
+}
