@@ -30,7 +30,7 @@ const STRETCH_BYTES: usize = BLOCK_BYTES as usize / 64;
 /// A file read from start to end costs one unit a block, however small the reads. Scattered small
 /// reads fetch only their own bytes, with at most a sixteenth of the count. Once the reader
 /// learns of a revocation, from a peer or from the status that it polls, the cache is dropped and
-/// every read is refused.
+/// every read is refused, those under way too.
 ///
 /// ```no_run
 /// # use countdown_client::{BlockReader, Capability};
@@ -318,7 +318,11 @@ impl BlockReader {
     ) -> Result<(FileEntry, Bytes), Refusal> {
         // The handle may have forgotten it since the file was opened.
         entry.into_iter().for_each(|entry| self.1.remember_entry(path, entry));
-        let read = self.1.read_once(path, offset, length).await;
+        let read = tokio::select! {
+            biased;
+            () = self.revoked() => Err(Refusal::Revoked),
+            read = self.1.read_once(path, offset, length) => read,
+        };
         read.inspect_err(|refusal| self.learn(refusal)).map(|read| (read.entry, read.bytes))
     }
 }
@@ -397,7 +401,7 @@ impl Inner {
 async fn watch_status(capability: Capability, inner: Weak<Inner>) {
     while inner.strong_count() > 0 {
         let is_revoked = if let Some(feed) = capability.feed() {
-            // The group tells a following capability unasked.
+            // The feed asks for a following capability, and is also told unasked.
             timeout(STATUS_INTERVAL, feed.versions.after(u64::MAX)).await.is_ok()
         } else {
             sleep(STATUS_INTERVAL).await;

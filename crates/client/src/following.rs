@@ -5,24 +5,26 @@
 
 use std::borrow::Cow;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{CapId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
 use crate::listing::EarlierListings;
 use crate::newest::NewestUsed;
-use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT};
+use crate::queries;
+use crate::status::says_revoked;
+use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, STATUS_INTERVAL};
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct VersionFeed {
-    pub versions: Subscription,
+    pub versions: Arc<Subscription>,
     /// That of the newest version which was used.
     view: Mutex<Option<Arc<View>>>,
     pub listings: EarlierListings,
@@ -37,6 +39,8 @@ impl VersionFeed {
         let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
         let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
         let (view, listings, awaited) = Default::default();
+        let versions = Arc::new(versions);
+        tokio::spawn(confirm_standing(group.clone(), versions.cap(), Arc::downgrade(&versions)));
         Self { versions, view, listings, awaited, device }
     }
 
@@ -48,11 +52,27 @@ impl VersionFeed {
         awaited.get_or_insert((number, now + NEXT_VERSION_WAIT)).1
     }
 
-    /// The newest version that this capability has heard of, or that this device has used.
+    /// The newest version that this capability has heard of, or that this device has used. A
+    /// revoked one names no more.
     fn newest(&self) -> Named {
         let heard = self.versions.newest();
-        let used = self.device.as_ref().and_then(|device| device.after(heard));
+        let device = self.device.as_ref().filter(|_| !self.versions.is_revoked());
+        let used = device.and_then(|device| device.after(heard));
         used.inspect(|used| self.versions.learn(*used)).unwrap_or(heard)
+    }
+}
+
+/// Silence is not news: the grantor that should announce versions and the revocation may be behind, or
+/// gone. Only one that has caught up with a majority can answer this, so the link leaves any other.
+async fn confirm_standing(group: Group, cap: CapId, versions: Weak<Subscription>) {
+    loop {
+        sleep(STATUS_INTERVAL).await;
+        if versions.upgrade().is_none_or(|versions| versions.is_revoked()) {
+            return;
+        }
+        if says_revoked(&queries::show(&group, cap).await) {
+            versions.upgrade().inspect(|versions| versions.learn_revoked());
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Query, Routes};
 use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::sleep;
 
@@ -32,7 +32,17 @@ impl Replica {
         bytes: usize,
         turn: Turn,
     ) -> (Position, Result<Reply, Refusal>) {
-        let result = self.while_in_majority(self.work_on(by, call, bytes, turn)).await;
+        let routes = match &call {
+            Call::Query(routes @ Query::Routes { .. }) => Some(routes.clone()),
+            _ => None,
+        };
+        let mut result = self.while_in_majority(self.work_on(by, call, bytes, turn)).await;
+        // A device that reaches a majority has left by now. Old routes may yet lead the others to
+        // units that peers hold.
+        if let (Err(Refusal::NoMajority), Some(routes)) = (&result, routes) {
+            result =
+                self.applied_routes(by, routes).await.map(Reply::Answer).ok_or(Refusal::NoMajority);
+        }
         match result {
             Err(Refusal::NoMajority) => _ = self.core.counters.no_majority.add(1),
             Err(Refusal::Overloaded) => _ = self.core.counters.overloaded.add(1),
@@ -148,11 +158,10 @@ impl Replica {
         let ask = || self.queries.ask(by, query.clone());
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
-            && let Ok(Answer::Routes(routes)) = ask().await
-            // To name no peer is as good as to refuse, and a capability that follows must not start behind.
-            && !((routes.mirrors.is_empty() || routes.named.is_some()) && self.in_majority())
+            && self.in_majority()
+            && let Some(routes) = self.applied_routes(by, query.clone()).await
         {
-            return Ok(Answer::Routes(routes));
+            return Ok(routes);
         }
         // A capability that has named a version has done so for good.
         if matches!(query, Query::NamedRoots(_))
@@ -167,6 +176,14 @@ impl Replica {
             return self.queries.surveys.ask(&self.core.state, by, query.clone()).await;
         }
         ask().await
+    }
+
+    /// Routes from what this replica has applied, if those can do. To name no peer is as good as to
+    /// refuse, and a capability that follows must not start behind.
+    async fn applied_routes(&self, by: DeviceId, query: Query) -> Option<Answer> {
+        let can_do = |it: &Routes| !it.mirrors.is_empty() && it.named.is_none();
+        let answer = self.queries.ask(by, query).await.ok()?;
+        matches!(&answer, Answer::Routes(routes) if can_do(routes)).then_some(answer)
     }
 
     async fn change(&self, by: DeviceId, change: Change) -> Result<Reply, Refusal> {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use fuser::{INodeNo, Notifier};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::cached_names::FOLLOWING_TTL;
 use crate::state::State;
@@ -33,15 +33,15 @@ pub async fn follow(state: Arc<State>, kernel: Notifier) {
 /// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
 pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
     state.blocks.revoked().await;
-    // The kernel waits for reads in flight, so no page that they fill is left behind.
-    let purge = move || {
-        let opened = state.inodes.lock().opened();
-        for inode in opened {
-            if let Err(error) = kernel.inval_inode(inode, 0, 0) {
-                tracing::error!("a file's cached pages could not be dropped: {error}");
-            }
-        }
-        tracing::warn!("the capability was revoked; its cached bytes are dropped");
-    };
-    spawn_blocking(purge).await.ok();
+    // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
+    // other file may wait with it.
+    let (opened, mut purges) = (state.inodes.lock().opened(), JoinSet::new());
+    for inode in opened {
+        let kernel = kernel.clone();
+        purges.spawn_blocking(move || kernel.inval_inode(inode, 0, 0));
+    }
+    for error in purges.join_all().await.into_iter().filter_map(Result::err) {
+        tracing::error!("a file's cached pages could not be dropped: {error}");
+    }
+    tracing::warn!("the capability was revoked; its cached bytes are dropped");
 }

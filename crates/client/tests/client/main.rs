@@ -9,6 +9,7 @@ mod listings;
 mod mixed;
 mod reads;
 mod release;
+mod revoked;
 mod silence;
 mod thin_link;
 mod waiting;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use countdown_client::{Capability, Client, Options};
 use countdown_content::{MemorySource, Source, Unserved, Wait};
 use countdown_model::command::Holding;
+use countdown_model::following::Named;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Role, Routes, Units};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
@@ -43,6 +44,8 @@ pub struct State {
     pub hidden: BTreeSet<usize>,
     pub units: u64,
     pub revoked: bool,
+    /// The version that the capability names, if it follows.
+    pub version: Option<u64>,
     pub grantors_down: bool,
     /// The grantor answers only queries for routes, as one without a majority does.
     pub no_majority: bool,
@@ -200,7 +203,12 @@ impl World {
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
                 omits_copies,
-                named: None,
+                named: state.version.map(|number| Named {
+                    share: terms.share,
+                    number,
+                    root: terms.root,
+                    published_unix_ms: 0,
+                }),
                 terms,
                 published_unix_ms: 0,
                 mirrors,
@@ -244,7 +252,9 @@ impl World {
                 _ => Duration::ZERO,
             };
             match message {
-                Some(ToPeer::Request { id, operation, .. }) => {
+                Some(
+                    ToPeer::Request { id, operation, .. } | ToPeer::RequestIn { id, operation, .. },
+                ) => {
                     self.state().peers[peer].requests.push(operation.clone());
                     if self.mood(peer) == Mood::HangingUp {
                         return Ok(());

@@ -7,7 +7,8 @@ use countdown_grantor::Merging;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::group::Role;
-use countdown_model::{CapId, Hash, Refusal};
+use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::{CapId, Hash, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -37,6 +38,54 @@ async fn publish(bed: &Bed, number: u8, subscriptions: &[Subscription]) {
     for named in timeout(SECOND, heard).await.expect("all have heard") {
         assert_eq!(named.map(|it| (it.number, it.root)), Ok((number.into(), version.root)));
     }
+}
+
+/// Cuts these grantors off from the others. Devices still reach them.
+fn cut_off(bed: &Bed, grantors: &[usize]) {
+    let pairs = grantors.iter().flat_map(|a| (0..3).map(|b| [key(bed, *a), key(bed, b)]));
+    let both_ways: Vec<_> = pairs.flat_map(|[a, b]| [[a, b], [b, a]]).collect();
+    bed.admin.conditions.send_modify(|now| now.cut.extend(both_ways));
+}
+
+/// The answers that twenty new devices get.
+async fn routes(bed: &Bed, cap: CapId) -> Vec<Result<Routes, Refusal>> {
+    let ask = async |_| {
+        let link = Group::new(Arc::new(bed.admin.clone()), bed.group.roster());
+        match link.query(Query::Routes { cap, path: SharePath::root(), brief: true }).await? {
+            Answer::Routes(routes) => Ok(routes),
+            other => panic!("expected routes, got {other:?}"),
+        }
+    };
+    join_all((0..20).map(ask)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grantor_that_is_cut_off_gives_no_old_version_and_no_old_route() {
+    let bed = Bed::new().await;
+    let (follower, _) = subscribe(&bed, 0).await;
+    sleep(SECOND).await;
+    cut_off(&bed, &[1]);
+    publish(&bed, 2, &[]).await;
+    start_run(&bed.another_peer(countdown_model::DeviceId([10; 32])).await.1).await;
+    sleep(2 * SECOND).await;
+    for answer in routes(&bed, follower).await {
+        assert_eq!(answer.unwrap().named.map(|named| named.number), Some(2));
+    }
+    for answer in routes(&bed, bed.cap).await {
+        assert_eq!(answer.unwrap().mirrors.len(), 2);
+    }
+}
+
+/// Peers may still hold units for it.
+#[tokio::test(start_paused = true)]
+async fn with_no_majority_only_a_pinned_capability_gets_routes() {
+    let bed = Bed::new().await;
+    let (follower, _) = subscribe(&bed, 0).await;
+    sleep(SECOND).await;
+    cut_off(&bed, &[0, 1, 2]);
+    sleep(2 * SECOND).await;
+    assert!(routes(&bed, bed.cap).await.iter().all(Result::is_ok));
+    assert!(routes(&bed, follower).await.iter().all(|it| *it == Err(Refusal::NoMajority)));
 }
 
 /// The packets between the leader and any device, during 20 versions and a minute without any.

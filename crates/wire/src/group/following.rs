@@ -50,6 +50,21 @@ impl Subscription {
         }
     }
 
+    /// Takes word of the revocation that a grantor has given in some other answer.
+    pub fn learn_revoked(&self) {
+        self.heard.send_modify(|heard| heard.revoked = true);
+    }
+
+    /// Whether the revocation was heard of.
+    pub fn is_revoked(&self) -> bool {
+        self.heard.borrow().revoked
+    }
+
+    /// The capability.
+    pub fn cap(&self) -> CapId {
+        self.cap
+    }
+
     /// Waits for a version later than `number`, and fails once the capability is revoked. Cancel-safe.
     pub async fn after(&self, number: u64) -> Result<Named, Refusal> {
         let mut heard = self.heard.subscribe();
