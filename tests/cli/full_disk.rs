@@ -1,8 +1,10 @@
 //! Disks that really fill up: each is a small tmpfs in a user namespace.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::common::{
     BINARY, Cluster, MIB, Process, Ran, Sandbox, assert_same_folders, copy_folder, eventually,
@@ -136,6 +138,24 @@ fn a_full_mirror_keeps_the_only_whole_version_for_a_publisher_that_has_lost_its_
     });
     let kept = fs::read(disk.outside.join("mirrors/reel/newest/shot")).unwrap();
     assert!(kept == crate::common::noise("shot", 20 * MIB));
+}
+
+#[test]
+fn a_mirror_with_no_room_for_the_further_copies_of_equal_bytes_leaves_its_tree_as_it_was() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    copy_folder(&cluster.path("reel"), &cluster.path("first"));
+    disk.leave(9 * MIB as u64);
+    for frame in 0..20 {
+        let mut file = fs::File::create(cluster.path(format!("reel/hold.{frame}"))).unwrap();
+        file.write_all(&[7; MIB]).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_000 + frame)).unwrap();
+    }
+    admin.ok("share reel --name reel");
+    eventually("the mirror has tried", || {
+        (admin.json("mirror list")[0]["state"] == "failing").then_some(())
+    });
+    assert_same_folders(&cluster.path("first"), &disk.outside.join("mirrors/reel/newest"));
 }
 
 #[test]

@@ -253,11 +253,8 @@ fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lac
     write(cluster.path("theirs/note"), "second version");
     cluster.device("peer-1").ok("share theirs --name reel --wait --allow-revert");
     assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
-    let is_fetched = |name| {
-        let mut versions = fs::read_dir(cluster.path("homes/admin/mirrors/reel")).unwrap();
-        versions.any(|version| version.unwrap().path().join(name).exists())
-    };
-    assert!(is_fetched("note") && !is_fetched("big"));
+    assert_eq!(reads_of(&cluster, "admin"), 2, "the manifest and the note");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
 
     let cap = cluster.grant(100);
     cluster.stop("peer-1");
@@ -322,12 +319,16 @@ fn name(text: &str) -> Name {
     text.parse().unwrap()
 }
 
-/// The reads that `peer-1` has made as a holder, once all are reported.
 fn reads_of_peer(cluster: &Cluster) -> u64 {
+    reads_of(cluster, "peer-1")
+}
+
+/// The reads that a device has made as a holder, once all are reported.
+fn reads_of(cluster: &Cluster, name: &str) -> u64 {
     eventually("no peer holds a unit", || {
         let devices = cluster.admin().json("devices");
         let devices = devices.as_array().unwrap();
-        let peer = devices.iter().find(|device| device["name"] == "peer-1").unwrap();
+        let peer = devices.iter().find(|device| device["name"] == name).unwrap();
         peer["reads"].as_u64().filter(|_| devices.iter().all(|device| device["holding"] == 0))
     })
 }

@@ -54,8 +54,9 @@ pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetching, Unserved};
 pub use library::{
-    Adopted, Adoption, Base, Bases, Catalog, Excludes, LeftOut, Library, LibraryError, Loss,
-    Needed, Pass, Problem, Progress, STORES, ShareOptions, Shared, Unshareable, Watched,
+    Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
+    LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, ShareOptions, Shared, Suspects,
+    Unshareable, Watched,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -42,7 +42,7 @@ pub fn forget(
 ) -> Result<Freed, Refusal> {
     let (folder, versions) = (Store(home).share(name), library.versions(share)?);
     let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
-    let adopted = Store(home).all_adopted()?;
+    let adopted = Store(home).all_adopted(None)?;
     let takes_all = versions.iter().all(|root| roots.contains(root));
     let has_files = has_files(&folder).map_err(local)?;
     if takes_all && (leave == Leave::Everything || !has_files) {

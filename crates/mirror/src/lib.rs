@@ -10,6 +10,7 @@ mod attempt;
 mod calls;
 mod forget;
 mod freeing;
+mod gathering;
 mod later_work;
 mod offers;
 mod permits;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
-use countdown_content::{Adoption, Library, Manifest, ManifestCopy, Source, Wait};
+use countdown_content::{Adoption, Library, Manifest, ManifestCopy, Source, Suspects, Wait};
 use countdown_model::mirror::Appointment;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
@@ -112,10 +112,20 @@ impl Replicator {
         });
         let manifest = receive(connection, ManifestCopy::new(root, earlier.await)).await?;
         let (library, folder) = (self.library.clone(), Store(&self.home).version(&name, root)?);
+        let adopted = Store(&self.home).all_adopted(Some(&name))?;
         blocking(move || {
             let (name, manifest, scope) = (&name, &manifest, &scope);
-            let adoption =
-                Adoption { name, share, manifest, scope, is_downloaded: true, is_earlier: true };
+            let (adopted, suspects) = (Some(&*adopted), &Suspects::default());
+            let adoption = Adoption {
+                name,
+                share,
+                manifest,
+                scope,
+                is_downloaded: true,
+                is_earlier: true,
+                adopted,
+                suspects,
+            };
             Ok(library.take_up(adoption, folder, drop).map(drop)?)
         })
         .await

@@ -184,14 +184,13 @@ impl Replicator {
         mut common: Common,
     ) -> (Name, Ended) {
         let _turn = common.turns.take(&appointment.sponsor).await;
-        let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
-        let (library, version) = (self.library.clone(), newest.root);
+        let (share, version) = (appointment.share.clone(), appointment.newest.root);
         let mut attempt = Attempt::new(&self, &appointment);
         if let Start::From(seen) = start {
             attempt.build_on(seen);
         }
         if start == Start::MayBeWhole
-            && blocking(move || library.holds(share_id, version, &scope)).await
+            && self.holds_newest(&appointment).await
             && attempt.update_tree().await.is_ok()
         {
             return (share, attempt.ended(true));
@@ -214,6 +213,14 @@ impl Replicator {
             Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),
         }
         (share, attempt.ended(result.is_ok()))
+    }
+
+    /// Whether every file is in the store or an adopted folder, as it was when it was hashed.
+    pub(crate) async fn holds_newest(&self, appointment: &Appointment) -> bool {
+        let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
+        let Ok(adopted) = Store(&self.home).all_adopted(Some(&share)) else { return false };
+        let library = self.library.clone();
+        blocking(move || library.holds_as_mirror(share_id, newest.root, &scope, &adopted)).await
     }
 
     /// Whether the library has a record of the version, whatever files it lacks.

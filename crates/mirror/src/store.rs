@@ -1,6 +1,6 @@
 //! Where a mirror's files are: those that it fetched, and those that it was told of.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
@@ -21,6 +21,9 @@ pub(crate) struct Store<'a>(pub &'a Home);
 #[derive(Default, Serialize, Deserialize)]
 struct Copies {
     folders: BTreeMap<Name, PathBuf>,
+    /// Those that were adopted before. The files that were found in them still count.
+    #[serde(default)]
+    earlier: BTreeSet<(Name, PathBuf)>,
 }
 
 /// Whether `folder` lies among the copies in `home`, where a mirror deletes what it does not know.
@@ -64,14 +67,17 @@ impl Store<'_> {
         Ok(self.copies()?.folders.remove(share))
     }
 
-    /// The folders that were adopted for any share.
-    pub fn all_adopted(&self) -> Result<Vec<PathBuf>, Refusal> {
-        Ok(self.copies()?.folders.into_values().collect())
+    /// The folders that were ever adopted for `share`, or without it for any.
+    pub fn all_adopted(&self, share: Option<&Name>) -> Result<Vec<PathBuf>, Refusal> {
+        let Copies { folders, earlier } = self.copies()?;
+        let all = folders.into_iter().chain(earlier);
+        Ok(all.filter(|(name, _)| share.is_none_or(|it| it == name)).map(|(_, it)| it).collect())
     }
 
     pub fn set_adopted(&self, share: &Name, folder: Option<PathBuf>) -> Result<(), Refusal> {
         let mut copies = self.copies()?;
-        copies.folders.remove(share);
+        copies.earlier.extend(copies.folders.remove_entry(share));
+        copies.earlier.retain(|(name, _)| name != share || folder.is_some());
         copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
         self.0.save(COPIES_FILE, &copies).map_err(local)
     }

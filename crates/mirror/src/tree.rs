@@ -6,10 +6,10 @@
 //! newest/    the tree: hard links to those files
 //! ```
 //!
-//! Nothing is served from the tree. It is changed only when a whole version is there, and any state
-//! that a kill leaves it in is put right by the next update.
+//! Nothing is served from the tree. It is changed only when a whole version is there, and after its
+//! twins are made, as those need room. Any state that a kill leaves it in is put right by the next update.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
@@ -37,10 +37,10 @@ const COPIES_AT_ONCE: usize = 32;
 const ENTRIES_PER_CATALOG: usize = 16_384;
 
 /// A file that the tree should have, and the fetched file that has its bytes.
-struct Wanted {
-    source: PathBuf,
-    place: PathBuf,
-    entry: FileEntry,
+pub(crate) struct Wanted {
+    pub source: PathBuf,
+    pub place: PathBuf,
+    pub entry: FileEntry,
 }
 
 /// Makes the tree in `folder` what `scope` shows of `manifest`, whose files a `catalog` finds. There
@@ -108,6 +108,11 @@ impl Tree<'_> {
         mut source_of: impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
     ) -> io::Result<bool> {
         let top = self.folder.join(TREE);
+        match self.make_twins(manifest, scope, &mut source_of) {
+            Ok(true) => {}
+            Ok(false) => return remove(&top).map(|()| false),
+            Err(error) => return self.drop_unused_twins().and(Err(error)),
+        }
         let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
         let mut unlike = Vec::new();
         for (path, entries) in manifest.listings(scope) {
@@ -125,9 +130,7 @@ impl Tree<'_> {
                     }
                     Kind::File(entry) => {
                         let source = source_of(&path).map_err(io::Error::other)?;
-                        let Some(source) = source.filter(|it| it.starts_with(&self.folder)) else {
-                            return remove(&top).map(|()| self.has_touched);
-                        };
+                        let source = source.ok_or(ErrorKind::NotFound)?;
                         let (found, file) =
                             (source.symlink_metadata()?, Wanted { source, place, entry });
                         if has_attributes(&found, entry.attributes) {
@@ -143,17 +146,71 @@ impl Tree<'_> {
         for (place, modified) in folders.values() {
             modified.map_or(Ok(()), |modified| set_time(place, modified))?;
         }
+        self.drop_unused_twins()?;
+        for folder in &self.changed {
+            durable::sync_folder(&File::open(folder)?)?;
+            (self.progress)(1);
+        }
+        Ok(self.has_touched)
+    }
+
+    /// Makes every twin that [`Self::place_unlike`] may want. False if a file lies outside the store.
+    fn make_twins(
+        &mut self,
+        manifest: &Manifest,
+        scope: &Scope,
+        source_of: &mut impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
+    ) -> io::Result<bool> {
+        let files =
+            || manifest.entries(scope).filter_map(|(path, it)| Some((path, it.kind.file()?)));
+        let mut unlike = BTreeMap::<PathBuf, Vec<(SharePath, FileEntry)>>::new();
+        for (path, entry) in files() {
+            let source = source_of(&path).map_err(io::Error::other)?;
+            let Some(source) = source.filter(|it| it.starts_with(&self.folder)) else {
+                return Ok(false);
+            };
+            (self.progress)(1);
+            if !has_attributes(&source.symlink_metadata()?, entry.attributes) {
+                unlike.entry(source).or_default().push((path, entry));
+            }
+        }
+        let mut names = HashMap::<PathBuf, usize>::new();
+        for (path, _) in files().take_while(|_| !unlike.is_empty()) {
+            let source = source_of(&path).map_err(io::Error::other)?;
+            if let Some(source) = source.filter(|it| unlike.contains_key(it)) {
+                *names.entry(source).or_default() += 1;
+            }
+        }
+        let (top, mut twins) = (self.folder.join(TREE), HashMap::new());
+        for (source, files) in unlike {
+            let (found, first) = (source.symlink_metadata()?, files[0].1);
+            let is_it = |(path, _): &&(SharePath, FileEntry)| {
+                top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.ino() == found.ino())
+            };
+            let will_be_redated = names.get(&source) == Some(&files.len())
+                && found.nlink() <= 1 + files.iter().filter(is_it).count() as u64;
+            for &(_, entry) in files.iter().filter(|it| !(will_be_redated && it.1 == first)) {
+                let place = self.twin(entry);
+                if !place.symlink_metadata().is_ok_and(|found| looks_like(&found, entry)) {
+                    twins.insert(place.clone(), Wanted { source: source.clone(), place, entry });
+                }
+            }
+        }
+        if !twins.is_empty() {
+            fs::create_dir_all(self.folder.join(TWINS))?;
+            self.copy_all(twins.into_values().collect())?;
+        }
+        Ok(true)
+    }
+
+    fn drop_unused_twins(&self) -> io::Result<()> {
         for twin in fs::read_dir(self.folder.join(TWINS)).into_iter().flatten() {
             let twin = twin?;
             if twin.metadata()?.nlink() == 1 {
                 fs::remove_file(twin.path())?;
             }
         }
-        for folder in &self.changed {
-            durable::sync_folder(&File::open(folder)?)?;
-            (self.progress)(1);
-        }
-        Ok(self.has_touched)
+        Ok(())
     }
 
     /// Also removes all that is not among `entries`. A folder is made real before anything goes into
@@ -243,27 +300,34 @@ impl Tree<'_> {
 
     fn copy_all(&mut self, files: Vec<Wanted>) -> io::Result<()> {
         self.changed.extend(files.iter().filter_map(|it| it.place.parent().map(Path::to_owned)));
-        let copy_part = |number: usize, part: &[Wanted]| {
-            let draft = self.folder.join(format!("{DRAFT}-{number}"));
-            part.iter()
-                .try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, self.progress)))
-        };
-        std::thread::scope(|threads| {
-            let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
-            let start = |(number, part)| {
-                Builder::new().spawn_scoped(threads, move || copy_part(number, part))
-            };
-            let started: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
-            started
-                .into_iter()
-                .try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
-        })
+        copy_all(&self.folder, &files, self.progress)
     }
 
     fn put(&mut self, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         self.changed.extend(place.parent().map(Path::to_owned));
         put(&self.folder.join(DRAFT), place, make)
     }
+}
+
+/// Each copy is synced under a draft's name in `folder` before it gets its own.
+pub(crate) fn copy_all(
+    folder: &Path,
+    files: &[Wanted],
+    progress: &(dyn Fn(u64) + Sync),
+) -> io::Result<()> {
+    let copy_part = |number: usize, part: &[Wanted]| {
+        let draft = folder.join(format!("{DRAFT}-{number}"));
+        part.iter().try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, progress)))
+    };
+    std::thread::scope(|threads| {
+        let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
+        let start =
+            |(number, part)| Builder::new().spawn_scoped(threads, move || copy_part(number, part));
+        let started: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
+        started
+            .into_iter()
+            .try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
 }
 
 fn put(draft: &Path, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {

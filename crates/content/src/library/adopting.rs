@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use rayon::prelude::*;
@@ -12,6 +12,7 @@ use super::run::Run;
 use super::searching::{Lack, Search};
 use super::stored_folder::{Below, FolderWriter, Held};
 use super::stored_version::StoredVersion;
+use super::suspects::Suspects;
 use super::{Adopted, Library, LibraryError, Origin, Progress, on_own_threads, problems};
 use crate::folder::Folder;
 use crate::row::Target;
@@ -46,6 +47,11 @@ pub struct Adoption<'a> {
     pub is_downloaded: bool,
     /// Whether the version was replaced by the one that the library has as the newest.
     pub is_earlier: bool,
+    /// If given, copies count only in the store and in these folders. A file in any other, such as one
+    /// that this device has shared, is served for the time being and is named as missing.
+    pub adopted: Option<&'a [PathBuf]>,
+    /// Files to hash again, besides those that are withdrawn.
+    pub suspects: &'a Suspects,
 }
 
 impl Library {
@@ -64,8 +70,17 @@ impl Library {
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Adopted, LibraryError> {
-        let adoption =
-            Adoption { name, share, manifest, scope, is_downloaded: false, is_earlier: false };
+        let (is_downloaded, is_earlier, suspects) = (false, false, &Suspects::default());
+        let adoption = Adoption {
+            name,
+            share,
+            manifest,
+            scope,
+            is_downloaded,
+            is_earlier,
+            adopted: None,
+            suspects,
+        };
         self.take_up(adoption, folder, progress)
     }
 
@@ -76,14 +91,15 @@ impl Library {
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Adopted, LibraryError> {
-        let run = Run::start(self, adoption.name, folder.as_ref())?;
+        let mut run = Run::start(self, adoption.name, folder.as_ref())?;
+        run.suspects.add(adoption.suspects);
         on_own_threads(0, || self.find_and_store(run, adoption, &progress))
     }
 
     fn find_and_store(
         &self,
         run: Run,
-        Adoption { name, share, manifest, scope, is_downloaded, is_earlier }: Adoption,
+        Adoption { name, share, manifest, scope, is_downloaded, is_earlier, adopted, .. }: Adoption,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<Adopted, LibraryError> {
         let origin = if is_downloaded { Origin::Download } else { Origin::Unknown };
@@ -92,24 +108,37 @@ impl Library {
             bound.filter(|share_dir| share_dir.name == *name).and_then(|_| run.version(root))
         };
         let newest = self.layout.newest(share)?.filter(|newest| *newest != manifest.root());
+        let store_dir = run.share_dir.store();
+        let counts = |copy: &FileCopy| adopted.is_none_or(|it| copy.is_within(&store_dir, it));
+        // After a publication of its own, the files that count are those of an earlier version.
+        let was_mirrored = |root: &Hash| store_dir.join(root.to_string()).exists();
+        let mut mirrored = Vec::new();
+        if adopted.is_some() && newest.is_some_and(|newest| !was_mirrored(&newest)) {
+            let others = self.versions(share)?.into_iter().filter(|it| *it != manifest.root());
+            mirrored.extend(others.filter(was_mirrored).take(2));
+        }
+        let roots = Vec::from_iter([manifest.root()].into_iter().chain(newest).chain(mirrored));
         // Opened for each batch, as a version keeps every folder that it has loaded.
-        let earlier =
-            || Vec::from_iter([manifest.root()].into_iter().chain(newest).filter_map(open));
+        let earlier = || Vec::from_iter(roots.iter().copied().filter_map(open));
         let mut search = Search::new(&run, scope, origin, progress);
         let (mut folders, mut missing, mut found) =
             (folders_of(manifest)?, Vec::new(), Found::new());
         for batch in batches(&folders) {
-            let mut lacks = keep_untouched(&run, scope, &mut folders, batch, &earlier())?;
+            let mut lacks = keep_untouched(&run, scope, &mut folders, batch, &earlier(), &counts)?;
             found.extend(settle(search.in_folder(&lacks)?, &mut lacks, &mut folders));
             missing.append(&mut lacks);
         }
         add_namesakes(&folders, &missing, &mut found)?;
         settle_by_content(&found, &mut missing, &mut folders);
+        let mut strays = Vec::new();
         if !missing.is_empty() {
             let (roots, contents) =
                 (self.layout.roots(share)?, self.contents.lock().entry(share).or_default().clone());
             let versions = || roots.iter().copied().filter_map(open);
             let elsewhere = contents.lock().find(versions, missing.iter().map(|it| &it.entry));
+            let (elsewhere, others): (Vec<_>, Vec<_>) =
+                elsewhere.into_iter().partition(|(_, copy)| counts(copy));
+            strays.extend(others.iter().map(|(path, copy)| (copy.place(path), copy.entry)));
             missing.sort_unstable_by(|one, other| one.path.cmp(&other.path));
             found = settle(search.elsewhere(elsewhere)?, &mut missing, &mut folders);
             add_namesakes(&folders, &missing, &mut found)?;
@@ -118,6 +147,13 @@ impl Library {
         let held = folders.iter().flat_map(|it| it.folder.rows.iter().zip(&it.spots));
         let sizes = held.filter_map(|(row, spot)| spot.as_ref().and(row.target.kind().file()));
         let (files, bytes) = sizes.fold((0, 0), |(files, bytes), it| (files + 1, bytes + it.size));
+        for lacks in missing.chunks(BATCH_ROWS).filter(|_| !strays.is_empty()) {
+            let earlier = earlier();
+            for Lack { path, entry, folder, row } in lacks {
+                folders[*folder as usize].spots[*row as usize] =
+                    untouched(&run, &earlier, path, *entry, |_| true);
+            }
+        }
         store(&run, manifest.root(), folders, earlier)?;
         if is_earlier {
             self.layout.bind_earlier(share, manifest.root(), name)?;
@@ -129,7 +165,7 @@ impl Library {
             }
         }
         let missing = missing.into_iter().map(|lack| (lack.path, lack.entry)).collect();
-        Ok(Adopted { files, bytes, missing })
+        Ok(Adopted { files, bytes, missing, strays })
     }
 }
 
@@ -166,6 +202,7 @@ fn keep_untouched(
     folders: &mut [Findings],
     batch: Range<usize>,
     earlier: &[StoredVersion],
+    counts: &(dyn Fn(&FileCopy) -> bool + Sync),
 ) -> Result<Vec<Lack>, Refusal> {
     let mut files = Vec::new();
     for folder in batch {
@@ -177,7 +214,7 @@ fn keep_untouched(
             }
         }
     }
-    let look = |file: &Lack| untouched(run, earlier, &file.path, file.entry);
+    let look = |file: &Lack| untouched(run, earlier, &file.path, file.entry, counts);
     let mut spots = files.par_iter().map(look).collect::<Vec<_>>().into_iter();
     files.retain(|file| {
         let spot = &mut folders[file.folder as usize].spots[file.row as usize];
@@ -194,10 +231,14 @@ fn untouched(
     versions: &[StoredVersion],
     path: &SharePath,
     entry: FileEntry,
+    counts: impl Fn(&FileCopy) -> bool,
 ) -> Option<Spot> {
     let mut copies = versions.iter().filter_map(|version| version.copy_of(path).ok()?);
     let copy = copies.find(|copy| {
-        copy.entry.content() == entry.content() && run.trusts(path, copy) && copy.is_untouched(path)
+        copy.entry.content() == entry.content()
+            && counts(copy)
+            && run.trusts(path, copy)
+            && copy.is_untouched(path)
     });
     copy.map(|copy| copy.spot)
 }

@@ -1,13 +1,14 @@
 //! Checks that the copies of a version are still there, and still right, before a holder asks.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::ops::{ControlFlow, Range};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use countdown_host::durable;
 use countdown_model::upkeep::Check;
-use countdown_model::{Hash, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -36,20 +37,148 @@ pub enum Pass {
     Slow { start: u64 },
 }
 
+impl Pass {
+    fn threads_and_start(self) -> (usize, u64) {
+        match self {
+            Self::Fast => (THREADS, 0),
+            Self::Slow { start } => (1, start),
+        }
+    }
+}
+
+/// The versions that [`Library::inspect`] is to look through.
+pub struct Inspection<'a> {
+    pub share: ShareId,
+    pub roots: &'a [Hash],
+    pub scope: &'a Scope,
+    /// Copies count only in the store and in these folders.
+    pub adopted: &'a [PathBuf],
+    /// The copies to read. The others need only be there.
+    pub suspects: &'a Suspects,
+    /// A version that is checked by other means. Its copies are taken to be sound.
+    pub checked: Option<Hash>,
+    pub pass: Pass,
+}
+
+/// What [`Library::inspect`] has found.
+#[derive(Debug, Default)]
+pub struct Damage {
+    /// Those that are not whole.
+    pub versions: Vec<Hash>,
+    pub files: Suspects,
+}
+
 impl Library {
+    /// The withdrawn files of the share, if there are any.
+    pub fn suspects(&self, name: &Name) -> Result<Option<Suspects>, LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let notes = problems::list(&share_dir)?;
+        Ok((!notes.is_empty()).then(|| Suspects::of(&share_dir, notes)))
+    }
+
+    /// Every file that a version of the share is known to use.
+    pub fn used_files(&self, share: ShareId) -> Result<HashSet<PathBuf>, LibraryError> {
+        let (mut used, mut seen) = (HashSet::new(), HashSet::new());
+        for root in self.layout.roots(share)? {
+            let Ok(version) = self.bound_version(share, root) else { continue };
+            let files = version.files(0, |_, address| address.is_new(&mut seen)).flatten();
+            used.extend(files.filter_map(|(path, copy)| Some(copy?.place(&path))));
+        }
+        Ok(used)
+    }
+
+    /// Finds the versions that are not whole, and changes nothing. A folder or a copy that several
+    /// have is looked at once. `after_read` is as for [`Self::rehash`].
+    pub fn inspect(
+        &self,
+        Inspection { share, roots, scope, adopted, suspects, checked, pass }: Inspection,
+        after_read: impl Fn(u64) -> ControlFlow<()> + Sync,
+    ) -> Result<Damage, Refusal> {
+        let (threads, start) = pass.threads_and_start();
+        let (verdicts, files) = (Mutex::new(HashMap::new()), Mutex::new(Suspects::default()));
+        let (mut whole_folders, mut versions) = (HashSet::new(), Vec::new());
+        for &root in checked.iter().filter(|_| !roots.is_empty()).chain(roots) {
+            let Ok(version) = self.bound_version(share, root) else {
+                versions.push(root);
+                continue;
+            };
+            let (store, is_whole) = (version.share_dir.store(), AtomicBool::new(true));
+            let is_sound = |path: &SharePath, copy: FileCopy| {
+                if !copy.is_within(&store, adopted) {
+                    return Ok(false);
+                }
+                let name = copy.place(path);
+                let key =
+                    blake3::keyed_hash(&copy.entry.hash.0, name.as_os_str().as_encoded_bytes());
+                if let Some(verdict) = verdicts.lock().get(&key) {
+                    return Ok(*verdict);
+                }
+                let is_checked = Some(root) == checked;
+                let mut verdict =
+                    is_checked || copy.status(path).is_ok_and(|it| it.size == copy.entry.size);
+                if !is_checked && suspects.include(path, &copy) {
+                    for part in parts_of(Ok((path.clone(), Some(copy.clone()))), 0).iter().flatten()
+                    {
+                        verdict = verdict && part.check(&version, &after_read)?.is_none();
+                    }
+                }
+                if !verdict {
+                    files.lock().insert(&copy);
+                }
+                verdicts.lock().insert(key, verdict);
+                Ok(verdict)
+            };
+            let look = |file: Result<(SharePath, Option<FileCopy>), Fault>| {
+                let passes = match file {
+                    Ok((path, _)) if !scope.covers(&path) => true,
+                    Ok((path, Some(copy))) => is_sound(&path, copy)?,
+                    _ => false,
+                };
+                is_whole.fetch_and(passes, Relaxed);
+                Ok(())
+            };
+            let mut folders = HashSet::new();
+            let all = version.files(start, |path, address| {
+                scope.reveals(path)
+                    && !address.is_in(&whole_folders)
+                    && address.is_new(&mut folders)
+            });
+            match on_own_threads(threads, || all.par_bridge().try_for_each(look)) {
+                Err(Ended::Failed(refusal)) => return Err(refusal),
+                Err(Ended::Early) => return Err(Refusal::Unavailable("it was broken off".into())),
+                Ok(()) if is_whole.into_inner() => whole_folders.extend(folders),
+                Ok(()) => versions.push(root),
+            }
+        }
+        versions.retain(|root| Some(*root) != checked);
+        Ok(Damage { versions, files: files.into_inner() })
+    }
+
+    /// Like [`Self::holds`], but counts only the copies in the store and in `adopted` folders.
+    pub fn holds_as_mirror(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        adopted: &[PathBuf],
+    ) -> bool {
+        let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
+        let store = share_dir.store();
+        self.holds_within(share, root, scope, |copy| copy.is_within(&store, adopted))
+    }
+
     /// Whether every file in `scope` of the version has a copy that is not withdrawn, with the size
     /// and times that it had when it was hashed. Reads only what was withdrawn, and changes nothing.
     pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
         self.holds_within(share, root, scope, |_| true)
     }
 
-    /// Like [`Self::holds`], but counts only the copies in folders that `counts` accepts.
-    pub fn holds_within(
+    fn holds_within(
         &self,
         share: ShareId,
         root: Hash,
         scope: &Scope,
-        counts: impl Fn(&Path) -> bool + Sync,
+        counts: impl Fn(&FileCopy) -> bool + Sync,
     ) -> bool {
         let Ok(version) = self.bound_version(share, root) else { return false };
         let share_dir = &version.share_dir;
@@ -64,7 +193,7 @@ impl Library {
             let is_intact = |copy: FileCopy| {
                 copy.has_tree(&packs)
                     && !suspects.include(&path, &copy)
-                    && counts(&copy.spot.site.folder)
+                    && counts(&copy)
                     && copy.is_untouched(&path)
             };
             !scope.covers(&path) || copy.is_some_and(is_intact)
@@ -90,8 +219,8 @@ impl Library {
         };
         let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
         let (stores, folders) = ([self.layout.stores(), share_dir.store()], Mutex::new(Vec::new()));
-        let is_outside = |folder: &Path| {
-            let mut folders = folders.lock();
+        let is_outside = |copy: &FileCopy| {
+            let (folder, mut folders) = (&*copy.spot.site.folder, folders.lock());
             if !folders.iter().any(|it| it == folder) {
                 folders.push(folder.to_owned());
             }
@@ -118,10 +247,7 @@ impl Library {
         pass: Pass,
         after_read: impl Fn(u64) -> ControlFlow<()> + Sync,
     ) -> Result<u64, Refusal> {
-        let (threads, start) = match pass {
-            Pass::Fast => (THREADS, 0),
-            Pass::Slow { start } => (1, start),
-        };
+        let (threads, start) = pass.threads_and_start();
         let (version, failures) = (self.bound_version(share, root)?, AtomicU64::new(0));
         let parts = version.files(start, |_, _| true).flat_map(|file| parts_of(file, start));
         let check = |part: Result<Part, Fault>| {

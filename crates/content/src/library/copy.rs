@@ -61,6 +61,12 @@ impl FileCopy {
         self.spot.site.folder.join(self.on_disk(path))
     }
 
+    /// Whether it lies in a mirror's `store` or in one of its `adopted` folders.
+    pub fn is_within(&self, store: &Path, adopted: &[PathBuf]) -> bool {
+        let folder = &*self.spot.site.folder;
+        folder.starts_with(store) || adopted.iter().any(|it| it == folder)
+    }
+
     pub fn open(&self, path: &SharePath) -> io::Result<File> {
         Tree::open(&self.spot.site.folder)?.entry(self.on_disk(path))
     }

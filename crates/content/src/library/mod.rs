@@ -33,7 +33,7 @@ mod stored_version;
 mod suspects;
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 
 pub use self::adopting::Adoption;
 pub use self::catalog::Catalog;
-pub use self::check::Pass;
+pub use self::check::{Damage, Inspection, Pass};
 use self::contents::Contents;
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
@@ -54,6 +54,7 @@ pub use self::layout::STORES;
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
 pub use self::sharing::{Base, Bases, ShareOptions};
+pub use self::suspects::Suspects;
 use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
@@ -104,6 +105,8 @@ pub struct Adopted {
     pub bytes: u64,
     /// Files in scope that are absent or differ.
     pub missing: Vec<(SharePath, FileEntry)>,
+    /// Files that once had the bytes of some of those, in folders that do not count.
+    pub strays: Vec<(PathBuf, FileEntry)>,
 }
 
 /// Who wrote the files that are hashed.

@@ -26,7 +26,7 @@ pub(super) struct Run {
     pub site: Arc<Site>,
     pub tree: Tree,
     packs: Vec<u32>,
-    suspects: Suspects,
+    pub suspects: Suspects,
     _lock: File,
 }
 

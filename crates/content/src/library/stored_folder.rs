@@ -7,7 +7,11 @@
 //!
 //! Both are written once into the pack of the run that needed them, and are named by their place
 //! and checksum. Names decide where a chunk ends, so a new row changes only the chunk around it.
+//!
+//! A copy in the share's store is recorded relative to that, so a home can be moved. A damaged folder
+//! that a later run has stored again is found through `mended/CHECKSUM`, which names the new head.
 
+use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -18,7 +22,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use countdown_model::SharePath;
+use countdown_model::{Hash, SharePath};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
@@ -35,6 +39,8 @@ use crate::row::{Row, Target};
 const NO_COPY: u8 = 0;
 const IN_SAME_FOLDER: u8 = 1;
 const IN_NEW_FOLDER: u8 = 2;
+
+const MENDED: Format = Format { magic: *b"CNTDNMND", version: 1 };
 
 pub(super) struct StoredFolder {
     pub path: SharePath,
@@ -82,6 +88,42 @@ pub(super) struct FolderWriter {
     path: PathBuf,
     number: u32,
     length: u64,
+    share_dir: ShareDir,
+    store: PathBuf,
+    /// The heads of damaged folders, each with that of the same folder as it is stored now.
+    mended: Vec<(Place, Place)>,
+}
+
+/// Finds the folders that a record names.
+pub(super) struct Sites<'a> {
+    share_dir: &'a ShareDir,
+    store: OnceCell<PathBuf>,
+    known: HashMap<Vec<u8>, Arc<Site>>,
+}
+
+impl<'a> Sites<'a> {
+    pub fn new(share_dir: &'a ShareDir) -> Self {
+        Self { share_dir, store: OnceCell::new(), known: HashMap::new() }
+    }
+
+    /// Releases before 0.5 recorded the whole path of a version's folder in the store. That is the
+    /// folder of the same name in the store of today, wherever the home was then.
+    pub fn named(&mut self, recorded: &[u8]) -> Arc<Site> {
+        if let Some(site) = self.known.get(recorded) {
+            return site.clone();
+        }
+        let folder = Path::new(OsStr::from_bytes(recorded));
+        let store = || self.store.get_or_init(|| self.share_dir.store());
+        let is_a_root = |name: &&OsStr| name.to_str().is_some_and(|it| it.parse::<Hash>().is_ok());
+        let fetched = match folder.is_relative() {
+            true => Some(store().join(folder)),
+            false => folder.file_name().filter(is_a_root).map(|root| store().join(root)),
+        };
+        let fetched = fetched.filter(|fetched| folder.is_relative() || fetched.is_dir());
+        let site = Site::new(fetched.as_deref().unwrap_or(folder).into());
+        self.known.insert(recorded.into(), site.clone());
+        site
+    }
 }
 
 impl StoredFolder {
@@ -90,7 +132,17 @@ impl StoredFolder {
     }
 
     pub fn load(share_dir: &ShareDir, head: Place, path: SharePath) -> Result<Self, Fault> {
-        let mut packs = HashMap::new();
+        Self::read(share_dir, head, path.clone()).or_else(|fault| {
+            let parse = |body: &[u8]| Place::read(&mut Reader(body)).ok();
+            match layout::read(&head.mended(share_dir), &MENDED, parse) {
+                Ok(Some(head)) => Self::read(share_dir, head, path),
+                _ => Err(fault),
+            }
+        })
+    }
+
+    fn read(share_dir: &ShareDir, head: Place, path: SharePath) -> Result<Self, Fault> {
+        let (mut packs, mut sites) = (HashMap::new(), Sites::new(share_dir));
         let bytes = head.fetch(share_dir, &mut packs)?;
         let mut body = Reader(&bytes);
         let (key, modified) = (FolderKey(body.array()?), read_time(&mut body)?);
@@ -103,7 +155,7 @@ impl StoredFolder {
             let mut chunk = Reader(&chunk);
             while !chunk.0.is_empty() {
                 let (row, _) = Row::read(&path, &mut chunk)?;
-                held.push(Held::read(&row, &mut site, &mut chunk)?);
+                held.push(Held::read(&row, &mut sites, &mut site, &mut chunk)?);
                 rows.push(row);
             }
             places.push(place);
@@ -135,7 +187,13 @@ impl Below {
 
 impl Held {
     /// `folder` is that of the last copy in the chunk.
-    fn write<'a>(&'a self, row: &Row, folder: &mut Option<&'a Path>, out: &mut Vec<u8>) {
+    fn write<'a>(
+        &'a self,
+        row: &Row,
+        store: &Path,
+        folder: &mut Option<&'a Path>,
+        out: &mut Vec<u8>,
+    ) {
         match self {
             Self::Nothing if matches!(row.target, Target::Link(_)) => {}
             Self::Nothing => out.push(NO_COPY),
@@ -146,7 +204,9 @@ impl Held {
                     out.push(IN_SAME_FOLDER);
                 } else {
                     out.push(IN_NEW_FOLDER);
-                    write_text(spot.site.folder.as_os_str().as_bytes(), out);
+                    let fetched = spot.site.folder.strip_prefix(store).ok();
+                    let fetched = fetched.filter(|it| !it.as_os_str().is_empty());
+                    write_text(fetched.unwrap_or(&spot.site.folder).as_os_str().as_bytes(), out);
                 }
                 write_text(spot.site.spelling.as_deref().unwrap_or_default().as_bytes(), out);
                 out.extend(spot.stamp.to_le_bytes());
@@ -161,7 +221,12 @@ impl Held {
         }
     }
 
-    fn read(row: &Row, site: &mut Option<Arc<Site>>, chunk: &mut Reader) -> Result<Self, Fault> {
+    fn read(
+        row: &Row,
+        sites: &mut Sites,
+        site: &mut Option<Arc<Site>>,
+        chunk: &mut Reader,
+    ) -> Result<Self, Fault> {
         match row.target {
             Target::Link(_) => return Ok(Self::Nothing),
             Target::Folder(_) => return Ok(Self::Folder(Below::new(Address::read(chunk)?))),
@@ -169,11 +234,7 @@ impl Held {
         }
         match chunk.u8()? {
             NO_COPY => return Ok(Self::Nothing),
-            IN_NEW_FOLDER => {
-                let folder = Path::new(OsStr::from_bytes(chunk.text()?));
-                site.take_if(|site| *site.folder != *folder);
-                site.get_or_insert_with(|| Site::new(folder.into()));
-            }
+            IN_NEW_FOLDER => *site = Some(sites.named(chunk.text()?)),
             _ => {}
         }
         let spelling = str::from_utf8(chunk.text()?).map_err(Fault::damaged)?;
@@ -197,6 +258,10 @@ impl Address {
     /// Whether every file below it is known to have a copy.
     pub fn is_complete(self) -> bool {
         matches!(self, Self::Stored(_, totals) if totals.copies == totals.files)
+    }
+
+    pub fn is_in(self, places: &HashSet<Place>) -> bool {
+        matches!(self, Self::Stored(place, _) if places.contains(&place))
     }
 
     /// False if it is in `seen`, to which it is added.
@@ -229,6 +294,10 @@ impl Place {
         Ok(Self { pack, offset, length, checksum: reader.array()? })
     }
 
+    fn mended(&self, share_dir: &ShareDir) -> PathBuf {
+        share_dir.dir.join(format!("mended/{:032x}", u128::from_be_bytes(self.checksum)))
+    }
+
     fn fetch(
         &self,
         share_dir: &ShareDir,
@@ -257,7 +326,8 @@ impl FolderWriter {
         let path = share_dir.pack(&FOLDERS, number);
         let draft = layout::draft(&path, &FOLDERS.format).map_err(LibraryError::store(&path))?;
         let pack = BufWriter::with_capacity(1 << 20, draft);
-        Ok(Self { pack, path, number, length: Format::BYTES as u64 })
+        let (length, store) = (Format::BYTES as u64, share_dir.store());
+        Ok(Self { pack, path, number, length, share_dir: share_dir.clone(), store, mended: vec![] })
     }
 
     /// Stores what `earlier`, the folder at the same path in another version, does not have.
@@ -277,9 +347,10 @@ impl FolderWriter {
         let (mut chunk, mut rows, mut copies_in) = (Vec::new(), 0, None);
         for (position, (row, held)) in folder.rows.iter().zip(held).enumerate() {
             row.write(&mut chunk);
-            held.write(row, &mut copies_in, &mut chunk);
+            held.write(row, &self.store, &mut copies_in, &mut chunk);
             if let Held::Folder(below) = held {
                 totals.add(below.address.stored().1);
+                self.mended.extend(earlier.and_then(|it| self.damaged(it, row, below.address)));
             }
             totals.copies += u64::from(matches!(held, Held::File(_)));
             rows += 1;
@@ -298,7 +369,31 @@ impl FolderWriter {
             return Ok(());
         }
         let draft = self.pack.into_inner().map_err(io::Error::from);
-        draft.and_then(|it| layout::commit(it, &self.path)).map_err(LibraryError::store(&self.path))
+        draft
+            .and_then(|it| layout::commit(it, &self.path))
+            .map_err(LibraryError::store(&self.path))?;
+        self.mended.iter().try_for_each(|(damaged, sound)| {
+            let (path, mut body) = (damaged.mended(&self.share_dir), Vec::new());
+            std::fs::create_dir_all(path.with_file_name("")).map_err(LibraryError::store(&path))?;
+            sound.write(&mut body);
+            layout::write(&path, &MENDED, &body)
+        })
+    }
+
+    /// The heads of the folder `row` in `earlier` and `now`, if it is unchanged and the first cannot
+    /// be read. Other versions may have that head too.
+    fn damaged(&self, earlier: &StoredFolder, row: &Row, now: Address) -> Option<(Place, Place)> {
+        let position = earlier.folder.position(&row.name)?;
+        let (Held::Folder(before), now) = (&earlier.held[position], now.stored().0) else {
+            return None;
+        };
+        let Address::Stored(before, _) = before.address else { return None };
+        let is_damaged = |path| StoredFolder::load(&self.share_dir, before, path).is_err();
+        (before != now
+            && matches!((&earlier.folder.rows[position].target, &row.target),
+                (Target::Folder(was), Target::Folder(is)) if was == is)
+            && earlier.path.join(&row.name).is_ok_and(is_damaged))
+        .then_some((before, now))
     }
 
     fn put(

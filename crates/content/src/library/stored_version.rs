@@ -269,14 +269,14 @@ impl StoredVersion {
     fn load(&self, address: Address, path: SharePath) -> Result<StoredFolder, Fault> {
         match address {
             Address::Stored(head, _) => StoredFolder::load(&self.share_dir, head, path),
-            Address::Format1(number) => self.image().load(number, path),
+            Address::Format1(number) => self.image().load(&self.share_dir, number, path),
         }
     }
 
     fn totals_of(&self, address: Address) -> Result<Totals, Fault> {
         match address {
             Address::Stored(_, totals) => Ok(totals),
-            Address::Format1(number) => self.image().totals(number),
+            Address::Format1(number) => self.image().totals(&self.share_dir, number),
         }
     }
 

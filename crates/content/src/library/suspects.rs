@@ -9,33 +9,49 @@ use super::layout::ShareDir;
 use super::problems::{Note, Problem};
 use super::stored_version::StoredVersion;
 
-/// The files that were withdrawn, and their bytes, which a mirror keeps once for all their names.
-#[derive(Default)]
-pub(super) struct Suspects {
-    paths: BTreeSet<SharePath>,
+/// Files that may be damaged. They go by their bytes, which a mirror keeps once for all their names.
+#[derive(Clone, Debug, Default)]
+pub struct Suspects {
     bytes: BTreeSet<Hash>,
-    /// A note that cannot be read may be about any file.
+    /// Those whose bytes are not known.
+    paths: BTreeSet<SharePath>,
     is_everything: bool,
 }
 
 impl Suspects {
-    pub fn of(share_dir: &ShareDir, notes: Vec<Note>) -> Self {
+    pub fn everything() -> Self {
+        Self { is_everything: true, ..Self::default() }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.bytes.extend(&other.bytes);
+        self.paths.extend(other.paths.iter().cloned());
+        self.is_everything |= other.is_everything;
+    }
+
+    pub(super) fn of(share_dir: &ShareDir, notes: Vec<Note>) -> Self {
         let mut suspects = Self::default();
         let mut notes: Vec<_> = notes.into_iter().map(|it| it.problem).collect();
         notes.sort_by_key(|problem| problem.root);
         for notes in notes.chunk_by(|one, other| one.root == other.root) {
             let version = StoredVersion::open(share_dir.clone(), notes[0].root).ok();
             for Problem { path, root, .. } in notes {
-                let entry = version.as_ref().and_then(|it| it.entry_of(path).ok()?);
-                suspects.bytes.extend(entry.map(|entry| entry.hash));
-                suspects.paths.insert(path.clone());
+                match version.as_ref().and_then(|it| it.entry_of(path).ok()?) {
+                    Some(entry) => suspects.bytes.insert(entry.hash),
+                    None => suspects.paths.insert(path.clone()),
+                };
+                // A note that cannot be read may be about any file.
                 suspects.is_everything |= *root == Hash::default();
             }
         }
         suspects
     }
 
-    pub fn include(&self, path: &SharePath, copy: &FileCopy) -> bool {
+    pub(super) fn insert(&mut self, copy: &FileCopy) {
+        self.bytes.insert(copy.entry.hash);
+    }
+
+    pub(super) fn include(&self, path: &SharePath, copy: &FileCopy) -> bool {
         self.is_everything || self.paths.contains(path) || self.bytes.contains(&copy.entry.hash)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_client::{Capability, Inventory};
-use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress};
+use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress, Suspects};
 use countdown_model::command::Version;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
 use countdown_model::{Hash, Refusal, SharePath};
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use self::caps::HeldCap;
 use crate::freeing::{self, Freeing};
+use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
 use crate::{Freed, Replicator, blocking, tree, while_awaited};
@@ -38,6 +39,8 @@ pub(crate) struct Attempt<'a> {
     /// This device's capabilities for copying the share.
     caps: Mutex<Vec<HeldCap>>,
     seen: Mutex<Seen>,
+    /// The files of earlier versions that were found damaged.
+    rotten: Mutex<Suspects>,
 }
 
 /// Where to look for files.
@@ -56,6 +59,7 @@ impl<'a> Attempt<'a> {
             bytes_done: Arc::default(),
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
+            rotten: Mutex::default(),
             seen: Mutex::new(Seen { checked: appointment.target.revision, ..Seen::default() }),
         }
     }
@@ -179,10 +183,8 @@ impl<'a> Attempt<'a> {
 
     /// Looks at the files that were passed over, if somebody has asked for that.
     async fn passes_a_look(&self) -> bool {
-        let Appointment { share_id, scope, newest, asked, .. } = self.appointment.clone();
-        let library = self.replicator.library.clone();
-        let is_asked = self.seen.lock().checked < asked;
-        !is_asked || blocking(move || library.holds(share_id, newest.root, &scope)).await
+        let is_asked = self.seen.lock().checked < self.appointment.asked;
+        !is_asked || self.replicator.holds_newest(self.appointment).await
     }
 
     /// Has the rest of the attempt look at every file.
@@ -262,6 +264,7 @@ impl<'a> Attempt<'a> {
 
     async fn check_and_fetch(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
         let (share, store) = (&self.appointment.share, Store(&self.replicator.home));
+        let is_afresh = self.seen.lock().looked_at.is_none();
         let manifest = self.manifest(root, version).await?;
         let folder = store.version(share, root)?;
         if let Some(copy) = store.adopted(share)?
@@ -269,23 +272,46 @@ impl<'a> Attempt<'a> {
         {
             tracing::warn!(%share, "cannot use the adopted copy: {refusal}");
         }
-        let mut files =
-            self.look_in(Folder::Fetched(folder.clone()), &manifest, drop).await?.missing;
-        // One copy serves all names of the same bytes.
-        files.sort_unstable_by(|a, b| (a.1.content(), &a.0).cmp(&(b.1.content(), &b.0)));
-        files.dedup_by_key(|(_, entry)| entry.content());
-        files.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+        let look = || self.look_in(Folder::Fetched(folder.clone()), &manifest, drop);
+        let mut found = look().await?;
+        if is_afresh && self.link_orphans(&folder, &found.missing).await {
+            found = look().await?;
+        }
+        let mut files = one_name_each(found.missing);
         if files.is_empty() {
             return Ok(());
         }
         let sizes = files.iter().map(|(_, entry)| entry.size);
         crate::allowance::require_room(&self.replicator.home, self.appointment, sizes).await?;
+        if !found.strays.is_empty() {
+            let (gathering, done) = (Gathering::new(&folder, &files), self.bytes_done.clone());
+            let progress = move |bytes| _ = done.fetch_add(bytes, Ordering::Relaxed);
+            // What this fails to copy is fetched, which tells of a full disk too.
+            blocking(move || gathering.copy_strays(found.strays, &progress)).await.ok();
+            files = one_name_each(look().await?.missing);
+        }
+        if files.is_empty() {
+            return Ok(());
+        }
         let fetched =
             self.fetch(&self.capability(root, version).await?, root, files, &folder).await;
         // Serve what did arrive, also if the rest did not.
-        let found = self.look_in(Folder::Fetched(folder), &manifest, drop).await;
+        let mut found = look().await;
+        if let (Err(Refusal::NoPeer | Refusal::NotHere), Ok(lacking)) = (&fetched, &found)
+            && self.link_orphans(&folder, &lacking.missing).await
+        {
+            found = look().await;
+        }
         fetched?;
         found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
+    }
+
+    /// It goes through the whole store, so it is not done for each new version.
+    async fn link_orphans(&self, folder: &Path, files: &[(SharePath, FileEntry)]) -> bool {
+        let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
+        let gathering = Gathering::new(folder, files);
+        !files.is_empty()
+            && blocking(move || gathering.link_orphans(&library, share)).await.unwrap_or(false)
     }
 
     /// A file with no good copy fails it only after the others are done.
@@ -354,15 +380,28 @@ impl<'a> Attempt<'a> {
             Folder::Adopted(at) => (false, at),
             Folder::Fetched(at) => (true, at),
         };
+        let adopted = Store(&self.replicator.home).all_adopted(Some(&share))?;
+        let suspects = self.rotten.lock().clone();
         let adopt = move || {
             let (name, manifest, scope) = (&share, &manifest, &scope);
-            let adoption =
-                Adoption { name, share: share_id, manifest, scope, is_downloaded, is_earlier };
+            let (share, adopted, suspects) = (share_id, Some(&*adopted), &suspects);
+            let adoption = Adoption {
+                name,
+                share,
+                manifest,
+                scope,
+                is_downloaded,
+                is_earlier,
+                adopted,
+                suspects,
+            };
             library.take_up(adoption, at, progress)
         };
         let adopted = blocking(adopt).await?;
         if is_downloaded && !is_earlier {
-            self.seen.lock().looked_at = Some(root);
+            // A folder with files that do not count looks complete.
+            let may_have_strays = !adopted.missing.is_empty() && !adopted.strays.is_empty();
+            self.seen.lock().looked_at = Some(root).filter(|_| !may_have_strays);
         }
         let bytes = adopted.missing.iter().map(|(_, entry)| entry.size).sum();
         self.set_missing(root, Missing { files: adopted.missing.len() as u64, bytes });
@@ -412,6 +451,14 @@ impl<'a> Attempt<'a> {
         *self.reported.lock() = Some(report);
         Ok(())
     }
+}
+
+/// One copy serves all names of the same bytes.
+fn one_name_each(mut files: Vec<(SharePath, FileEntry)>) -> Vec<(SharePath, FileEntry)> {
+    files.sort_unstable_by(|a, b| (a.1.content(), &a.0).cmp(&(b.1.content(), &b.0)));
+    files.dedup_by_key(|(_, entry)| entry.content());
+    files.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+    files
 }
 
 /// Whether a failure to copy says nothing against what this device has.

@@ -12,17 +12,15 @@
 mod paged;
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use countdown_model::{Hash, SharePath};
 
 use self::paged::Paged;
-use super::copy::{Site, Spot};
-use super::stored_folder::{Address, Below, Held, StoredFolder};
+use super::copy::Spot;
+use super::layout::ShareDir;
+use super::stored_folder::{Address, Below, Held, Sites, StoredFolder};
 use crate::FileEntry;
 use crate::codec::{Format, Reader};
 use crate::fault::Fault;
@@ -67,9 +65,14 @@ impl Image {
     }
 
     /// The folder at node `number`.
-    pub fn load(&self, number: u32, path: SharePath) -> Result<StoredFolder, Fault> {
+    pub fn load(
+        &self,
+        share_dir: &ShareDir,
+        number: u32,
+        path: SharePath,
+    ) -> Result<StoredFolder, Fault> {
         let extent = self.extent(number)?;
-        let (mut rows, mut held, mut last) = (Vec::new(), Vec::new(), None);
+        let (mut rows, mut held, mut sites) = (Vec::new(), Vec::new(), Sites::new(share_dir));
         for number in extent.first..extent.first + extent.entries {
             let record = self.record(number)?;
             let mut record = Reader(&record);
@@ -77,7 +80,7 @@ impl Image {
                 self.file.at(self.names_at() + u64::from(record.u32()?), record.u16()?.into())?;
             let name = str::from_utf8(&name).map_err(Fault::damaged)?;
             let target = if record.u16()? == 0 {
-                held.push(self.spot(number, &mut last)?.map_or(Held::Nothing, Held::File));
+                held.push(self.spot(number, &mut sites)?.map_or(Held::Nothing, Held::File));
                 Target::File(FileEntry::new(record.u64()?, Hash(record.array()?)))
             } else {
                 held.push(Held::Folder(Below::new(Address::Format1(number))));
@@ -88,7 +91,7 @@ impl Image {
         Ok(StoredFolder::new(path, Folder::new(self.key(number), None, rows), held, Vec::new()))
     }
 
-    pub fn totals(&self, number: u32) -> Result<Totals, Fault> {
+    pub fn totals(&self, share_dir: &ShareDir, number: u32) -> Result<Totals, Fault> {
         if self.totals.get().is_none() {
             let mut all = HashMap::new();
             for number in (0..self.nodes).rev() {
@@ -96,7 +99,8 @@ impl Image {
                     continue;
                 }
                 let Extent { first, entries, .. } = self.extent(number)?;
-                let mut totals = self.load(number, SharePath::root())?.folder.own_totals();
+                let mut totals =
+                    self.load(share_dir, number, SharePath::root())?.folder.own_totals();
                 (first..first + entries)
                     .filter_map(|it| all.get(&it))
                     .for_each(|it| totals.add(*it));
@@ -127,18 +131,15 @@ impl Image {
         Ok(FolderRef::new(self.key(number).summary(entries), top, None))
     }
 
-    /// `last` is the folder of the copy before, which is mostly the same.
-    fn spot(&self, number: u32, last: &mut Option<Arc<Site>>) -> Result<Option<Spot>, Fault> {
+    fn spot(&self, number: u32, sites: &mut Sites) -> Result<Option<Spot>, Fault> {
         let offset = self.copies_at() + u64::from(number) * COPY_BYTES;
         let record = self.file.at(offset, COPY_BYTES as usize)?;
         let mut record = Reader(&record);
         let Some(folder) = self.text(record.u64()?)? else { return Ok(None) };
-        let folder = Path::new(OsStr::from_bytes(&folder));
-        last.take_if(|last| *last.folder != *folder);
         let spelling = self.text(record.u64()?)?.map(String::from_utf8);
         let spelling = spelling.transpose().map_err(Fault::damaged)?;
         Ok(Some(Spot {
-            site: last.get_or_insert_with(|| Site::new(folder.into())).spelled(spelling.as_deref()),
+            site: sites.named(&folder).spelled(spelling.as_deref()),
             stamp: record.u64()?,
             pack: record.u32()?,
             tree_at: record.u64()?,

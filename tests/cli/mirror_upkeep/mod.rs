@@ -1,5 +1,7 @@
 //! What a mirror does to keep its copies whole, and what it says of them.
 
+mod own_stores;
+
 use std::fs;
 use std::path::PathBuf;
 

@@ -1,5 +1,7 @@
 //! `shares`, `versions`, `prune` and `unshare`.
 
+mod last_copies;
+
 use std::fs;
 use std::process::Stdio;
 use std::time::{Duration, Instant};

@@ -1,0 +1,87 @@
+//! Brings into a version's folder the bytes that are on this device already, but do not count there.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use countdown_content::{FileEntry, Library};
+use countdown_model::{Hash, ShareId, SharePath};
+
+use crate::store::content_among;
+use crate::tree::{self, Wanted};
+
+/// The files that a version lacks, and the folder that they belong in.
+pub(crate) struct Gathering {
+    folder: PathBuf,
+    lacking: HashMap<(u64, Hash), (SharePath, FileEntry)>,
+    sizes: HashSet<u64>,
+}
+
+impl Gathering {
+    pub fn new(folder: &Path, files: &[(SharePath, FileEntry)]) -> Self {
+        let lacking = HashMap::from_iter(files.iter().map(|it| (it.1.content(), it.clone())));
+        let sizes = lacking.keys().map(|(size, _)| *size).collect();
+        Self { folder: folder.into(), lacking, sizes }
+    }
+
+    /// Links those that lie anywhere in the store with no version knowing of them. That is what a
+    /// narrower appointment leaves, or a start without the store's disk. False if there are none.
+    pub fn link_orphans(mut self, library: &Library, share: ShareId) -> io::Result<bool> {
+        let own = self.folder.canonicalize()?;
+        let store = own.parent().unwrap_or(&own).to_owned();
+        let (mut waiting, mut files) = (vec![store], Vec::new());
+        while let Some(folder) = waiting.pop() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let Ok(found) = entry.metadata() else { continue };
+                if found.is_dir() && entry.path() != own {
+                    waiting.push(entry.path());
+                } else if found.is_file() && self.sizes.contains(&found.len()) {
+                    files.push((entry.path(), found.ino(), found.len()));
+                }
+            }
+        }
+        if files.is_empty() {
+            return Ok(false);
+        }
+        let used = library.used_files(share).map_err(io::Error::other)?;
+        let mut known: HashSet<u64> =
+            files.iter().filter(|(path, ..)| used.contains(path)).map(|it| it.1).collect();
+        let mut has_linked = false;
+        for (path, _, size) in files.into_iter().filter(|(_, inode, _)| known.insert(*inode)) {
+            let Some(Wanted { source, place, .. }) = self.claim(path, size) else { continue };
+            // Whatever has the name lacks these bytes.
+            fs::remove_file(&place).ok();
+            has_linked |=
+                fs::hard_link(&source, &place).or_else(|_| fs::rename(source, place)).is_ok();
+        }
+        Ok(has_linked)
+    }
+
+    /// Copies those that `strays` still have. They are the user's files, and may be edited in place.
+    pub fn copy_strays(
+        mut self,
+        strays: Vec<(PathBuf, FileEntry)>,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> io::Result<()> {
+        let claim = |(path, entry): (PathBuf, FileEntry)| {
+            progress(entry.size.max(1));
+            let is_there = path.symlink_metadata().is_ok_and(|found| found.is_file());
+            (is_there && self.lacking.contains_key(&entry.content()))
+                .then(|| self.claim(path, entry.size))?
+        };
+        let files: Vec<_> = strays.into_iter().filter_map(claim).collect();
+        tree::copy_all(self.folder.parent().unwrap_or(&self.folder), &files, progress)
+    }
+
+    /// The lacking file whose bytes `source` has, with its folder made.
+    fn claim(&mut self, source: PathBuf, size: u64) -> Option<Wanted> {
+        let is_lacking = |content: &_| self.lacking.contains_key(content);
+        let content = content_among(&source, size, &self.sizes, is_lacking).ok()??;
+        let (path, entry) = self.lacking.remove(&content)?;
+        let place = self.folder.join(path.as_str());
+        fs::create_dir_all(place.parent()?).ok()?;
+        Some(Wanted { source, place, entry })
+    }
+}

@@ -1,0 +1,55 @@
+# One gate for deletion
+
+Testers of release 0.4 lost a share's last copy in seven ways, each a neighbour of one that [an earlier round](pruning.md#the-last-copy) had mended. The check
+lived in the command, which guessed from the ledger who else had a copy. The device that did the deleting checked nothing.
+
+## Every place that deletes or replaces stored content
+
+| Place | What goes | Now |
+|---|---|---|
+| `forget` and its `sweep` (crates/mirror) | A mirror's fetched files, and with the last version its tree | The gate |
+| `Library::forget` | Versions' records and hash trees. Without them, files cannot be served | Called only by the gate, which chooses the versions |
+| `tree::delete`, to make room | The tree, which may have the last links to a whole version | `give_up_tree`, in the gate |
+| `tree::update` | Names in the tree, and twins | Runs only once a later version is whole in the store |
+| `prune` and `unshare` on the device that runs them | The same as `forget` | The gate. A dismissed mirror's copy is left alone |
+| `Client::prune`, `Client::unshare`, and the bare `Command`s | Nothing themselves: they ask | The first two make the commands' check. A bare request gives a mirror no leave |
+| `Library::take_up` | A version's record of where its files are | Deletes no file. See [a mirror's own store](a-mirrors-own-store.md) |
+| A mirror's download | A file in a version's folder whose bytes are wrong | Replaced only by verified bytes |
+| `set_aside`, `link_aside`, `unbind` after a restore | Nothing: they rename, link or stop serving | |
+| The on-demand cache, `recent`, listings on disk, drafts and working files | What can be fetched or made again | Exempt |
+| `get --delete` and `--replace` | Files in a reader's own folder | They have a guard of their own |
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Mend the command's check again | It cannot speak for a mirror that acts a week later, or for a program that sends the request itself |
+| The request in the ledger says "checked" | A mirror cannot tell a request of a second ago from one of last week without trusting clocks |
+| Each mirror always asks the publisher | A laptop that runs `unshare` need not be serving, and twenty mirrors would each have it read the share |
+| A late mirror renames its tree aside | It would need a second command to free, and a second folder to account for. Staying appointed does the same, and shows in `mirror list` |
+| **The device that deletes keeps whatever may be a last copy, unless it has a `Leave`** | Kept |
+
+## The rule
+
+With no leave, a device keeps its latest whole version, and any file whose bytes a kept version has without a known copy in the store. That second part goes by size and
+hash, not by the records, so it also holds when the records are wrong. An ordinary prune needs no more, and so no publisher.
+
+A leave comes in one of three ways:
+
+- `--last-copy` is stored in the ledger with the request, so an absent mirror gets it. Any later publication, appointment or deletion ends it.
+- The command's check goes straight to each mirror that is serving, for that one request. It is kept in memory for a minute. The timer can only cause another check.
+- The mirror asks the publisher. So that it can, a publisher keeps the newest version's record until the last mirror has let go.
+
+A mirror never counts on what another has fetched. The command may, for a prune, since a kept version stays; the mirror that is counted on is then given no leave.
+
+For `unshare` the proof is a copy outside every store of that device, synced and hashed from the disk. Sizes and times would miss rot that nobody has read yet. For `prune`
+they are enough, with no file withdrawn: it runs often, and leaves the mirrors a whole version anyway.
+
+## Costs and limits
+
+- `unshare` reads the share once, unless it has `--last-copy`. Each mirror that comes late has it read again.
+- `prune` always asks the publisher, and waits up to 9 s for one that is silent.
+- A mirror that lacks part of a kept version hashes the files that it would delete, if they have the size of a lacking one.
+- No check can cover a copy that is lost after it. A full mirror that has given up its tree for the publisher's whole copy has no whole version until it has fetched the new one.
+
+None of this was timed.

@@ -1,0 +1,131 @@
+//! A mirror relies only on its own store and on adopted folders, and does not forget what it has there.
+
+use std::fs;
+
+use crate::common::{Cluster, MIB, assert_same_folders, copy_folder, eventually, noise, write};
+
+const TREE: &str = "homes/peer-1/mirrors/reel/newest";
+
+/// `peer-1` has two reels, which it fetched for a version that is no longer the newest.
+fn show() -> Cluster {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("one/cut", MIB), ("two/cut", MIB)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    write(cluster.path("reel/notes"), "day 2");
+    cluster.admin().ok("share reel --name reel --wait");
+    cluster
+}
+
+fn lose_publisher(cluster: &Cluster) {
+    cluster.stop("admin");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+}
+
+#[track_caller]
+fn assert_served(cluster: &Cluster, cap: &str) {
+    let read = cluster.agent(1).once_available(&format!("cat {cap} one/cut"));
+    assert!(read.stdout == noise("one/cut", MIB), "{}", read.stderr);
+}
+
+#[test]
+fn a_mirror_that_has_published_once_still_keeps_a_copy_of_its_own() {
+    let cluster = show();
+    let admin = cluster.admin();
+    admin.ok("owners reel --add peer-1");
+    copy_folder(&cluster.path(TREE), &cluster.path("scratch"));
+    for folder in ["scratch", "reel"] {
+        write(cluster.path(folder).join("fix"), "fix");
+    }
+    cluster.device("peer-1").ok("share scratch --name reel --allow-revert");
+    write(cluster.path("reel/notes"), "day 3");
+    admin.ok("share reel --name reel --wait --allow-revert");
+    admin.ok("prune reel --keep 1");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    let cap = cluster.grant(9);
+    lose_publisher(&cluster);
+    fs::remove_dir_all(cluster.path("scratch")).unwrap();
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_mirror_whose_home_was_copied_uses_the_new_one_and_fetches_nothing() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(9));
+    lose_publisher(&cluster);
+    cluster.stop("peer-1");
+    copy_folder(&cluster.path("homes/peer-1"), &cluster.path("homes/larger"));
+    let _peer = cluster.device("larger").start("serve");
+    admin.ok("mirror verify reel");
+    admin.ok("prune reel --keep 1");
+    admin.ok("mirror verify reel");
+    fs::remove_dir_all(cluster.path("homes/peer-1")).unwrap();
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_mirror_that_started_without_its_disk_finds_its_files_again() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(9));
+    admin.ok("prune reel --keep 1");
+    lose_publisher(&cluster);
+    cluster.stop("peer-1");
+    let (place, away) = (cluster.path("homes/peer-1/mirrors"), cluster.path("away"));
+    fs::rename(&place, &away).unwrap();
+    cluster.restart("peer-1");
+    eventually("it fails", || (admin.json("mirror list")[0]["state"] == "failing").then_some(()));
+    cluster.stop("peer-1");
+    fs::remove_dir_all(&place).unwrap();
+    std::os::unix::fs::symlink(away, place).unwrap();
+    cluster.restart("peer-1");
+    admin.ok("mirror verify reel");
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_mirror_that_was_narrowed_and_pruned_can_be_widened_again() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(9));
+    admin.ok("prune reel --keep 1");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    admin.ok("mirror add reel --to peer-1 --path two");
+    admin.ok("prune reel --keep 1");
+    admin.ok("mirror add reel --to peer-1");
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_note_of_damage_that_cannot_be_read_makes_every_file_suspect() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    rot(&cluster.path(TREE).join("one/cut"));
+    write(cluster.path("homes/peer-1/library/shares/reel/withdrawn/emptied"), "");
+    cluster.restart("peer-1");
+    cluster.admin().ok("share reel --name reel --wait");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+}
+
+#[test]
+fn sharing_again_mends_a_damaged_folder_for_the_earlier_versions_too() {
+    let cluster = Cluster::new();
+    cluster.share(&[("one/cut", MIB), ("notes", 1)]);
+    let old = cluster.grant(9);
+    cluster.share(&[("notes", 2)]);
+    cluster.stop("admin");
+    let pack = cluster.path("homes/admin/library/shares/reel/0.folders");
+    let mut bytes = fs::read(&pack).unwrap();
+    let name = bytes.windows(3).position(|it| it == b"cut").unwrap();
+    bytes[name] ^= 1;
+    fs::write(pack, bytes).unwrap();
+    cluster.restart("admin");
+    cluster.admin().ok("share reel --name reel");
+    cluster.admin().ok("prune reel --keep 1");
+    assert_served(&cluster, &old);
+}
+
+/// Changes a file's bytes, and leaves its size and time.
+fn rot(file: &std::path::Path) {
+    let found = file.metadata().unwrap();
+    fs::write(file, vec![0; found.len() as usize]).unwrap();
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.set_modified(found.modified().unwrap()).unwrap();
+}

@@ -1,0 +1,174 @@
+//! No deletion takes the last copy unless it is told to, whoever asks and however late it is done.
+
+use std::fs;
+
+use countdown_client::Client;
+use countdown_model::Outcome;
+use countdown_model::command::Command;
+use serde_json::json;
+
+use crate::common::{Cluster, MIB, eventually, noise, write};
+
+const TREE: &str = "homes/peer-1/mirrors/reel/newest";
+
+/// Two reels, which `peer-1` mirrors.
+fn show() -> Cluster {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("one/cut", MIB), ("two/cut", MIB)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster
+}
+
+/// Whether a file below `folder` has the bytes that were shared as `path`.
+fn has(cluster: &Cluster, folder: &str, path: &str) -> bool {
+    let found = cluster.command("find").args([folder, "-type", "f"]).output().unwrap().stdout;
+    let wanted = noise(path, MIB);
+    let is_it = |file| fs::read(cluster.path(file)).is_ok_and(|bytes| bytes == wanted);
+    String::from_utf8(found).unwrap().lines().any(is_it)
+}
+
+fn await_refusal_to_delete(cluster: &Cluster) {
+    eventually("the mirror says what it keeps", || {
+        let reason = cluster.admin().json("mirror list reel")[0]["reason"].take();
+        reason.as_str()?.contains("may now be the last copy").then_some(())
+    });
+}
+
+#[test]
+fn a_publisher_does_not_count_on_the_files_that_it_has_as_a_mirror() {
+    let cluster = show();
+    let server = cluster.device("peer-1");
+    cluster.admin().ok("owners reel --add peer-1");
+    write(cluster.path("work/comp/v1"), "comp");
+    server.ok("share work --name reel --path comp");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    assert!(server.refused(2, "unshare reel").contains("--last-copy"));
+    server.ok("mirror remove reel --to admin");
+    assert!(server.refused(2, "unshare reel").contains("`peer-1` may have the last copy"));
+    assert!(has(&cluster, "homes/peer-1", "one/cut"));
+
+    server.ok("unshare reel --last-copy");
+    assert!(!cluster.path("homes/peer-1/mirrors/reel").exists());
+}
+
+#[test]
+fn a_dismissed_mirror_keeps_its_copy_when_it_runs_the_command_itself() {
+    let cluster = show();
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("mirror remove reel --to peer-1");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    let ran = cluster.device("peer-1").run("unshare reel");
+    assert!(ran.code == 0 && ran.stderr.contains("its copy stays"), "{ran:?}");
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn unshare_reads_the_copy_that_it_counts_on() {
+    let cluster = show();
+    // To the library this is as rot in the files, which leaves their sizes and times as they were.
+    let trees = cluster.path("homes/admin/library/shares/reel/0.trees");
+    let mut bytes = fs::read(&trees).unwrap();
+    bytes[32..].fill(0);
+    fs::write(trees, bytes).unwrap();
+    assert!(cluster.admin().refused(2, "unshare reel").contains("--last-copy"));
+
+    cluster.admin().ok("share reel --name reel");
+    cluster.stop("admin");
+    cluster.admin().ok("unshare reel");
+    assert!(!cluster.path(TREE).exists(), "a publisher need not be serving");
+}
+
+#[test]
+fn a_folder_that_a_mirror_has_adopted_is_a_copy_but_its_own_store_cannot_be_adopted() {
+    let cluster = show();
+    let refusal = cluster.device("peer-1").refused(2, &format!("mirror adopt reel {TREE}"));
+    assert!(refusal.contains("cp -al"), "{refusal}");
+
+    crate::common::copy_folder(&cluster.path("reel"), &cluster.path("archive"));
+    cluster.device("peer-2").ok("mirror adopt reel archive");
+    cluster.admin().ok("mirror add reel --to peer-2");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    cluster.admin().ok("unshare reel");
+    assert!(!has(&cluster, "homes", "one/cut") && has(&cluster, "archive", "one/cut"));
+}
+
+#[test]
+fn unshare_leaves_a_folder_in_its_store_that_an_earlier_release_let_another_share_adopt() {
+    let cluster = show();
+    let home = countdown_wire::Home::new(cluster.path("homes/peer-1"));
+    let adopted = cluster.path(TREE).canonicalize().unwrap();
+    home.save("copies.json", &json!({"folders": {"renamed": adopted}})).unwrap();
+    cluster.admin().ok("unshare reel");
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn a_program_cannot_take_the_last_copy_unawares() {
+    let cluster = show();
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, share) =
+            (Client::open(cluster.admin().home).unwrap(), "reel".parse().unwrap());
+        let refusal = client.unshare("reel".parse().unwrap(), false).await.unwrap_err();
+        assert_eq!(refusal.outcome(), Outcome::BadInput);
+        client.group().command(Command::Unshare { share, revoke: false }).await.unwrap();
+    });
+    cluster.stop("peer-1");
+    cluster.restart("peer-1");
+    await_refusal_to_delete(&cluster);
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn a_mirror_that_comes_late_to_an_unshare_keeps_what_has_become_the_last_copy() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    cluster.admin().refused(6, "unshare reel");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    cluster.restart("peer-1");
+    await_refusal_to_delete(&cluster);
+    cluster.admin().refused(2, "unshare reel");
+    assert!(has(&cluster, TREE, "one/cut"));
+
+    cluster.admin().ok("unshare reel --last-copy");
+    eventually("it has let go", || (cluster.admin().json("shares") == json!([])).then_some(()));
+    assert!(!has(&cluster, "homes", "one/cut"));
+}
+
+#[test]
+fn a_repeated_unshare_frees_a_mirror_that_could_not_reach_the_publisher() {
+    let cluster = show();
+    ["admin", "peer-1"].iter().for_each(|peer| cluster.stop(peer));
+    cluster.admin().refused(6, "unshare reel");
+    cluster.restart("peer-1");
+    await_refusal_to_delete(&cluster);
+    cluster.admin().ok("unshare reel");
+    assert!(!has(&cluster, "homes", "one/cut"));
+}
+
+#[test]
+fn prune_frees_a_narrowed_mirror_only_of_files_that_are_somewhere_else() {
+    let cluster = show();
+    let admin = cluster.admin();
+    cluster.share(&[("notes", 10)]);
+    admin.ok("mirror add reel --to peer-1 --path two");
+    fs::rename(cluster.path("reel"), cluster.path("away")).unwrap();
+    admin.ok("prune reel --keep 1");
+    assert!(has(&cluster, "homes/peer-1", "one/cut"));
+
+    fs::rename(cluster.path("away"), cluster.path("reel")).unwrap();
+    admin.ok("prune reel --keep 1");
+    assert!(!has(&cluster, "homes/peer-1", "one/cut") && has(&cluster, TREE, "two/cut"));
+}
+
+#[test]
+fn prune_does_not_believe_a_report_of_a_copy_that_is_gone() {
+    let cluster = show();
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    let root = cluster.admin().json("share reel --name reel --wait")["version"].take();
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    let fetched = cluster.path("homes/peer-1/mirrors/reel").join(root.as_str().unwrap());
+    fs::write(fetched.join("one/cut"), "").unwrap();
+    assert!(cluster.admin().refused(2, "prune reel --keep 1").contains("--last-copy"));
+    assert!(has(&cluster, "homes/peer-1", "one/cut"));
+}
