@@ -166,6 +166,10 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
         Ok(freed.bytes)
     };
     let mut bytes = free_here().await?;
+    for folder in ShareRecords::new(&context.home).set_aside(name) {
+        let folder = shown(&folder);
+        context.out.note(format_args!("files that the group does not know stay in `{folder}`"));
+    }
     if share.publisher != myself.name {
         let publisher = &share.publisher;
         context.out.note(format_args!("to free the library of {publisher}, run this there too"));

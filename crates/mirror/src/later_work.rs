@@ -1,26 +1,36 @@
-//! What a mirror does with work that is later than the backup from which its group was restored.
+//! What a device does with work that is later than the backup from which its group was restored.
 //!
-//! The ledger cannot keep a version that it has never heard of, and the mirror may have its only
-//! copy. So the mirror changes nothing until an owner shares again. If that version lacks any of
-//! the later files, the mirror first sets its copy aside.
+//! The ledger cannot keep a version that it has never heard of, and this device's store may have its
+//! only copy. So a mirror changes nothing until an owner shares again. Before anything in the store
+//! is deleted or replaced, it is set aside, unless the newest version has all of the later files.
 
 use std::collections::HashSet;
 
-use countdown_content::{Library, LibraryError};
+use countdown_content::{Catalog, Library, LibraryError};
 use countdown_model::mirror::Appointment;
-use countdown_model::{Hash, Refusal};
+use countdown_model::{Hash, Name, Refusal, Scope};
+use countdown_wire::Home;
 
+use crate::records::UNLISTED;
 use crate::store::Store;
 use crate::{Replicator, ShareRecords, blocking, local};
+
+/// With more unknown versions than this, setting a store aside takes less than comparing them.
+const MOST_COMPARED: usize = 16;
 
 impl Replicator {
     /// Refuses while the ledger's newest version may be older than this mirror's.
     pub(crate) async fn require_not_ahead(&self, appointment: &Appointment) -> Result<(), Refusal> {
-        let share = &appointment.share;
-        if appointment.ended
-            || ShareRecords::new(&self.home).unknown_versions(share)?.is_empty()
-            || self.client.share(share.clone()).await?.unconfirmed.is_none()
-        {
+        let (share, id) = (&appointment.share, appointment.share_id);
+        let unknown = ShareRecords::new(&self.home).unknown_versions(share)?;
+        if appointment.ended || unknown.is_empty() {
+            return Ok(());
+        }
+        let library = self.library.clone();
+        let own = blocking(move || library.newest(id)).await.ok().flatten();
+        let is_known =
+            own.is_some_and(|it| !unknown.contains(&it.root) && !unknown.contains(&UNLISTED));
+        if is_known || self.client.share(share.clone()).await?.unconfirmed.is_none() {
             return Ok(());
         }
         Err(Refusal::Unavailable(format!(
@@ -29,41 +39,60 @@ impl Replicator {
         )))
     }
 
-    /// Call it before changing the tree or deleting anything. `is_whole` says whether this mirror
-    /// has all of the ledger's newest version.
+    /// Call it before changing the tree. `is_whole` says whether this mirror has all of the ledger's
+    /// newest version.
     pub(crate) async fn keep_later_work(
         &self,
         appointment: &Appointment,
         is_whole: bool,
     ) -> Result<(), Refusal> {
-        let (records, share) = (ShareRecords::new(&self.home), &appointment.share);
-        let unknown = records.unknown_versions(share)?;
-        if unknown.is_empty() {
-            return Ok(());
-        }
-        let (this, appointment) = (self.clone(), appointment.clone());
-        let set_aside = move || {
-            let is_taken_over = |root: &Hash| {
-                (*root == appointment.newest.root && !appointment.ended)
-                    || (is_whole && is_within(&this.library, &appointment, *root).unwrap_or(false))
-            };
-            let lost = unknown.into_iter().find(|root| !is_taken_over(root));
-            lost.map(|root| Store(&this.home).link_aside(&appointment.share, root)).transpose()
-        };
-        if let Some(aside) = blocking(set_aside).await.map_err(local)? {
-            let aside = aside.display();
-            tracing::warn!(%share, "files that the restored group does not know are kept in {aside}");
-        }
-        records.clear_unknown_versions(share).await
+        let (Self { home, library, .. }, appointment) = (self.clone(), appointment.clone());
+        blocking(move || {
+            set_aside_unless(&home, &appointment.share, |unknown| {
+                is_whole && are_within(&library, &appointment, unknown).unwrap_or(false)
+            })
+        })
+        .await
     }
 }
 
-/// Whether the newest version has the bytes of every file in the version `root`.
-fn is_within(library: &Library, of: &Appointment, root: Hash) -> Result<bool, LibraryError> {
-    let contents = |root| -> Result<HashSet<_>, LibraryError> {
-        let manifest = library.manifest_for(of.share_id, root, &of.scope, None)?;
-        let files = manifest.entries(&of.scope).filter_map(|(_, entry)| entry.kind.file());
-        Ok(files.map(|file| file.content()).collect())
+/// Call it before deleting from the store of `share`. It waits for the disk.
+pub(crate) fn set_later_work_aside(home: &Home, share: &Name) -> Result<(), Refusal> {
+    set_aside_unless(home, share, |_| false)
+}
+
+fn set_aside_unless(
+    home: &Home,
+    share: &Name,
+    are_safe: impl FnOnce(&[Hash]) -> bool,
+) -> Result<(), Refusal> {
+    let records = ShareRecords::new(home);
+    let unknown = records.unknown_versions(share)?;
+    let Some(&latest) = unknown.first() else { return Ok(()) };
+    if Store(home).share(share).try_exists().map_err(local)? && !are_safe(&unknown) {
+        let aside = Store(home).link_aside(share, latest).map_err(local)?;
+        let aside = aside.display();
+        tracing::warn!(%share, "files that the restored group does not know are kept in {aside}");
+    }
+    records.clear_unknown_versions(share, &unknown)
+}
+
+/// Whether the appointed part of the newest version has the bytes of every file in the versions
+/// `roots`. The device may hold more of those than it is now appointed to.
+fn are_within(library: &Library, of: &Appointment, roots: &[Hash]) -> Result<bool, LibraryError> {
+    let contents = |version: Catalog, scope| -> Result<HashSet<_>, LibraryError> {
+        let entries = version.entries(scope)?;
+        Ok(entries.values().filter_map(|kind| Some(kind.file()?.content())).collect())
     };
-    Ok(contents(root)?.is_subset(&contents(of.newest.root)?))
+    if roots.len() > MOST_COMPARED {
+        return Ok(false);
+    }
+    let everything = Scope::everything();
+    let newest = contents(library.catalog(of.share_id, of.newest.root)?, &of.scope)?;
+    for &root in roots.iter().filter(|root| **root != of.newest.root) {
+        if !contents(library.unbound_catalog(&of.share, root)?, &everything)?.is_subset(&newest) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

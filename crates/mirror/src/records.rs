@@ -4,6 +4,7 @@
 //! shares made after its backup, and gives those names and numbers to whoever asks first. That
 //! member could publish the old root, appoint this device, and be served another owner's files.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_host::{durable, files};
+use countdown_model::command::Version;
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{GroupId, Hash, Name, Refusal, ShareId};
 use countdown_wire::Home;
@@ -20,18 +22,20 @@ use crate::store::Store;
 use crate::{blocking, local};
 
 const FOLDER: &str = "titles";
+/// Stands for the versions of a store whose library lists none.
+pub(crate) const UNLISTED: Hash = Hash([0; 32]);
 
 /// A home's record of the owner and number of each share that it has files for.
 pub struct ShareRecords<'a>(&'a Home);
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Record {
     owner: Name,
     /// The group in which `id` was last found to be this share's.
     group: GroupId,
     /// Absent once nothing is served under it.
     id: Option<ShareId>,
-    /// The versions that were this mirror's newest when a restored group did not know them as such.
+    /// The versions in this device's store that a restored group does not know, the newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unknown: Vec<Hash>,
 }
@@ -70,8 +74,14 @@ impl<'a> ShareRecords<'a> {
                 Store(self.0).set_aside(name)?;
                 self.save(name, &record)?;
             }
-            Some(earlier) if (earlier.group, earlier.id) == (group, Some(id)) => {}
-            Some(earlier) => self.save(name, &Record { unknown: earlier.unknown, ..record })?,
+            Some(earlier) => {
+                // An owner may have published some of them again.
+                let unknown = unknown_roots(client, name, &earlier.unknown).await?;
+                let record = Record { unknown, ..record };
+                if record != earlier {
+                    self.save(name, &record)?;
+                }
+            }
             None => self.save(name, &record)?,
         }
         // Also for a record that was there: the call that saved it may have failed after that.
@@ -79,16 +89,29 @@ impl<'a> ShareRecords<'a> {
         blocking(move || durable::sync_path(&folder)).await.map_err(local)
     }
 
-    /// The versions of this mirror's copy that may be later work than its restored group knows of.
+    /// The folders in which this device has set copies of the share aside. Only the user deletes them.
+    pub fn set_aside(&self, name: &Name) -> Vec<PathBuf> {
+        let (store, prefix) = (Store(self.0).share(name), format!("{name} set aside "));
+        let names = names_in(&store.with_file_name("")).unwrap_or_default().into_iter();
+        names.filter(|it| it.starts_with(&prefix)).map(|it| store.with_file_name(it)).collect()
+    }
+
+    /// The versions in this device's store that may be later work than its restored group knows of.
     pub(crate) fn unknown_versions(&self, name: &Name) -> Result<Vec<Hash>, Refusal> {
         Ok(self.load(name)?.map(|record| record.unknown).unwrap_or_default())
     }
 
-    /// Call it once nothing would be lost with those versions.
-    pub(crate) async fn clear_unknown_versions(&self, name: &Name) -> Result<(), Refusal> {
-        let _alone = self.lock().await?;
-        let Some(record) = self.load(name)? else { return Ok(()) };
-        self.save(name, &Record { unknown: Vec::new(), ..record })
+    /// Call it once nothing would be lost with the versions `roots`. It waits for the disk.
+    pub(crate) fn clear_unknown_versions(
+        &self,
+        name: &Name,
+        roots: &[Hash],
+    ) -> Result<(), Refusal> {
+        let _alone = lock(&self.folder()).map_err(local)?;
+        let Some(mut record) = self.load(name)? else { return Ok(()) };
+        let roots = HashSet::<_>::from_iter(roots);
+        record.unknown.retain(|root| !roots.contains(root));
+        self.save(name, &record)
     }
 
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
@@ -99,58 +122,92 @@ impl<'a> ShareRecords<'a> {
                 continue;
             };
             let Some(id) = record.id else { continue };
-            let mut mirrored = self.newest_mirrored(&name, id).await;
-            let stands = match client.share(name.clone()).await {
-                Ok(share) if share.id == id && share.creator == record.owner => {
-                    mirrored.take_if(|root| *root == share.newest.root);
-                    self.confirm(client, share).await?;
-                    true
-                }
-                Ok(_) | Err(Refusal::NoSuchName(_)) => false,
+            let share = match client.share(name.clone()).await {
+                Ok(share) if share.id == id && share.creator == record.owner => Some(share),
+                Ok(_) | Err(Refusal::NoSuchName(_)) => None,
                 Err(refusal) => return Err(refusal),
             };
-            record.unknown.extend(mirrored);
-            if !stands {
+            let mut stored = self.stored_versions(&name, id).await;
+            if let Some(share) = &share {
+                self.confirm(client, share).await?;
+                stored = unknown_roots(client, &name, &stored).await?;
+                if !stored.is_empty() {
+                    tracing::warn!(share = %name, "`mirrors/{name}` has versions that this group does not know");
+                }
+            } else {
                 tracing::warn!(share = %name, "this group does not know it; share it again");
+            }
+            let earlier = HashSet::<_>::from_iter(record.unknown.clone());
+            stored.retain(|root| !earlier.contains(root));
+            record.unknown.splice(..0, stored);
+            if share.is_none() {
+                // First, as only the bindings list the versions.
+                self.save(&name, &record)?;
                 unbind(&self.0.library_dir(), id).map_err(local)?;
             }
-            self.save(&name, &Record { group, id: stands.then_some(id), ..record })?;
+            self.save(&name, &Record { group, id: share.map(|_| id), ..record })?;
         }
         Ok(())
     }
 
-    /// The root of the last version that this device has fetched files for. If the library cannot
-    /// say, it is one that no version has.
-    async fn newest_mirrored(&self, name: &Name, id: ShareId) -> Option<Hash> {
-        let library = Store(self.0).share(name).exists().then(|| self.0.library_dir())?;
-        let newest = blocking(move || Library::open(library)?.newest(id)).await;
-        Some(newest.ok().flatten().map_or(Hash([0; 32]), |version| version.root))
+    /// The versions that this device may have fetched files for, the newest first. If the library
+    /// cannot say, it is one that no share has.
+    async fn stored_versions(&self, name: &Name, id: ShareId) -> Vec<Hash> {
+        if !Store(self.0).share(name).exists() {
+            return Vec::new();
+        }
+        let library = self.0.library_dir();
+        let versions = blocking(move || Library::open(library)?.versions(id)).await;
+        versions.ok().filter(|all| !all.is_empty()).unwrap_or(vec![UNLISTED])
     }
 
-    /// Tells a restored group the share's newest version, if only this device could have published one.
-    async fn confirm(&self, client: &Client, share: ShareView) -> Result<(), Refusal> {
-        if share.unconfirmed != Some(Confirmer::Publisher)
+    /// Tells a restored group the share's newest version, if only this device could have published
+    /// one. It fails only if the group does not answer, so that no share holds up another.
+    async fn confirm(&self, client: &Client, share: &ShareView) -> Result<(), Refusal> {
+        if share.ended
+            || share.unconfirmed != Some(Confirmer::Publisher)
             || share.publisher != client.myself().await?.name
         {
             return Ok(());
         }
-        let library = self.0.library_dir();
-        match blocking(move || Library::open(library)?.newest(share.id)).await {
-            Ok(Some(version)) => client.publish(share.name, version).await.map(drop),
-            _ => {
-                tracing::warn!(share = %share.name, "its newest version is unknown; share it again");
-                Ok(())
-            }
-        }
+        let why = match self.own_newest(client, share).await? {
+            Some(version) => match client.publish(share.name.clone(), version).await {
+                Ok(_) => return Ok(()),
+                Err(refusal) if refusal.is_undecided() => return Err(refusal),
+                Err(refusal) => refusal.to_string(),
+            },
+            None => "this home may be older than the backup".into(),
+        };
+        tracing::warn!(share = %share.name, "its newest version is unknown ({why}); share it again");
+        Ok(())
+    }
+
+    /// This device's newest version, if that is the backup's newest or is known to follow it.
+    async fn own_newest(
+        &self,
+        client: &Client,
+        share: &ShareView,
+    ) -> Result<Option<Version>, Refusal> {
+        let (library, share) = (self.0.library_dir(), share.clone());
+        let (name, backed_up) = (share.name.clone(), share.newest.root);
+        let look = move || {
+            let library = Library::open(library).ok()?;
+            let own = library.newest(share.id).ok()??;
+            let replaced = library.bases(&share.name).replaced_by(own.root);
+            let is_later = replaced.is_some_and(|number| number >= share.number);
+            Some((own, is_later, library.catalog(share.id, backed_up).is_ok()))
+        };
+        let Some((own, is_later, has_both)) = blocking(look).await else { return Ok(None) };
+        // A version that the group knows may be one that the share has since gone back from.
+        let stands = own.root == backed_up
+            || is_later
+            || (has_both && !unknown_roots(client, &name, &[own.root]).await?.is_empty());
+        Ok(stands.then_some(own))
     }
 
     async fn lock(&self) -> Result<File, Refusal> {
         let folder = self.folder();
-        let lock = move || {
-            files::private_folder(&folder)?;
-            File::create(folder.join("lock")).and_then(|file| file.lock().map(|()| file))
-        };
-        blocking(lock).await.map_err(local)
+        blocking(move || lock(&folder)).await.map_err(local)
     }
 
     fn load(&self, name: &Name) -> Result<Option<Record>, Refusal> {
@@ -164,6 +221,25 @@ impl<'a> ShareRecords<'a> {
     fn folder(&self) -> PathBuf {
         self.0.path().join(FOLDER)
     }
+}
+
+/// Those of `roots` that the group does not keep, or does not show to this device.
+async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<Vec<Hash>, Refusal> {
+    if roots.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut known = HashSet::from([client.share(name.clone()).await?.newest.root]);
+    match client.kept_versions(name.clone()).await {
+        Ok(kept) => known.extend(kept.iter().map(|it| it.root)),
+        Err(Refusal::Denied(_)) => {}
+        Err(refusal) => return Err(refusal),
+    }
+    Ok(roots.iter().copied().filter(|root| !known.contains(root)).collect())
+}
+
+fn lock(folder: &Path) -> io::Result<File> {
+    files::private_folder(folder)?;
+    File::create(folder.join("lock")).and_then(|file| file.lock().map(|()| file))
 }
 
 /// Durably removes a library's bindings of every version of the share `id`.

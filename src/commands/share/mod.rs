@@ -33,7 +33,11 @@ impl Share {
         if self.watch {
             // `.` would stay with the folder when another takes its name.
             self.folder = std::path::absolute(&self.folder)?;
-            return self.watch(context, &client, &library, only).await;
+            return tokio::select! {
+                biased;
+                ended = self.watch(context, &client, &library, only) => ended,
+                refusal = context.group_replaced(client.group()) => bail!(refusal),
+            };
         }
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;

@@ -95,6 +95,15 @@ impl Share {
     ) -> Result<Shared> {
         let last = round.changes.as_ref().map(|(root, _)| *root);
         let (turn, start) = self.start_in_turn(context, client, library, &round).await?;
+        let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
+        if is_unconfirmed && round.only.is_some() && !self.allow_revert {
+            bail!(Refusal::BadInput(format!(
+                "`{}` may have had later versions than the backup that this group was restored \
+                 from, and --path would put the rest back as the backup has it; share all of its \
+                 latest files first, or add --allow-revert",
+                self.name
+            )));
+        }
         let bases = match start.live() {
             Some(share) => {
                 bases::settle(&context.home, client, library, share, &start.myself).await?

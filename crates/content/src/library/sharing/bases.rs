@@ -135,6 +135,11 @@ impl Bases {
         (last.base(folder).root == last.root).then_some(last.follows)
     }
 
+    /// If `root` is the version that this device last published, the number of the one that it replaced.
+    pub fn replaced_by(&self, root: Hash) -> Option<u64> {
+        self.last.as_ref().filter(|last| last.root == root).map(|last| last.follows)
+    }
+
     /// The base of `folder`, or else the device's.
     pub fn of(&self, folder: Option<&Path>) -> Option<Base> {
         self.open(self.last.as_ref()?.base(folder)).map(Base)

@@ -1,0 +1,191 @@
+//! Versions that a restored group does not know, and which version it takes for the newest.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+
+use super::Group;
+use crate::common::{Device, Sandbox, copy_folder, eventually, write};
+
+#[test]
+fn a_former_publisher_keeps_the_later_work_that_it_mirrored() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 161);
+    let (admin, laptop) = (sandbox.device("admin"), group.admit("laptop"));
+    let serving = [admin.start("serve"), laptop.start("serve")];
+    write(sandbox.path("old/f"), "first take");
+    write(sandbox.path("new/f"), "later work");
+    admin.ok("share old --name reel");
+    admin.ok("owners reel --add laptop");
+    group.back_up();
+    laptop.ok("share new --name reel --wait --allow-revert");
+    drop(serving);
+
+    group.restore(" --trust-all", &[]);
+    let _serving = admin.start("serve");
+    admin.ok("remove laptop --destroyed --transfer-to admin");
+    admin.ok("share old --name reel --allow-revert");
+    let pruned = admin.run("prune reel --keep 16");
+    assert!(pruned.code == 0 && pruned.stderr.contains("set aside"), "{}", pruned.stderr);
+    assert!(has_stored(&admin, "later work"));
+}
+
+#[test]
+fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 171);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    let serving = [admin.start("serve"), peer.start("serve")];
+    write(sandbox.path("folder/sh010/plate"), "plate");
+    write(sandbox.path("folder/sh020/comp"), "first take");
+    admin.ok("share folder --name reel");
+    admin.ok("mirror add reel --to peer --path sh010");
+    // With a second owner, nothing confirms the later version unasked.
+    admin.ok("owners reel --add peer");
+    group.back_up();
+    admin.ok("mirror add reel --to peer");
+    write(sandbox.path("folder/sh020/comp"), "later work");
+    admin.ok("share folder --name reel --wait");
+    write(sandbox.path("folder/sh020/comp"), "first take");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&peer]);
+    admin.ok("share folder --name reel");
+    let _serving = [admin.start("serve"), peer.start("serve")];
+    admin.ok("share folder --name reel --wait");
+    admin.ok("prune reel --keep 1");
+    assert!(has_stored(&peer, "later work"));
+}
+
+#[test]
+fn a_prune_keeps_the_versions_between_the_backup_and_the_newest() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 181);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    let serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 1");
+    admin.ok("mirror add reel --to peer");
+    group.back_up();
+    publish(&sandbox, "take 2");
+    publish(&sandbox, "take 3");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&peer]);
+    let _serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 3");
+    admin.ok("prune reel --keep 16");
+    assert!(["take 1", "take 2", "take 3"].iter().all(|take| has_stored(&peer, take)));
+}
+
+#[test]
+fn a_mirror_that_is_only_behind_is_not_said_to_hold_later_work() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 191);
+    let admin = sandbox.device("admin");
+    let (current, lagging) = (group.admit("current"), group.admit("lagging"));
+    let mut serving = [&admin, &current, &lagging].map(|it| it.start("serve"));
+    publish(&sandbox, "take 1");
+    admin.ok("mirror add reel --to current lagging");
+    assert!(serving[2].stop());
+    write(sandbox.path("folder/f"), "take 2");
+    admin.ok("share folder --name reel");
+    admin.ok("mirror verify reel --on current");
+    group.back_up();
+    drop(serving);
+
+    group.restore(" --trust-all", &[&current, &lagging]);
+    let _serving = [current.start("serve"), lagging.start("serve")];
+    for row in reports(&admin) {
+        assert!(!row["reason"].to_string().contains("later work"), "{row}");
+    }
+    let _publisher = admin.start("serve");
+    publish(&sandbox, "take 2");
+    admin.ok("prune reel --keep 1");
+    assert!(!has_stored(&lagging, "take 1"));
+}
+
+#[test]
+fn a_home_that_is_older_than_the_backup_confirms_nothing() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 221);
+    let admin = sandbox.device("admin");
+    publish(&sandbox, "take 1");
+    copy_folder(&admin.home, &sandbox.path("older home"));
+    publish(&sandbox, "take 2");
+    group.back_up();
+    fs::remove_dir_all(&admin.home).unwrap();
+    fs::rename(sandbox.path("older home"), &admin.home).unwrap();
+
+    group.restore("", &[]);
+    let _serving = admin.start("serve");
+    admin.refused(6, "grant reel --to admin --reads 9");
+}
+
+#[test]
+fn serve_revives_no_ended_share_and_is_not_stopped_by_one_that_it_has_lost() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 11);
+    let (admin, nas) = (sandbox.device("admin"), group.admit("nas"));
+    write(sandbox.path("folder/f"), "plate");
+    for share in ["ended", "passed", "still"] {
+        nas.ok(&format!("share folder --name {share}"));
+    }
+    admin.ok("owners ended --add admin");
+    admin.ok("unshare ended --last-copy");
+    admin.ok("owners ended --remove admin");
+    group.back_up();
+
+    group.restore("", &[&nas]);
+    admin.ok("owners passed --add admin --remove nas");
+    let _serving = nas.start("serve");
+    assert_ne!(nas.run("grant ended --to nas --reads 9").code, 0);
+    admin.refused(6, "grant passed --to admin --reads 9");
+    nas.ok("grant still --to nas --reads 9");
+}
+
+#[test]
+fn part_of_a_folder_is_not_published_on_a_version_that_may_be_outdated() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 21);
+    let (admin, _partner) = (sandbox.device("admin"), group.admit("partner"));
+    write(sandbox.path("folder/sh010/f"), "take 1");
+    publish(&sandbox, "take 1");
+    admin.ok("owners reel --add partner");
+    group.back_up();
+    publish(&sandbox, "take 2");
+
+    group.restore(" --trust-all", &[]);
+    let _serving = admin.start("serve");
+    write(sandbox.path("folder/sh010/f"), "take 3");
+    assert!(admin.refused(2, "share folder --name reel --path sh010").contains("restored"));
+    admin.ok("share folder --name reel");
+    admin.ok("share folder --name reel --path sh010");
+    let cap = admin.ok("grant reel --to admin --reads 9");
+    assert_eq!(admin.ok(&format!("cat {cap} f")), "take 2");
+}
+
+/// Has `admin` publish `reel` with this text in `f`, and waits for its mirrors.
+fn publish(sandbox: &Sandbox, text: &str) {
+    write(sandbox.path("folder/f"), text);
+    sandbox.device("admin").ok("share folder --name reel --wait");
+}
+
+/// The rows of `mirror list`, once every mirror has ended an attempt.
+fn reports(admin: &Device) -> Vec<Value> {
+    eventually("the mirrors have reported", || {
+        let rows = admin.json("mirror list").as_array()?.clone();
+        rows.iter().all(|it| it["state"] == "failing" || it["state"] == "complete").then_some(rows)
+    })
+}
+
+/// Whether any file among the device's copies, set aside or not, has this text.
+fn has_stored(device: &Device, text: &str) -> bool {
+    fn search(path: &Path, text: &str) -> bool {
+        match fs::read_dir(path) {
+            Ok(entries) => entries.flatten().any(|entry| search(&entry.path(), text)),
+            Err(_) => fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes()),
+        }
+    }
+    search(&device.home.join("mirrors"), text)
+}
