@@ -14,6 +14,7 @@ use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
+use crate::later_work::set_later_work_aside;
 use crate::store::{Store, content_among};
 use crate::{local, tree};
 
@@ -40,6 +41,7 @@ pub fn forget(
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
+    set_later_work_aside(home, name)?;
     let (folder, versions) = (Store(home).share(name), library.versions(share)?);
     let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
     let adopted = Store(home).all_adopted(None)?;

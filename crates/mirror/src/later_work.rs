@@ -35,21 +35,17 @@ impl Replicator {
         }
         Err(Refusal::Unavailable(format!(
             "it holds a version that the restored group does not know, which may be later work; \
-             share the latest files again, or a copy of `mirrors/{share}/newest` from its home"
+             share the latest files again, or a copy of `mirrors/{share}/newest` from its home \
+             with --allow-revert"
         )))
     }
 
-    /// Call it before changing the tree. `is_whole` says whether this mirror has all of the ledger's
-    /// newest version.
-    pub(crate) async fn keep_later_work(
-        &self,
-        appointment: &Appointment,
-        is_whole: bool,
-    ) -> Result<(), Refusal> {
+    /// Call it before changing the tree. This mirror must have all of the ledger's newest version.
+    pub(crate) async fn keep_later_work(&self, appointment: &Appointment) -> Result<(), Refusal> {
         let (Self { home, library, .. }, appointment) = (self.clone(), appointment.clone());
         blocking(move || {
             set_aside_unless(&home, &appointment.share, |unknown| {
-                is_whole && are_within(&library, &appointment, unknown).unwrap_or(false)
+                are_within(&library, &appointment, unknown).unwrap_or(false)
             })
         })
         .await

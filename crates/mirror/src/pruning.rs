@@ -11,7 +11,6 @@ use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::later_work::set_later_work_aside;
 use crate::{Freed, blocking, forget, local};
 
 const LOCKS: &str = "publishing";
@@ -40,7 +39,6 @@ pub async fn prune(
     let (home, name) = (home.clone(), name.clone());
     blocking(move || {
         let _alone = alone;
-        set_later_work_aside(&home, &name)?;
         if kept.is_empty() {
             library.clear_bases(&name)?;
         }

@@ -211,7 +211,6 @@ impl<'a> Attempt<'a> {
         if !appointment.must_prune {
             return Ok(None);
         }
-        self.replicator.keep_later_work(appointment, false).await?;
         Ok(Some(Freeing { client, home, library, permits, appointment }))
     }
 
@@ -220,7 +219,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
-        self.replicator.keep_later_work(self.appointment, true).await?;
+        self.replicator.keep_later_work(self.appointment).await?;
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
         let bytes_done = self.bytes_done.clone();
