@@ -87,7 +87,7 @@ impl Grant {
             let (scope, size) = scope::measure(context, &client, &self.share, root, &asked).await?;
             (issue.scope, measure) = (scope, Some(size));
         } else {
-            issue.scope = scope::check(context, &client, &self.share, root, &asked).await?;
+            issue.scope = scope::check_grant(context, &client, &self.share, root, &asked).await?;
         }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share, root, issue).await,

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
 use countdown_content::{Catalog, Kind, Measure};
 use countdown_model::command::Issue;
-use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, limits};
+use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape, limits};
 
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
@@ -38,7 +38,24 @@ pub async fn check(
     .await
 }
 
-/// Like [`check`], and says how much the paths cover.
+/// Like [`check`], for a grant. It also notes the links that the holder could not follow.
+pub async fn check_grant(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    root: Option<Hash>,
+    asked: &Selection,
+) -> Result<Option<Scope>> {
+    if asked.scope.is_none() {
+        return Ok(None);
+    }
+    as_owner(context, client, share, root, asked, async |contents| {
+        contents.check_grant(asked, context.out).await
+    })
+    .await
+}
+
+/// Like [`check_grant`], and says how much the paths cover.
 pub async fn measure(
     context: &Context,
     client: &Client,
@@ -47,7 +64,7 @@ pub async fn measure(
     asked: &Selection,
 ) -> Result<(Option<Scope>, Measure)> {
     as_owner(context, client, share, root, asked, async |contents| {
-        let scope = contents.check(asked, context.out).await?;
+        let scope = contents.check_grant(asked, context.out).await?;
         let measure = contents.measure(&scope.clone().unwrap_or_else(Scope::everything)).await?;
         Ok((scope, measure))
     })
@@ -132,6 +149,34 @@ impl Contents {
         let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
         let folders = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
         Ok(files.chain(links).chain(folders).collect())
+    }
+
+    /// Like [`Self::check`], and notes the links that lead outside the paths.
+    async fn check_grant(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
+        let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
+        let links = match self {
+            Self::Local(catalog) => {
+                let link =
+                    |(path, kind)| if let Kind::Link(it) = kind { Some((path, it)) } else { None };
+                catalog.entries(&scope)?.into_iter().filter_map(link).collect()
+            }
+            // It is only a note, so it is no reason to refuse.
+            Self::Listed(all) => all.walk(Some(&scope)).await.map_or(Vec::new(), |it| it.links),
+        };
+        let by_path = BTreeMap::from_iter(links.iter().map(|(path, link)| (path.as_str(), link)));
+        let targets = links.iter().filter_map(|(path, link)| {
+            Some((path, link.followed(path, |it| by_path.get(it).map(|it| it.target().into()))?))
+        });
+        let mut outside = targets.filter(|(_, it)| !it.parse().is_ok_and(|it| scope.reveals(&it)));
+        if let Some((link, target)) = outside.next() {
+            out.note(format!(
+                "these paths have {} to outside them, such as `{link}` to `{}`; grant the targets \
+                 too, or the holder's `get` will fail",
+                counted(1 + outside.count() as u64, "link"),
+                escape(&target)
+            ));
+        }
+        Ok(Some(scope))
     }
 
     /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.

@@ -169,6 +169,37 @@ impl Link {
         }
         parts.join("/")
     }
+
+    /// Like [`Self::resolved`], but it goes on through each path for which `link_at` gives a target.
+    /// `None` for a loop, or if one of those leads out of the share.
+    pub fn followed(
+        &self,
+        path: &SharePath,
+        link_at: impl Fn(&str) -> Option<String>,
+    ) -> Option<String> {
+        /// As in Linux.
+        const MAX_LINKS: usize = 40;
+        let backwards =
+            |target: &str| target.rsplit('/').flat_map(steps).map(String::from).collect::<Vec<_>>();
+        let (mut reached, mut waiting, mut links) =
+            (Vec::new(), backwards(&self.resolved(path)), 0);
+        while let Some(step) = waiting.pop() {
+            if step == ".." {
+                reached.pop()?;
+                continue;
+            }
+            reached.push(step);
+            if let Some(target) = link_at(&reached.join("/")) {
+                links += 1;
+                if links > MAX_LINKS || target.starts_with('/') {
+                    return None;
+                }
+                reached.pop();
+                waiting.extend(backwards(&target));
+            }
+        }
+        Some(reached.join("/"))
+    }
 }
 
 fn steps(target: &str) -> impl Iterator<Item = &str> {

@@ -1,6 +1,7 @@
 //! A user's copy, which is brought from version to version and never costs them their own work.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use super::drift::drifted;
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
 use super::known::{Changed, Known};
-use super::marks::Mark;
+use super::marks::{Identity, Mark};
 use super::options::{Changes, Kept};
 use super::record::{Place, Record};
 use super::reuse::{LocalCopy, copy_all};
@@ -134,7 +135,10 @@ impl KeptCopy {
             return Ok(());
         }
         let record = self.record(version).await?;
-        self.record = Some(record.clone());
+        if self.record.replace(record.clone()).is_some_and(|last| !Arc::ptr_eq(&last, &record)) {
+            // Another folder has taken the path.
+            self.known = Known::new(self.known.scope.clone());
+        }
         if record.lock().has(top, Mark::SEARCHED) {
             return Ok(());
         }
@@ -199,15 +203,20 @@ impl KeptCopy {
         let (absent, shortfall) = self.absent(&self.scopes(version).await?, &changed)?;
         let (visit, progress) = self.fetch(version, &changed, inventory, report, stop).await?;
 
-        let (sweep, folders) = (self.sweep(&visit, absent), changed.clone());
+        // What has not arrived may be at a name that would be deleted.
+        let must_wait = self.extras == Extras::Delete && visit.is_held_up();
+        let sweep = self.sweep(&visit, absent).filter(|_| !must_wait);
+        let folders = changed.clone();
         let visit = blocking(move || {
             sweep.map_or(Ok(()), |sweep| sweep.run(&folders, true))?;
             visit.tidy_up().map(|()| visit)
         });
         let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
-        self.adopts = false;
+        self.adopts &= must_wait;
+        let unswept = Vec::from_iter(changed.iter().filter(|_| must_wait).map(|it| it.0.clone()));
         self.known.folders.extend(changed);
+        self.known.doubt(unswept);
         let dead_links = shortfall.dead_links.iter().map(|(link, _)| link);
         let unwritten = shortfall.in_the_way.iter().chain(shortfall.clashes.iter().flatten());
         self.known.doubt(unwritten.chain(dead_links).cloned());
@@ -290,7 +299,7 @@ impl KeptCopy {
     ) -> Result<Visit, Refusal> {
         if !self.destination.exists() {
             let top = self.destination.clone();
-            blocking(move || std::fs::create_dir_all(&top).map_err(|it| disk_refusal(&top, &it)))
+            blocking(move || fs::create_dir_all(&top).map_err(|it| disk_refusal(&top, &it)))
                 .await?;
             let record = self.record(version).await?;
             record.lock().add(Place::of(&SharePath::root(), false), Mark::SEARCHED);
@@ -324,14 +333,17 @@ impl KeptCopy {
 
     /// The destination must exist.
     async fn record(&self, version: &Capability) -> Result<Arc<Mutex<Record>>, Refusal> {
-        if let Some(record) = &self.record {
-            return Ok(record.clone());
-        }
         let (top, share) = (self.destination.clone(), version.terms().await?.share);
-        let cache_dir = version.cache_dir().map(PathBuf::from);
+        let (cache_dir, last) = (version.cache_dir().map(PathBuf::from), self.record.clone());
         blocking(move || {
-            let top = top.canonicalize().map_err(|error| disk_refusal(&top, &error))?;
-            Ok(Arc::new(Mutex::new(Record::open(cache_dir.as_deref(), &top, share))))
+            let failed = |error| disk_refusal(&top, &error);
+            let identity =
+                File::open(&top).and_then(|it| Identity::of_copy(&it)).map_err(failed)?;
+            if let Some(last) = last.filter(|it| cache_dir.is_none() || it.lock().is_of(identity)) {
+                return Ok(last);
+            }
+            let top = top.canonicalize().map_err(failed)?;
+            Ok(Arc::new(Mutex::new(Record::open(cache_dir.as_deref(), &top, identity, share))))
         })
         .await
     }

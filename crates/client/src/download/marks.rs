@@ -16,6 +16,8 @@ const CONTENT_BYTES: usize = 10;
 /// FAT, exFAT, FUSE, CIFS and SMB2, which may number a file anew each time that they load it.
 const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 const NFS: u32 = 0x6969;
+/// It may number a folder anew, but not a file.
+const OVERLAY: u32 = 0x794c_7630;
 
 /// What a name holds, in short. As it is made, it says only that this was found there. That is also
 /// all that the marks of release 0.4 prove.
@@ -23,7 +25,7 @@ const NFS: u32 = 0x6969;
 pub(super) struct Mark(pub Key);
 
 /// Tells a file from another with the same bytes, as far as its file system can.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Identity(Option<(u64, u128)>);
 
 /// How far something is the copy's.
@@ -97,10 +99,23 @@ impl Mark {
 impl Identity {
     /// The inode's number and its time of birth, as a number is given out again at once.
     pub fn of(file: &File) -> io::Result<Self> {
-        let found = file.metadata()?;
+        let is_stable = !RENUMBERING.contains(&file_system(file)?);
+        let Self(identity) = Self::of_copy(file)?;
+        Ok(Self(identity.filter(|_| is_stable)))
+    }
+
+    /// Tells a copy from another that is at its path at other times, as disks that take turns are.
+    /// A change of this loses nothing, so it uses a time of birth wherever there is one.
+    pub fn of_copy(top: &File) -> io::Result<Self> {
+        let (found, kind) = (top.metadata()?, file_system(top)?);
         let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let identity = (found.ino(), born.unwrap_or_default().as_nanos());
-        Ok(Self((!RENUMBERING.contains(&file_system(file)?)).then_some(identity)))
+        let is_renumbered = RENUMBERING.contains(&kind) || (kind == OVERLAY && found.is_dir());
+        let inode = if is_renumbered { 0 } else { found.ino() };
+        Ok(Self(Some((inode, born.unwrap_or_default().as_nanos()))))
+    }
+
+    pub fn to_hex(self) -> String {
+        hex::encode(&Mark::FOLDER.written(self).0[CONTENT_BYTES..])
     }
 }
 

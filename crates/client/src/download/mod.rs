@@ -3,6 +3,7 @@
 mod alongside;
 mod attributes;
 mod clear;
+mod dead_links;
 mod destination;
 mod disk;
 mod displace;

@@ -6,7 +6,8 @@
 //! change less.
 //!
 //! The record is a log of rows of one size, to which any number of downloads append. It is kept
-//! outside the copy, which then holds nothing but the share's files.
+//! outside the copy, which then holds nothing but the share's files. Each folder that has been at the
+//! copy's path has its own, which starts as the one that was used last.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -30,6 +31,8 @@ const ROW_BYTES: usize = 1 + 2 * size_of::<Key>();
 const SPARE_ROWS: usize = 1024;
 /// A copy that is gone may be on a disk that is not mounted, so this many of their records stay.
 const MAX_ORPHANS: usize = 256;
+/// So many folders that take turns at one path keep their records.
+const MAX_TURNS: usize = 32;
 /// How often, and how far apart, a download tries for the lock that one which is stopped may hold.
 const LOCKING: (usize, Duration) = (5000, Duration::from_millis(2));
 
@@ -45,6 +48,8 @@ pub(super) struct Record {
     marks: Marks,
     unsaved: Vec<Row>,
     log: Option<Log>,
+    /// Of the copy's folder.
+    identity: Identity,
 }
 
 /// Each mark by its path, with the count of marks that had been added before it.
@@ -83,16 +88,31 @@ impl Place {
 
 impl Record {
     /// The record of `share` in the canonical `folder`. With no `cache_dir` it is only in memory.
-    pub fn open(cache_dir: Option<&Path>, folder: &Path, share: ShareId) -> Self {
-        let folder = folder.as_os_str().as_bytes();
-        let log = cache_dir.map(|cache| Log {
-            path: cache.join("copies").join(format!("{}-{share}", blake3::hash(folder))),
-            header: [MAGIC, folder, b"\0"].concat(),
-            read: None,
-        });
-        let mut record = Self { log, ..Self::default() };
+    pub fn open(
+        cache_dir: Option<&Path>,
+        folder: &Path,
+        identity: Identity,
+        share: ShareId,
+    ) -> Self {
+        let mut record = Self { identity, ..Self::default() };
+        let Some(cache_dir) = cache_dir else { return record };
+        let bytes = folder.as_os_str().as_bytes();
+        let name = format!("{}-{share}", blake3::hash(bytes));
+        let path = cache_dir.join("copies").join(name).with_extension(identity.to_hex());
+        let log = |path| Log { path, header: [MAGIC, bytes, b"\0"].concat(), read: None };
+        if !path.exists()
+            && folder.read_dir().is_ok_and(|mut names| names.next().is_some())
+            && let Some(last) = turns(&path).pop()
+        {
+            log(last).read_on(&mut record.marks, false).ok();
+        }
+        record.log = Some(log(path));
         record.refresh();
         record
+    }
+
+    pub fn is_of(&self, identity: Identity) -> bool {
+        self.identity == identity
     }
 
     pub fn has(&self, place: Place, mark: Mark) -> bool {
@@ -197,7 +217,7 @@ impl Log {
                 let all = encode(marks.all.keys().map(|(path, mark)| (ADD, *path, *mark)));
                 files::replace(&self.path, &[&self.header[..], &all].concat())?;
                 drop(lock);
-                found.map_or_else(|| prune(&folder), |_| Ok(()))
+                found.map_or_else(|| prune(&folder, &self.path), |_| Ok(()))
             }
         }
     }
@@ -257,8 +277,20 @@ fn key(path: &str) -> Key {
     Mark::file(Hash(blake3::hash(path.as_bytes()).into())).0
 }
 
-/// Deletes the oldest records of copies that are gone.
-fn prune(records: &Path) -> io::Result<()> {
+/// The records of the same share and path as `record`, with the last that was written at the end.
+fn turns(record: &Path) -> Vec<PathBuf> {
+    let all = record.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+    let same = all.map(|it| it.path()).filter(|path| path.file_stem() == record.file_stem());
+    let mut dated =
+        Vec::from_iter(same.map(|it| (it.metadata().and_then(|it| it.modified()).ok(), it)));
+    dated.sort();
+    dated.into_iter().map(|(_, path)| path).collect()
+}
+
+/// Deletes the oldest records of copies that are gone, now that there is a `new` one.
+fn prune(records: &Path, new: &Path) -> io::Result<()> {
+    let earlier = turns(new).into_iter().rev().filter(|path| path != new);
+    earlier.skip(MAX_TURNS).for_each(|path| _ = fs::remove_file(path));
     let all: Vec<_> = fs::read_dir(records)?.flatten().collect();
     // Looking costs a read of each record, so it is done only as often as that many are made.
     if all.len() % MAX_ORPHANS != 0 {
@@ -280,7 +312,7 @@ mod tests {
     use super::*;
 
     fn open(cache: &Path) -> Record {
-        Record::open(Some(cache), "/copy".as_ref(), 7)
+        Record::open(Some(cache), "/copy".as_ref(), Identity::default(), 7)
     }
 
     fn place(path: &str) -> Place {

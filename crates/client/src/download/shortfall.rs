@@ -88,7 +88,9 @@ impl Scopes {
         for (one, other) in [(&self.asked, &self.held), (&self.held, &self.asked)] {
             paths.extend(one.paths().iter().filter(|it| other.covers(it)));
             let is_shared = |range: &&Frames| !other.clip(range).is_empty();
-            sequences.extend(one.sequences().filter(|ranges| ranges.iter().any(is_shared)));
+            sequences.extend(
+                one.sequences().flat_map(by_padding).filter(|ranges| ranges.iter().any(is_shared)),
+            );
         }
         (paths, sequences)
     }
@@ -133,24 +135,6 @@ impl Scopes {
 }
 
 impl Destination {
-    /// Takes out of `inventory` each link that would lead to nothing because of `scopes`.
-    pub(super) fn withhold_dead_links(
-        &self,
-        inventory: &mut Inventory,
-        scopes: &Scopes,
-    ) -> Vec<(SharePath, String)> {
-        let mut dead = Vec::new();
-        inventory.links.retain(|(path, link)| {
-            let target = link.resolved(path);
-            let is_fetched = |it: SharePath| scopes.asked.reveals(&it) && scopes.held.reveals(&it);
-            // Another capability may have brought it.
-            let is_live = target.parse().is_ok_and(is_fetched) || self.shown.join(&target).exists();
-            dead.extend((!is_live).then(|| (path.clone(), target)));
-            is_live
-        });
-        dead
-    }
-
     /// The groups of `paths` that would be one name here.
     pub(super) fn clashes<'a>(
         &self,
@@ -228,6 +212,21 @@ impl Destination {
             _ => Ok(!may_replace),
         }
     }
+}
+
+/// Parts the ranges of `family` into sequences that are padded differently.
+fn by_padding(family: Vec<&Frames>) -> Vec<Vec<&Frames>> {
+    let is_negative = |range: &Frames| range.prefix.ends_with('-');
+    let widths =
+        BTreeSet::from_iter(family.iter().filter(|it| !is_negative(it)).map(|it| it.width));
+    // The sign of a negative frame may count as one of its digits.
+    let fits = |it: &Frames, width: u8| {
+        it.width == width || (is_negative(it) && width.checked_sub(1) == Some(it.width))
+    };
+    let of_width = |width: &u8| family.iter().copied().filter(|it| fits(it, *width)).collect();
+    let others = family.iter().copied().filter(|it| !widths.iter().any(|width| fits(it, *width)));
+    let others = Some(Vec::from_iter(others)).filter(|others| !others.is_empty());
+    widths.iter().map(of_width).chain(others).collect()
 }
 
 /// [`folders_of`], and the empty ones.

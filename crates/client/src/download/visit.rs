@@ -64,6 +64,11 @@ impl Visit {
         Ok(self)
     }
 
+    /// Whether some name could not be written.
+    pub fn is_held_up(&self) -> bool {
+        !self.clashes.is_empty() || !self.guard.in_the_way.lock().is_empty()
+    }
+
     /// Deletes the working files that were not needed after all, and dates the folders again.
     pub fn tidy_up(&self) -> Result<(), Refusal> {
         self.tidy.iter().for_each(|tidy| tidy.run(&self.to, &self.guard, &HashSet::new()));
