@@ -20,3 +20,7 @@ In `.countdownignore` a line that starts with `./` now means the top folder. Tha
 ## Test
 
 `excludes::a_pattern_that_is_typed_as_a_shell_completes_it_does_not_pass_in_silence` in `tests/cli`.
+
+## Tried and dropped
+
+The reading of `./` first went into the library's matcher, and broke the test that compares that with git. The matcher is git's again, and `share` rewrites such a line before it is matched.

@@ -18,4 +18,4 @@ A restored share with several owners has the same doubts as an upgraded one. See
 
 ## Test
 
-`doubts::an_exclude_that_only_another_owner_remembers_holds_after_a_restore` in `tests/cli`.
+`restore::an_exclude_that_only_another_owner_remembers_holds_after_a_restore` in `tests/cli`.

@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use countdown_content::{Excludes, Watched};
 use countdown_model::{Refusal, Scope, SharePath};
@@ -53,6 +53,8 @@ pub struct Folders {
     /// Where each watch's folder is. `None` if it has gone from there, and is not yet found again.
     watches: HashMap<i32, Option<PathBuf>>,
     writes: Writes,
+    /// Keeps what publications have learned of the unfinished files.
+    watched: Watched,
     walk: Walk,
 }
 
@@ -87,6 +89,7 @@ impl Folders {
             folders: BTreeMap::new(),
             watches: HashMap::new(),
             writes: Writes::default(),
+            watched: Watched::new(),
             walk: Walk { waiting: Vec::new(), next: Instant::now() + WALK_EVERY },
         };
         folders.watch_all_in(PathBuf::new());
@@ -104,9 +107,8 @@ impl Folders {
     }
 
     pub fn watched(&mut self) -> Watched {
-        let as_of = SystemTime::now();
+        let mut watched = self.watched.renewed();
         self.read_events();
-        let mut watched = Watched { as_of, open: Default::default(), closed: Default::default() };
         for ((watch, name), write) in self.writes.iter() {
             let files = if write == Write::Open { &mut watched.open } else { &mut watched.closed };
             files.extend(self.folder_of(*watch).and_then(|folder| path_of(&folder.join(name))));

@@ -104,6 +104,26 @@ fn an_exclude_that_is_later_than_the_backup_survives_a_restore() {
 }
 
 #[test]
+fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 151);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    write(sandbox.path("folder/f"), "plate");
+    admin.ok("share folder --name reel");
+    admin.ok("owners reel --add partner");
+    group.copy_a_folder();
+    write(sandbox.path("folder/budget"), "secret");
+    admin.ok("share folder --name reel --exclude budget");
+
+    group.restore(" --trust partner", &[&partner]);
+    let _serving = admin.start("serve");
+    assert!(partner.refused(2, "share folder --name reel").contains("`budget` on purpose"));
+    admin.ok("share folder --name reel");
+    write(sandbox.path("folder/new"), "plate");
+    assert_eq!(partner.json("share folder --name reel")["files"], 2);
+}
+
+#[test]
 fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 111);

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use crate::common::{BINARY, Cluster, Process, assert_same_folders, eventually, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, write};
 use crate::operating::{get, start_monitored};
 use crate::true_copies::shell;
 
@@ -117,7 +117,7 @@ fn the_files_of_another_user_are_judged_by_their_events() {
     fs::create_dir(cluster.path("reel/old")).unwrap();
     let mut command = cluster.command("setpriv");
     command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
-    let _watch = Process::start(command.args(WATCH.split(' ')));
+    let _watch = Process::start(command.args(WATCH.split(' ')).args(["--settle", "30"]));
     let [seen, unseen] = ["reel/old/f.tmp", "outside/f"].map(|path| half_written(&cluster, path));
     shell(
         &cluster,
@@ -127,10 +127,11 @@ fn the_files_of_another_user_are_judged_by_their_events() {
     catch_up(&cluster);
     let paths = ["renamed/f", "moved-in/f"];
     assert_eq!(paths.map(|path| published(&cluster, path)), [None, None]);
-    assert!(published(&cluster, "moved-in/done").is_some());
+    assert_eq!(published(&cluster, "moved-in/done"), None, "a writer can set any date");
     [seen, unseen].into_iter().for_each(finish);
     catch_up(&cluster);
     assert_eq!(paths.map(|path| published(&cluster, path).unwrap()), ["half and half"; 2]);
+    await_bytes(&cluster, "moved-in/done", "");
 }
 
 #[test]
@@ -378,4 +379,63 @@ fn a_watch_of_the_working_folder_sees_it_swapped() {
     let _watch = Process::start(watch.current_dir(cluster.path("reel")));
     shell(&cluster, "cp -r reel next; echo -n next > next/b; mv reel retired; mv next reel");
     await_bytes(&cluster, "b", "next");
+}
+
+#[test]
+fn another_users_file_is_not_taken_on_its_date_or_after_a_short_pause() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can make a file for another user");
+    }
+    let cluster = Cluster::new();
+    show(&cluster);
+    let frame = half_written(&cluster, "reel/frame");
+    shell(&cluster, "chown nobody reel/frame; touch -d yesterday reel/frame");
+    let share =
+        format!("setpriv --bounding-set -lease {BINARY} --home homes/admin share reel --name reel");
+    let told = shell(&cluster, &format!("{share} 2>&1 || echo exit $?"));
+    assert!(told.contains("--settle") && told.ends_with("exit 2\n"), "{told}");
+    finish(frame);
+    shell(&cluster, &format!("{share} --settle 4"));
+    assert_eq!(published(&cluster, "frame").unwrap(), "half and half");
+}
+
+#[test]
+fn a_lease_is_not_believed_on_a_fuse_disk() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let _frame = half_written(&cluster, "reel/frame");
+    let script = "mkdir pool; bindfs --no-allow-other reel pool; trap 'umount -l pool' EXIT
+        \"$@\" share pool --name pool";
+    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
+    assert!(ran.code == 2 && ran.stderr.contains("--settle"), "{ran:?}");
+}
+
+#[test]
+fn on_overlayfs_a_mapped_file_is_refused_and_a_finished_one_is_taken_at_once() {
+    let cluster = Cluster::new();
+    // Python's own `mmap` would keep a descriptor.
+    let writer = "import ctypes, os, subprocess, sys
+libc, file = ctypes.CDLL(None), os.open('reel/frame', os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 8192)
+libc.mmap.restype = ctypes.c_void_p
+memory = libc.mmap(None, 8192, 3, 1, file, 0)
+os.close(file)
+ctypes.memset(memory, 1, 4096)
+print(subprocess.run(sys.argv[1:]).returncode)";
+    write(cluster.path("writer.py"), writer);
+    let script = "mkdir disk reel; mount -t tmpfs none disk; cd disk; mkdir lower upper work
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none ../reel; cd ..
+        python3 writer.py \"$@\" share reel --name reel; \"$@\" share reel --name reel";
+    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
+    assert!(ran.stdout.starts_with(b"2\nshared reel: 1 file"), "{ran:?}");
+}
+
+#[test]
+fn the_working_files_of_a_download_are_left_out_and_named() {
+    let cluster = Cluster::new();
+    cluster.share(&[("movie", 3 * MIB)]);
+    assert_eq!(cluster.agent(1).run(&format!("get {} show", cluster.grant(2))).code, 5);
+    write(cluster.path("show/.countdown-notes"), "");
+    let shared = cluster.admin().json("share show --name show");
+    assert!(shared["files"] == 1 && shared["left_out"][0].is_string(), "{shared}");
 }

@@ -3,8 +3,14 @@
 //! Linux refuses a read lease on a file that any process has open or mapped for writing. The lease
 //! is given back at once, because a writer that opens the file meanwhile has to wait for it.
 
-use std::fs::File;
+use std::ffi::OsStr;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use libc::c_int;
 use rustix::io::Errno;
@@ -13,6 +19,94 @@ use rustix::io::Errno;
 const F_SETSIG: c_int = 10;
 /// NFS, CIFS and SMB2, which also refuse a lease that their server has not delegated.
 const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// Those on which every writer is a process of this kernel, and holds the file that a lease is on.
+const LOCAL_FILE_SYSTEMS: [u32; 19] = [
+    0xef53,      // ext2, ext3 and ext4
+    0x5846_5342, // XFS
+    0x9123_683e, // Btrfs
+    0x2fc1_2fc1, // ZFS
+    0xf2f5_2010, // F2FS
+    0xca45_1a4e, // bcachefs
+    0x3153_464a, // JFS
+    0x5265_4973, // ReiserFS
+    0x3434,      // NILFS
+    0x0102_1994, // tmpfs
+    0x8584_58f6, // ramfs
+    0x4d44,      // FAT
+    0x2011_bab0, // exFAT
+    0x7366_746e, // ntfs3
+    0x482b,      // HFS+
+    0x1501_3346, // UDF
+    0x9660,      // ISO 9660
+    0x7371_7368, // SquashFS
+    0xe0f5_e1e2, // EROFS
+];
+/// Its writers are local too, but a mapping holds only the file beneath.
+const OVERLAY: u32 = 0x794c_7630;
+/// A file's times may lag behind the clock by this.
+const CLOCK_TICK: Duration = Duration::from_millis(20);
+
+/// Like [`is_open_for_writing`] for many files, but says no only where that is known to be true.
+#[derive(Default)]
+pub struct Lookout {
+    /// When the files that are mapped for writing were last looked up, and which they were.
+    mapped: Mutex<Option<(SystemTime, Vec<Mapping>)>>,
+}
+
+/// A file's inode and path.
+type Mapping = (u64, PathBuf);
+
+impl Lookout {
+    /// `None` also on FUSE and on shared disks, where a lease knows nothing of other machines.
+    pub fn has_writer(&self, file: &File) -> Option<bool> {
+        let (leased, kind) = (is_open_for_writing(file), file_system(file)?);
+        match leased {
+            Some(true) => leased,
+            _ if kind == OVERLAY && self.is_mapped(file)? => Some(true),
+            _ => leased.filter(|_| is_local(file)),
+        }
+    }
+
+    /// By any process whose mappings this one may see.
+    fn is_mapped(&self, file: &File) -> Option<bool> {
+        let metadata = file.metadata().ok()?;
+        let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+        let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let is_it = |(inode, other): &Mapping| {
+            *other == path || (*inode == metadata.ino() && other.file_name() == path.file_name())
+        };
+        let mut mapped = self.mapped.lock().unwrap_or_else(PoisonError::into_inner);
+        // The first write through a new mapping dates the file.
+        mapped
+            .take_if(|(at, all)| *at < UNIX_EPOCH + changed + CLOCK_TICK || all.iter().any(is_it));
+        let (_, all) = mapped.get_or_insert_with(|| (SystemTime::now(), writable_mappings()));
+        Some(all.iter().any(is_it))
+    }
+}
+
+/// Whether this kernel sees every write to `file`, and dates it by this machine's clock.
+pub fn is_local(file: &File) -> bool {
+    file_system(file).is_some_and(|kind| kind == OVERLAY || LOCAL_FILE_SYSTEMS.contains(&kind))
+}
+
+fn file_system(file: &File) -> Option<u32> {
+    Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
+}
+
+fn writable_mappings() -> Vec<Mapping> {
+    let mapping = |line: &[u8]| {
+        let fields: Vec<_> = line.splitn(6, |byte| *byte == b' ').collect();
+        let [_, [_, b'w', _, b's'], _, _, inode, path] = fields[..] else { return None };
+        let path = Path::new(OsStr::from_bytes(path.trim_ascii_start()));
+        Some((str::from_utf8(inode).ok()?.parse().ok()?, path.into()))
+    };
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let tables = processes.filter_map(|process| fs::read(process.path().join("maps")).ok());
+    tables
+        .flat_map(|it| Vec::from_iter(it.split(|byte| *byte == b'\n').filter_map(mapping)))
+        .collect()
+}
 
 /// Whether any process has `file` open or mapped for writing. `file` must be open only for reading.
 ///
@@ -28,10 +122,7 @@ pub fn is_open_for_writing(file: &File) -> Option<bool> {
             fcntl(file, libc::F_SETLEASE, libc::F_UNLCK).ok();
             Some(false)
         }
-        Err(Errno::AGAIN) => {
-            let kind = rustix::fs::fstatfs(file).ok()?.f_type as u32;
-            (!REMOTE_FILE_SYSTEMS.contains(&kind)).then_some(true)
-        }
+        Err(Errno::AGAIN) => (!REMOTE_FILE_SYSTEMS.contains(&file_system(file)?)).then_some(true),
         Err(_) => None,
     }
 }

@@ -77,7 +77,8 @@ impl Share {
         if first {
             self.change_patterns(&mut patterns, basis)?;
         }
-        let excludes = Arc::new(Excludes::new(&listed, &patterns, &former));
+        let meant = Vec::from_iter(former.iter().map(|text| as_meant(text)));
+        let excludes = Arc::new(Excludes::new(&as_meant(&listed), &patterns, &meant));
         let ignore_texts: Vec<_> =
             former.into_iter().chain([listed]).filter(|text| !text.is_empty()).collect();
         let knows_its_own = before.group.is_some_and(|it| it != group);
@@ -240,6 +241,11 @@ fn add_patterns<'a>(
         patterns.push(pattern.clone());
     }
     Ok(())
+}
+
+/// In git a line that starts with `./` matches nothing. Its writer meant the top folder.
+fn as_meant(text: &str) -> String {
+    format!("\n{text}").replace("\n./", "\n/")
 }
 
 fn hash(text: &str) -> Hash {

@@ -264,6 +264,7 @@ impl Share {
             has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink && is_first,
+            settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
         };
         let progress = hashing(context.out.progress("hashing"));

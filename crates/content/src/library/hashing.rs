@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::{Status, Tree};
-use super::finished::Writers;
+use super::finished::{Unfinished, Writers};
 use super::layout::{self, ShareDir, TREES};
 use super::scan::Item;
 use super::{LibraryError, Origin, Progress};
@@ -59,7 +59,7 @@ pub(super) struct Failure {
 }
 
 pub(super) enum Cause {
-    BeingWritten,
+    Unfinished(Unfinished),
     /// While it was being hashed.
     Changed,
     Unreadable(io::Error),
@@ -173,13 +173,14 @@ impl<'a> Hasher<'a> {
             Err(error) if is_gone(&error) => return Ok(None),
             // Another process has a write lease on it, as Samba takes for its clients.
             Err(error) if error.kind() == ErrorKind::WouldBlock && self.writers.is_some() => {
-                return Err(Stop::File(Cause::BeingWritten));
+                return Err(Stop::File(Cause::Unfinished(Unfinished::BeingWritten)));
             }
             opened => opened?,
         };
         let status = match &self.writers {
             Some(writers) => {
-                writers.finished(&item.path, &file)?.ok_or(Stop::File(Cause::BeingWritten))?
+                let finished = writers.finished(&item.path, item.status.stamp, &file)?;
+                finished.map_err(|why| Stop::File(Cause::Unfinished(why)))?
             }
             None => Status::of(&file)?,
         };

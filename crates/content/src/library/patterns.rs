@@ -22,10 +22,7 @@ impl Patterns {
     /// One pattern for each line.
     pub fn new(text: &str) -> Self {
         let mut patterns = Self::default();
-        // In git a line that starts with `./` matches nothing. Its writer meant the top folder.
-        let text =
-            format!("\n{}", canonical(text.trim_start_matches('\u{feff}'))).replace("\n./", "\n/");
-        for (pattern, ..) in gix_ignore::parse(text.as_bytes(), false) {
+        for (pattern, ..) in gix_ignore::parse(canonical(text).as_bytes(), false) {
             let filed = |key: &&[u8]| patterns.by_end.get(*key).map_or(0, Vec::len);
             let ends = plain_ends(&pattern.text).into_iter().filter(|end| !end.is_empty());
             let key = ends.min_by_key(filed).unwrap_or_default();

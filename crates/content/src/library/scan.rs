@@ -205,6 +205,7 @@ impl Scanner<'_> {
             return Ok(Seen::Nothing);
         }
         let link = match status.kind {
+            _ if is_a_working_name(name) => Err("a working file of `countdown get`"),
             FileType::RegularFile | FileType::Directory => Ok(None),
             FileType::Symlink => match rustix::fs::readlinkat(dir, name, Vec::new()) {
                 Err(Errno::INVAL) => return Ok(Seen::Nothing),
@@ -250,6 +251,12 @@ fn same_name(folder: &Path, twins: &mut [Seen]) -> Seen {
     }
     let why = format!("{} differ only in Unicode form", names.join(" and "));
     Seen::Unshareable(Unshareable::new(first.unwrap_or_default(), why))
+}
+
+/// A download's unfinished files, and what it has set aside for a moment.
+fn is_a_working_name(name: &str) -> bool {
+    let digits = name.strip_prefix(".countdown-").and_then(|rest| rest.get(..16));
+    digits.is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
 fn is_folder(dir: &File, name: &CStr) -> bool {

@@ -7,6 +7,7 @@ mod reading;
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_model::command::Version;
 use countdown_model::{Name, Scope, SharePath};
@@ -15,7 +16,7 @@ pub use self::bases::{Base, Bases};
 use self::reading::{Builder, Purpose, Reading};
 use super::copy::is_gone;
 use super::disk::blames_the_path;
-use super::finished::{Watched, Writers};
+use super::finished::{Unfinished, Watched, Writers};
 use super::hashing::{Cause, Job};
 use super::run::Run;
 use super::scan::Scan;
@@ -51,6 +52,9 @@ pub struct ShareOptions {
     /// For a caller that will come back for the files that are being written. They then stay as
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
+    /// How long a file must stay the same where the kernel cannot say that it is finished. A run
+    /// without a watch waits for that. Default: a minute, which it does not wait for.
+    pub settle: Option<Duration>,
     /// Folders and files of this device that no version may hold, under any name.
     pub private: Vec<PathBuf>,
 }
@@ -301,7 +305,7 @@ fn hash(
         .map(|item| Job { site: &run.site, tree: Some(&run.tree), item })
         .collect();
     let count = jobs.len();
-    let writers = Writers::new(options.watched.as_ref());
+    let writers = Writers::new(options.watched.as_ref(), options.settle);
     let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
     let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < count;
@@ -314,7 +318,12 @@ fn hash(
         let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
         scan.unshareable.extend(match failure.cause {
             _ if has_gone => None,
-            Cause::BeingWritten => {
+            Cause::Unfinished(Unfinished::Unsettled) => Some(Unshareable::new(
+                failure.place,
+                "it has just changed, and this system cannot say whether its writer has finished \
+                 (wait a minute, or state its longest pause with --settle SECONDS)",
+            )),
+            Cause::Unfinished(Unfinished::BeingWritten) => {
                 Some(Unshareable::new(failure.place, "it is still being written"))
             }
             Cause::Unreadable(error) => Some(Unshareable::unreadable(failure.place, &error)),

@@ -1,0 +1,25 @@
+# On overlayfs, a mapped file was published half written
+
+## Found by
+
+An independent tester of the code, by review.
+
+## How it showed
+
+A writer mapped the file and closed its descriptor. `share` exited 0, and half of the bytes were zeros.
+
+## Cause
+
+The lease is on the overlay's file, and a mapping holds only the file beneath.
+
+## Fix
+
+On overlayfs the writable shared mappings in `/proc` are searched too. That misses a process of another container, and without root one of another user.
+
+## Test
+
+`watching::on_overlayfs_a_mapped_file_is_refused_and_a_finished_one_is_taken_at_once` in `tests/cli`.
+
+## Tried and dropped
+
+Treating overlayfs like FUSE was considered. In a container, every `share` of a new file would then have been refused for a minute.
