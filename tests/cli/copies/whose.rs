@@ -2,7 +2,8 @@
 
 use serde_json::json;
 
-use crate::common::Cluster;
+use super::shared;
+use crate::common::{Cluster, write};
 use crate::living::{grant_following, publish};
 use crate::true_copies::shell;
 
@@ -28,4 +29,110 @@ fn a_render_that_was_handed_in_outlasts_its_time_in_the_share() {
     assert_eq!(done["deleted"], json!(["renders/2", "renders/4"]));
     assert_eq!(done["left"], json!(["renders/1", "renders/3"]));
     assert_eq!(shell(&cluster, "cat out/renders/*"), "mine\nmine\nmine\n");
+}
+
+/// Release 0.4 wrote that record. It fetched all but `render`, which the user had made.
+#[test]
+fn a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted() {
+    let (cluster, get) = shared(
+        "mkdir sh1 sh2; for f in sh1/redone sh1/cut sh1/edited sh2/frame; do echo $f > $f; done
+        echo mine > render",
+    );
+    shell(&cluster, "cp -a reel out; echo edit > out/sh1/edited");
+    let (agent, out) = (cluster.agent(1), cluster.path("out").canonicalize().unwrap());
+    let (out, record) = (out.to_str().unwrap(), include_bytes!("record-of-0.4"));
+    let rows = &record[record.iter().position(|byte| *byte == 0).unwrap()..];
+    let place = agent.home.join(format!("cache/copies/{}-0", blake3::hash(out.as_bytes())));
+    write(place, [b"countdown copy 1\n", out.as_bytes(), rows].concat());
+
+    publish(&cluster, "rm -r render sh1/cut sh1/edited sh2; echo retake > sh1/redone");
+    let done = agent.json(&format!("{get} --delete"));
+    assert_eq!(
+        (&done["deleted"], &done["left"]),
+        (&json!([]), &json!(["render", "sh1/cut", "sh2"]))
+    );
+    assert_eq!(shell(&cluster, "cat out/render out/sh1/redone*"), "mine\nretake\nsh1/redone\n");
+    shell(&cluster, "mv out/render .");
+    assert_eq!(
+        agent.json(&format!("{get} --delete --adopt"))["deleted"],
+        json!(["sh1/cut", "sh2"])
+    );
+    assert_eq!(shell(&cluster, "cat out/sh1/edited"), "edit\n");
+}
+
+#[test]
+fn originals_are_safe_from_an_older_version_under_any_home() {
+    let (cluster, _) = shared("mkdir renders");
+    let (admin, agent, old) = (cluster.admin(), cluster.agent(1), cluster.grant(99));
+    let empty = admin.ok("grant reel --to admin --reads 99 --path renders");
+    publish(&cluster, "echo original | tee final renders/1");
+    agent.ok(&format!("ls {}", cluster.grant(9)));
+    agent.ok(&format!("get {old} reel --delete"));
+    assert!(admin.refused(2, &format!("get {empty} reel --delete")).contains("originals"));
+    assert_eq!(shell(&cluster, "cat reel/final reel/renders/1"), "original\noriginal\n");
+}
+
+#[test]
+fn the_users_names_stay_though_they_look_like_the_copys() {
+    let (cluster, get) = shared("true");
+    let mine = ["out/de\u{301}cor/mine", "out/.countdown-notes.part"].map(|it| cluster.path(it));
+    mine.iter().for_each(|path| write(path, "mine"));
+    publish(&cluster, "mkdir d\u{e9}cor; : > d\u{e9}cor/theirs");
+    cluster.agent(1).ok(&format!("{get} --delete"));
+    assert!(mine.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn a_folder_that_gives_way_to_a_link_is_reported() {
+    let (cluster, get) = shared("mkdir plates; : > plates/1");
+    let agent = cluster.agent(1);
+    agent.ok(&get);
+    publish(&cluster, "rm -r plates; ln -s keep plates");
+    assert!(agent.run(&format!("{get} --delete --dry-run")).stderr.contains("delete `plates`"));
+    assert_eq!(agent.json(&format!("{get} --delete"))["deleted"], json!(["plates"]));
+}
+
+#[test]
+fn folders_that_take_turns_at_one_path_are_each_kept_true() {
+    let (cluster, get) = shared(": > withdrawn");
+    shell(&cluster, "mkdir odd even");
+    for change in ["true", "rm withdrawn", "echo changed > keep"] {
+        publish(&cluster, change);
+        for disk in ["odd", "even"] {
+            shell(&cluster, &format!("mv {disk} out"));
+            cluster.agent(1).ok(&format!("{get} --delete"));
+            shell(&cluster, &format!("diff -r reel out; mv out {disk}"));
+        }
+    }
+}
+
+#[test]
+fn a_grant_that_became_a_link_or_changed_its_name_keeps_its_copy() {
+    let (cluster, _) = shared("mkdir -p sh/plates; : > sh/plates/1; : > a.0001.exr; : > a.001.exr");
+    let get = |paths| {
+        let cap = grant_following(&cluster, &format!("--reads 99 --path {paths}"));
+        format!("get {cap} out --delete")
+    };
+    let (plates, frames) = (get("sh/plates"), get("a.%04d.exr@1-9 a.%03d.exr@1-9"));
+    [&plates, &frames].iter().for_each(|get| drop(cluster.agent(1).ok(get)));
+    publish(&cluster, "mv a.001.exr b.001.exr; cd sh; mv plates/1 .; rmdir plates; ln -s . plates");
+    cluster.agent(1).refused(3, &plates);
+    cluster.agent(1).ok(&frames);
+    shell(&cluster, "test -f out/sh/plates/1; test -f out/a.001.exr");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_library_keeps_the_users_folder_and_fails_at_a_dead_link() {
+    let (cluster, _) = shared("ln -s keep link");
+    let client = countdown_client::Client::open(cluster.agent(1).home).unwrap();
+    let cap = client.capability(cluster.grant(99).parse().unwrap());
+    write(cluster.path("out/keep/mine"), "mine");
+    let (all, replace) = (cap.walk(None).await.unwrap(), countdown_client::Existing::Replace);
+    let refused = cap.download_inventory(&cluster.path("out"), all, replace, |_| {}).await;
+    assert!(refused.is_err() && cluster.path("out/keep/mine").exists());
+
+    let link = countdown_model::Scope::parse(["link"]).unwrap();
+    let refused = cap.download(&cluster.path("part"), Some(&link), |_| {}).await;
+    assert!(refused.unwrap_err().to_string().contains("`link` is a link to `keep`"));
+    cap.download(&cluster.path("whole"), None, |_| {}).await.unwrap();
 }

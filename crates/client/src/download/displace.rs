@@ -186,3 +186,35 @@ impl Guard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::super::guard::Rules;
+    use super::super::marks::{Identity, Mark};
+    use super::*;
+
+    #[test]
+    fn a_save_after_the_last_look_is_kept_and_named() {
+        let top = tempfile::tempdir().unwrap();
+        let (at, path) = (|name: &str| top.path().join(name), "shot".parse().unwrap());
+        let rules =
+            Rules { overwrites: false, adopts: false, needs_record: true, ignores_case: false };
+        let guard = Guard::new(Default::default(), rules, Default::default());
+        let folder = File::open(top.path()).unwrap().into();
+        fs::write(at("shot"), "first").unwrap();
+        let file = File::open(at("shot")).unwrap();
+        let hash = countdown_content::FileEntry::of_file(&file, 5).unwrap().hash;
+        guard.mark(&path, Mark::file(hash).written(Identity::of(&file).unwrap()));
+        assert!(guard.may_replace(&folder, "shot", &path).unwrap());
+
+        fs::write(at("shot"), "saved").unwrap();
+        assert!(!guard.take_away(&folder, "shot".as_ref(), &path, Claim::Written).unwrap());
+        let make = |name: &str| fs::write(at(name), "second").map_err(|_| Errno::IO);
+        guard.replace(&folder, "shot", &path, make).unwrap();
+        let texts = ["shot", "shot.kept-1"].map(|name| fs::read_to_string(at(name)).unwrap());
+        assert_eq!(texts, ["second", "saved"]);
+        assert_eq!(guard.changes.lock().kept[0].kept_as, "shot.kept-1");
+    }
+}

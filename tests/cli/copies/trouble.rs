@@ -1,0 +1,91 @@
+//! Trouble at one name is that name's alone, and is reported.
+
+use super::shared;
+use crate::common::eventually;
+use crate::living::{await_line, publish, watch};
+use crate::true_copies::shell;
+
+#[test]
+fn nothing_is_deleted_while_a_name_is_in_the_way() {
+    let (cluster, get) = shared("mkdir wip; : > wip/1");
+    let _watching = watch(&cluster, &format!("{} --delete", &get[4..]));
+    await_line(&cluster, "version 2:");
+    shell(&cluster, ": > out/final");
+    publish(&cluster, "mv wip final");
+    await_line(&cluster, "version 3 is not complete");
+    shell(&cluster, "test -f out/wip/1; rm out/final");
+    await_line(&cluster, "version 3:");
+    shell(&cluster, "diff -r reel out");
+}
+
+#[test]
+fn a_watch_outlasts_a_link_at_an_empty_folder_and_sees_an_edit_that_keeps_size_and_time() {
+    let (cluster, get) = shared("mkdir renders; echo 1 > frame");
+    let _watching = watch(&cluster, &get[4..]);
+    await_line(&cluster, "version 2:");
+    shell(
+        &cluster,
+        "cd out; rmdir renders; ln -s .. renders; echo 2 > frame; touch -r ../reel/frame frame",
+    );
+    publish(&cluster, ": > new");
+    assert!(await_line(&cluster, "version 3 is not complete").contains("`frame` (and 1 more)"));
+    shell(&cluster, "cd out; test -f new; rm renders frame");
+    await_line(&cluster, "version 3:");
+}
+
+#[test]
+fn a_bad_file_stops_no_hard_link() {
+    let (cluster, get) = shared("echo held > 1; ln 1 2");
+    shell(&cluster, "echo overwritten > reel/keep");
+    cluster.agent(1).refused(7, &get);
+    assert_eq!(shell(&cluster, "cat out/1 out/2"), "held\nheld\n");
+}
+
+#[test]
+fn a_file_with_a_second_name_gets_its_executable_bit() {
+    let (cluster, get) = shared("true");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "chmod +x keep; ln ../out/keep ../backup");
+    cluster.agent(1).ok(&get);
+    shell(&cluster, "test -x out/keep; test ! -x backup");
+}
+
+#[test]
+fn a_link_that_leads_out_through_another_is_named_by_grant_and_fails_get() {
+    let (cluster, get) =
+        shared("mkdir v3; : > v3/tex; : > v3/hdr; ln -s v3 now; ln -s now/tex tex");
+    let paths = "--path tex now v3/hdr";
+    let granted = cluster.admin().run(&format!("grant reel --to agent-1 --reads 9 {paths}"));
+    assert!(granted.code == 0 && granted.stderr.contains("`tex` to `v3/tex`"), "{granted:?}");
+    assert!(cluster.agent(1).refused(3, &format!("{get} {paths}")).contains("`v3/tex`"));
+    cluster.agent(1).ok(&format!("{get} {paths} v3/tex"));
+}
+
+#[test]
+fn an_update_needs_its_record_and_a_download_says_that_it_has_none() {
+    let (cluster, get) = shared("true");
+    shell(&cluster, "mkdir -p homes/agent-1/cache; : > homes/agent-1/cache/copies");
+    assert!(cluster.agent(1).refused(1, &format!("{get} --delete")).contains("cannot be saved"));
+    let plain = cluster.agent(1).run(&get);
+    assert!(plain.code == 0 && plain.stderr.contains("cannot be saved"), "{plain:?}");
+}
+
+#[test]
+fn a_deep_chain_of_folders_is_deleted() {
+    let (cluster, get) = shared(&format!("mkdir -p {}", "d/".repeat(1500)));
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "rm -r d");
+    cluster.agent(1).ok(&format!("{get} --delete"));
+    assert!(!cluster.path("out/d").exists());
+}
+
+#[test]
+fn a_get_gives_up_on_a_file_that_a_stopped_one_holds() {
+    let (cluster, _) = shared("head -c 3000000 /dev/urandom > movie");
+    let get = format!("get {} out --path movie", cluster.grant(2));
+    cluster.agent(1).refused(5, &get);
+    let part = std::fs::File::open(cluster.path(shell(&cluster, "ls out/.*.part").trim())).unwrap();
+    part.lock().unwrap();
+    let mut second = crate::common::Process::spawn(&mut cluster.agent(1).command(&get));
+    assert_eq!(eventually("it gives up", || second.exit_code()), 6);
+}
