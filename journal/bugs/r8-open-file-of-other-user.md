@@ -1,0 +1,21 @@
+# Another user's open file was replaced
+
+## Found by
+
+An independent tester of the known issues.
+
+## How it showed
+
+Without `CAP_LEASE`, `get --delete` replaced a file that its owner had open, and the later save was lost.
+
+## Cause
+
+No answer from the kernel was taken for no writer.
+
+## Fix
+
+Another user's file of which the kernel says nothing counts as found: it is kept when it is replaced, and never deleted.
+
+## Test
+
+None in the repository yet. The finder's script showed it before the fix, and not after.
