@@ -1,6 +1,7 @@
 //! `shares`, `versions`, `prune` and `unshare`.
 
 mod last_copies;
+mod random_archive;
 
 use std::fs;
 use std::process::Stdio;
