@@ -36,7 +36,7 @@ hash, not by the records, so it also holds when the records are wrong. An ordina
 
 A leave comes in one of three ways:
 
-- `--last-copy` is stored in the ledger with the request, so an absent mirror gets it. Any later publication, appointment or deletion ends it.
+- `--last-copy` goes straight to each mirror that is serving. It is not in the ledger, so a mirror that was away keeps a last copy until the command is repeated.
 - The command's check goes straight to each mirror that is serving, for that one request. It is kept in memory for a minute. The timer can only cause another check.
 - The mirror asks the publisher. So that it can, a publisher keeps the newest version's record until the last mirror has let go.
 
@@ -53,3 +53,9 @@ they are enough, with no file withdrawn: it runs often, and leaves the mirrors a
 - No check can cover a copy that is lost after it. A full mirror that has given up its tree for the publisher's whole copy has no whole version until it has fetched the new one.
 
 None of this was timed.
+
+## A random check
+
+`tests/cli/pruning/random_archive.rs` plays 30 seeded steps on real processes: two owners publish, lose their folders, appoint, narrow, dismiss, prune and unshare, while
+files rot, peers are killed and homes move. It compares the bytes on the disks before and after each step. `COUNTDOWN_ARCHIVE_SEEDS=0..16` passed, in 62 s. It has no adoption,
+full disk, backup or restore yet.
