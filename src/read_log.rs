@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -15,6 +15,8 @@ use countdown_content::{Fetching, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Hash, SharePath};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -23,6 +25,8 @@ use crate::input::shown;
 use crate::output::time;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// Disk that is kept for the next lines, so that a peer stops before a full disk loses any.
+const RESERVED_BYTES: u64 = 256 << 10;
 /// Most lines that wait to be written. Reads that would need another are only counted.
 const MAX_UNWRITTEN: usize = 100_000;
 
@@ -49,9 +53,11 @@ struct Line {
 }
 
 impl ReadLog {
-    /// Fails if the file cannot be written.
+    /// Fails if the file cannot take a line.
     pub fn open(path: PathBuf, source: Arc<dyn Source>) -> Result<Arc<Self>> {
-        append(&path, "")?;
+        if !append(&path, "")? {
+            append(&path, &format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
+        }
         Ok(Arc::new(Self { source, path, unwritten: Mutex::default() }))
     }
 
@@ -67,7 +73,7 @@ impl ReadLog {
     /// Appends what was served since the last call.
     pub fn write(&self) -> Result<()> {
         let Unwritten { reads, left_out } = std::mem::take(&mut *self.unwritten());
-        let time = time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
+        let time = now()?;
         let lines =
             reads.into_iter().map(|(Line { cap, device, version, action, path }, reads)| {
                 let path = path.as_ref().map(SharePath::as_str);
@@ -76,7 +82,7 @@ impl ReadLog {
             });
         let left_out = (left_out > 0).then(|| json!({"time": time, "left_out": left_out}));
         let text: String = lines.chain(left_out).map(|line| format!("{line}\n")).collect();
-        if text.is_empty() { Ok(()) } else { append(&self.path, &text) }
+        if text.is_empty() { Ok(()) } else { append(&self.path, &text).map(drop) }
     }
 
     fn unwritten(&self) -> std::sync::MutexGuard<'_, Unwritten> {
@@ -84,11 +90,31 @@ impl ReadLog {
     }
 }
 
-/// The file is opened anew each time, so that it can be rotated by renaming it.
-fn append(path: &Path, text: &str) -> Result<()> {
-    let file = File::options().create(true).append(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot write the read log `{}`", shown(path)))
+fn now() -> Result<String> {
+    Ok(time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64))
+}
+
+/// The file is opened anew each time, so that it can be rotated by renaming it. Says whether
+/// room for more is reserved, which not every file system can do.
+fn append(path: &Path, text: &str) -> Result<bool> {
+    let write = || {
+        let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
+        let before = file.metadata()?;
+        file.write_all(text.as_bytes())?;
+        if !before.is_file() {
+            return Ok(false);
+        }
+        file.sync_data()?;
+        if before.len() == 0 {
+            path.canonicalize()?.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
+        }
+        let end = before.len() + text.len() as u64;
+        match fallocate(&file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES) {
+            Err(Errno::OPNOTSUPP) => Ok(false),
+            reserved => reserved.map(|()| true).map_err(io::Error::from),
+        }
+    };
+    write().with_context(|| format!("cannot write the read log `{}`", shown(path)))
 }
 
 impl Source for ReadLog {

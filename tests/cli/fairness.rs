@@ -8,7 +8,7 @@ use countdown_model::read::{FromPeer, ToPeer};
 use countdown_wire::{Connection, Home, Network, Tls};
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
 use crate::guides::admit;
 
 #[test]
@@ -95,7 +95,7 @@ fn a_peer_logs_who_read_which_file_and_who_was_refused() {
     nas.refused(1, "serve --read-log no/such/folder");
     let mut serve = nas.command("serve --read-log reads");
     serve.stderr(fs::File::create(cluster.path("log")).unwrap());
-    let mut serving = crate::common::Process::start(&mut serve);
+    let mut serving = Process::start(&mut serve);
     let cap = nas.ok("grant reel --to agent-1 --reads 3");
     agent.bytes(&format!("cat {cap} f"));
     agent.bytes(&format!("cat {cap} f"));
@@ -115,6 +115,38 @@ fn a_peer_logs_who_read_which_file_and_who_was_refused() {
         lines.iter().filter(|it| it["path"] == path).map(|it| it["reads"].as_u64().unwrap()).sum()
     };
     assert_eq!([reads("f"), reads("a\nb")], [2, 1]);
+}
+
+#[test]
+fn the_read_log_has_the_replies_that_were_leaving_when_their_reader_died() {
+    let cluster = Cluster::with(0, 1);
+    admit(&cluster, "nas");
+    let (nas, agent) = (cluster.device("nas"), cluster.agent(1));
+    (0..100).for_each(|name| write(cluster.path(format!("reel/{name}")), noise("f", MIB + name)));
+    nas.ok("share reel --name reel");
+    let mut serving = nas.start("serve --read-log reads");
+    let cap = nas.ok("grant reel --to agent-1 --reads 100k");
+    for copy in 0..4 {
+        let mut get = Process::spawn(&mut agent.command(&format!("get {cap} copy-{copy}")));
+        eventually("a file arrives", || (get.bytes_written() > MIB).then_some(()));
+        get.kill();
+    }
+    let served = nas.settled(&cap)["served"].as_u64().unwrap();
+    assert!(serving.stop());
+    let log = fs::read_to_string(cluster.path("reads")).unwrap();
+    let reads = |line| serde_json::from_str::<Value>(line).unwrap()["reads"].as_u64().unwrap_or(0);
+    assert_eq!(log.lines().map(reads).sum::<u64>(), served);
+}
+
+#[test]
+fn a_peer_does_not_start_with_its_read_log_on_a_full_disk() {
+    let cluster = Cluster::with(0, 0);
+    admit(&cluster, "nas");
+    fs::create_dir(cluster.path("logs")).unwrap();
+    let script = "mount -t tmpfs -o size=1m small logs; head -c 1M /dev/zero > logs/filler; \
+                  exec timeout 20 \"$0\" --home homes/nas serve --read-log logs/reads";
+    let ran = Ran::of(cluster.command("unshare").args(["-rm", "sh", "-c", script, BINARY]), "");
+    assert!(ran.code == 1 && ran.stderr.contains("cannot write the read log"), "{ran:?}");
 }
 
 #[test]

@@ -54,10 +54,6 @@ impl Session {
                 self.shared.bytes_relayed.fetch_add(bytes as u64, Relaxed);
             }
         }
-        for Leaving { request, unit, followed, .. } in &self.leaving {
-            let terms = followed.as_ref().unwrap_or(unit.terms());
-            self.shared.source.on_served(request.cap, terms, &request.operation);
-        }
         self.round.sent += self.leaving.len();
         self.settle();
         self.sent_this_turn += bytes;
@@ -133,9 +129,14 @@ impl Session {
         });
     }
 
+    /// The only place that spends a unit, so the source hears of each, also if the connection broke.
     pub(super) fn settle(&mut self) {
         if self.leaving.is_empty() && self.unspent.is_empty() {
             return;
+        }
+        for Leaving { request, unit, followed, .. } in &self.leaving {
+            let terms = followed.as_ref().unwrap_or(unit.terms());
+            self.shared.source.on_served(request.cap, terms, &request.operation);
         }
         self.shared.budget.with(|budget, now| {
             self.leaving.drain(..).for_each(|reply| budget.spend(now, reply.unit));
