@@ -56,6 +56,12 @@ impl Paths {
         let list = self.paths_from.as_deref().map(List::read).transpose()?;
         let lines = || list.iter().flat_map(List::lines);
         let items = self.paths.iter().map(String::as_str).chain(lines().map(|it| it.1.trim()));
+        // What `"$SEQUENCE/$SHOT"` gives with neither set.
+        if let Some(item) = items.clone().find(|it| it.bytes().all(|byte| byte == b'/')) {
+            let fault =
+                format!("the path `{item}` names no file or folder; type `.` for everything");
+            return Err(Refusal::BadInput(fault));
+        }
         let mut taken: usize = 0;
         let scope = Scope::parse(items.inspect(|_| taken += 1));
         // The last item that was taken may be the one at fault.
@@ -73,6 +79,10 @@ impl Paths {
 }
 
 impl Selection {
+    pub fn of(scope: Scope) -> Self {
+        Self { scope: Some(scope), padded: Vec::new() }
+    }
+
     /// Refuses a line of the list that names one thing with its spaces and another without.
     pub async fn require_unambiguous(
         &self,
@@ -217,7 +227,7 @@ impl<'a> List<'a> {
     }
 
     /// Each line that is not blank, with its number and its spaces.
-    fn lines(&self) -> impl Iterator<Item = (usize, &str)> {
+    fn lines(&self) -> impl Iterator<Item = (usize, &str)> + Clone {
         (1..).zip(self.text.split(['\n', '\r'])).filter(|(_, line)| !line.trim().is_empty())
     }
 

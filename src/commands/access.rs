@@ -1,16 +1,21 @@
 //! `access`: who can read a path now.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use countdown_client::Client;
 use countdown_model::oversight::Reader;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
+use super::inspect::brief;
+use super::scope::check;
 use crate::context::Context;
-use crate::input::with_whole_sequences;
+use crate::input::{Selection, with_whole_sequences};
 use crate::output::{counted, number, table, word};
 
 /// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
 const LISTED: usize = 1_000;
+/// A path is looked for in this many of the latest versions, since grants of each may be live.
+const VERSIONS_SEARCHED: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -26,9 +31,10 @@ pub struct Access {
 
 impl Access {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let scope = widest(self.path.map(|path| Scope::parse([path])).transpose()?).await?;
+        let typed = self.path.map(|path| Scope::parse([path])).transpose()?;
+        let (scope, client) = (widest(typed.clone()).await?, context.client()?);
         let most = if self.all { usize::MAX } else { LISTED };
-        let access = context.client()?.access(self.share, scope, most).await?;
+        let access = client.access(self.share.clone(), scope, most).await?;
         let value = json!({
             "owners": access.owners,
             "mirrors": access.mirrors,
@@ -49,8 +55,69 @@ impl Access {
                 .out
                 .note(format_args!("and {} more; add --all", counted(unlisted, "capability")));
         }
-        Ok(())
+        check_spelling(context, &client, &self.share, typed).await
     }
+}
+
+/// Fails if an item of `typed` is in none of the share's latest versions. A mistyped path meets only
+/// the grants of folders above it, so the answer for it looks like one for the path that was meant.
+pub async fn check_spelling(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    typed: Option<Scope>,
+) -> Result<()> {
+    let Some(typed) = typed.filter(|it| *it != Scope::everything()) else { return Ok(()) };
+    match first_unknown(context, client, share, typed).await {
+        Ok(None) => Ok(()),
+        Ok(Some(item)) => bail!(Refusal::NoSuchName(format!(
+            "`{item}` matches nothing in `{share}`, so grants of the path that you meant were not \
+             found; check its spelling, and give it from the top of the share"
+        ))),
+        Err(why) => {
+            context.out.note(format_args!("the spelling of the paths was not checked: {why}"));
+            Ok(())
+        }
+    }
+}
+
+async fn first_unknown(
+    context: &Context,
+    client: &Client,
+    share: &Name,
+    typed: Scope,
+) -> Result<Option<String>> {
+    let paths = typed.paths().iter().map(|path| Scope::new(vec![path.clone()], Vec::new()));
+    let sequences = typed
+        .sequences()
+        .map(|ranges| Scope::new(Vec::new(), ranges.into_iter().cloned().collect()));
+    let items = paths.chain(sequences).collect::<Result<Vec<_>, _>>()?;
+    let versions = client.versions(share.clone()).await?;
+    let roots = || versions.iter().take(VERSIONS_SEARCHED).map(|view| view.version.root);
+    let has = async |root, scope: &Scope| match check(
+        context,
+        client,
+        share,
+        root,
+        &Selection::of(scope.clone()),
+    )
+    .await
+    {
+        Err(error) if matches!(error.downcast_ref(), Some(Refusal::NoSuchName(_))) => Ok(false),
+        checked => checked.map(|_| true),
+    };
+    if items.len() > 1 && has(None, &typed).await? {
+        return Ok(None);
+    }
+    'items: for item in items {
+        for root in roots() {
+            if has(Some(root), &item).await? {
+                continue 'items;
+            }
+        }
+        return Ok(Some(brief(&item)));
+    }
+    Ok(None)
 }
 
 /// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both

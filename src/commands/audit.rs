@@ -97,7 +97,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
         LeavesAdded => Some(counted(record.units, "leaf")),
         LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
-        Revoked | Removed => Some(format!("{} outstanding", number(record.units))),
+        Revoked => Some(format!("{} outstanding", number(record.units))),
         _ => None,
     };
     let details = [

@@ -61,9 +61,9 @@ impl Caps {
                 .note(format_args!("as a mirror, this device also has {leaves} for fetching"));
         }
         let row = |cap: &CapView| {
-            let Units { free, outstanding, granted, .. } = cap.units;
+            let granted = cap.units.granted;
             let (id, share) = (cap.id.to_string(), cap.share.to_string());
-            let (left, paths) = (number(free + outstanding), brief(&cap.terms.scope));
+            let (left, paths) = (number(cap.reads_left), brief(&cap.terms.scope));
             vec![id, share, state(cap), left, number(granted), paths]
         };
         let heading = ["ID", "SHARE", "STATE", "LEFT", "GRANTED", "PATHS"];

@@ -1,15 +1,16 @@
 //! The commands that give a receipt: `revoke`, `remove` and `renew`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
-use countdown_model::query::{Appointee, Reach, UnheldShare};
+use countdown_model::query::{Appointee, DeviceRole, Reach, RoleFate, UnheldShare};
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
-use super::access::widest;
+use super::access::{check_spelling, widest};
 use crate::context::Context;
 use crate::input::Paths;
 use crate::output::{Output, counted, number, word};
@@ -17,7 +18,7 @@ use crate::output::{Output, counted, number, word};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
 pub struct Revoke {
-    /// The capability
+    /// The capability. If it was renewed, its replacement is revoked too
     #[arg(group = "what")]
     cap: Option<String>,
     /// Revoke everything that this device holds and you may revoke
@@ -39,7 +40,8 @@ pub struct Remove {
     /// Its machine can never run again: also forfeit what it held as a serving peer
     #[arg(long)]
     destroyed: bool,
-    /// Give this device the shares that only it owns, with their mirrors, and all that it granted
+    /// Give this device the shares that only it owns, with their mirrors, and all that it granted.
+    /// The roles that it gave then stay
     #[arg(long, value_name = "DEVICE")]
     transfer_to: Option<Name>,
     #[command(flatten)]
@@ -83,10 +85,11 @@ impl Revoke {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (paths, client) = (self.paths.read()?.scope, context.client()?);
         if let Some(share) = self.share {
-            let scope = widest(paths).await?;
+            let scope = widest(paths.clone()).await?;
             let report = Report::of(client.revoke_share(share.clone(), scope.clone()).await?);
-            let revoked = Revoked::Share(share, scope);
-            return self.fence.print(&client, &revoked, report, context.out).await;
+            let revoked = Revoked::Share(share.clone(), scope);
+            self.fence.print(&client, &revoked, report, context.out).await?;
+            return check_spelling(context, &client, &share, paths).await;
         } else if paths.is_some() {
             bail!(Refusal::BadInput("a capability is revoked whole; paths go with --share".into()));
         }
@@ -132,12 +135,20 @@ impl Remove {
         report.value["shares"] = json!(shares);
         // The removal stands, so its receipt is printed even if these questions fail.
         let left =
-            tokio::try_join!(client.unheld_shares(name.clone()), client.appointees(name.clone()));
-        if let Ok((unheld, appointees)) = &left {
-            report.value["appointees"] = json!(appointees);
+            tokio::try_join!(client.unheld_shares(name.clone()), roles_given(&client, &name));
+        // Only a cancelled invitation leaves no device of that name.
+        let left = match left {
+            Err(Refusal::NoSuchName(_)) => Ok(Default::default()),
+            left => left,
+        };
+        if let Ok((unheld, roles)) = &left {
+            let (ended, kept): (Vec<_>, Vec<_>) =
+                roles.iter().map(|(_, it)| it).partition(|it| it.fate == RoleFate::Ended);
+            report.value["appointees"] = json!(kept);
+            report.value["roles_ended"] = json!(ended);
             // An heir takes things over as they are.
             if heir.is_none() {
-                report.remarks.extend(appointees.iter().map(|it| describe_appointee(it, &name)));
+                report.remarks.extend(roles.iter().map(|(by, it)| describe_appointee(it, by)));
             }
             report.value["unheld"] = json!(unheld);
             report.remarks.extend(unheld.iter().map(describe_unheld));
@@ -227,7 +238,27 @@ fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) ->
     format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
 }
 
-fn describe_appointee(Appointee { device, role, share }: &Appointee, by: &Name) -> String {
+/// The roles that `leaver` gave, and those that the devices which lost a role gave, each with its giver.
+async fn roles_given(client: &Client, leaver: &Name) -> Result<Vec<(Name, Appointee)>, Refusal> {
+    let own = client.appointees(leaver.clone()).await?;
+    let could_give = |it: &&Appointee| it.fate == RoleFate::Ended && it.role != DeviceRole::Mirror;
+    let mut all = Vec::from_iter(own.iter().map(|it| (leaver.clone(), it.clone())));
+    for giver in BTreeSet::from_iter(own.iter().filter(could_give).map(|it| &it.device)) {
+        let given = client.appointees(giver.clone()).await?.into_iter();
+        all.extend(given.filter(|it| it.fate == RoleFate::Stays).map(|it| (giver.clone(), it)));
+    }
+    Ok(all)
+}
+
+fn describe_appointee(Appointee { device, role, share, fate }: &Appointee, by: &Name) -> String {
     let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
-    format!("{by} made {device} {}{of}, and that stays", word(role))
+    let fate = match fate {
+        RoleFate::Stays => "stays",
+        RoleFate::Ending => "ends when you repeat this command",
+        RoleFate::Ended => "has ended",
+        RoleFate::Remover => "stays, as it is the remover",
+        RoleFate::LastOwner => "stays, as the share has no other owner",
+        RoleFate::OnlyCopy => "stays, as no other peer has all of the newest version",
+    };
+    format!("{by} made {device} {}{of}, and that {fate}", word(role))
 }

@@ -44,9 +44,15 @@ impl std::fmt::Display for TroubledWatch {
 
 impl Shares {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut shares = context.client()?.visible_shares().await?;
+        let client = context.client()?;
+        let mut shares = client.visible_shares().await?;
         shares.retain(|share| !share.ended || !share.appointments.is_empty());
         shares.sort_by(|one, other| one.name.cmp(&other.name));
+        // A share's own row has room for only a page of its mirrors.
+        for share in shares.iter_mut().filter(|it| it.mirrors > it.appointments.len() as u64) {
+            let all = client.mirrors(share.name.clone()).await?;
+            share.appointments = all.into_iter().map(|it| (it.peer, it.scope)).collect();
+        }
         let value = |share: &ShareView| {
             json!({
                 "share": share.name,

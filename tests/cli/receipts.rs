@@ -1,5 +1,7 @@
 //! A command that ends access says all that it ended, and all that it left.
 
+mod endings;
+
 use serde_json::json;
 
 use crate::common::{Cluster, noise, write};
@@ -54,13 +56,10 @@ fn removing_an_administrator_ends_what_it_granted_as_a_co_owner() {
 
     let receipt = admin.json("remove leaver --wait");
     assert_eq!((&receipt["revoked"], &receipt["unheld"]), (&json!(1), &json!([])));
-    assert_eq!(
-        receipt["appointees"],
-        json!([{"device": "peer-1", "role": "mirror", "share": "reel"}])
-    );
-    assert!(
-        admin.ok("remove leaver").ends_with("leaver made peer-1 mirror of reel, and that stays")
-    );
+    let ended = json!([{"device": "peer-1", "role": "mirror", "share": "reel", "fate": "ended"}]);
+    assert_eq!((&receipt["appointees"], &receipt["roles_ended"]), (&json!([]), &ended));
+    let said = admin.ok("remove leaver");
+    assert!(said.ends_with("leaver made peer-1 mirror of reel, and that has ended"), "{said}");
     agent.refused(4, &format!("cat {ends} f"));
     assert_eq!(agent.bytes(&format!("cat {stays} f")), noise("f", 10));
 }

@@ -25,6 +25,17 @@ impl Issuers {
         self.by_grant.get(&grant).copied()
     }
 
+    /// `device`, and the removed devices that it is the heir of.
+    pub fn answered_for_by(&self, device: DeviceRef) -> Vec<DeviceRef> {
+        let earlier = self.heirs.iter().filter(|(_, heir)| **heir == device);
+        earlier.map(|(issuer, _)| *issuer).chain([device]).collect()
+    }
+
+    /// The device that answers for what `device` gave.
+    pub fn answering_for(&self, device: DeviceRef) -> DeviceRef {
+        self.heirs.get(&device).copied().unwrap_or(device)
+    }
+
     pub fn set(&mut self, grant: Slot, issuer: DeviceRef) {
         self.forget(grant);
         self.by_grant.insert(grant, issuer);

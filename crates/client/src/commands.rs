@@ -47,38 +47,6 @@ impl Client {
         Ok(Invitation { roster: self.group().roster(), secret })
     }
 
-    /// Removes a device and revokes all that it holds or granted. With `destroyed`, the units that it held as
-    /// a peer are forfeited. The shares that only it owns pass to the caller, with their
-    /// capabilities revoked and their mirrors dismissed.
-    pub async fn remove_device(&self, name: Name, destroyed: bool) -> Result<Receipt, Refusal> {
-        Ok(self.remove_and_transfer(name, destroyed, None).await?.0)
-    }
-
-    /// Like [`Self::remove_device`], but with an `heir` the shares and grants pass to that
-    /// device as they are. Also returns the shares that were passed on.
-    pub async fn remove_and_transfer(
-        &self,
-        name: Name,
-        destroyed: bool,
-        heir: Option<Name>,
-    ) -> Result<(Receipt, Vec<Name>), Refusal> {
-        match self.group().command(Command::RemoveDevice { name, destroyed, heir }).await? {
-            Done::Removed { receipt, shares } => Ok((receipt, shares)),
-            _ => Err(unexpected()),
-        }
-    }
-
-    /// Changes who may publish, grant, top up and appoint for a share. For its owners and for
-    /// administrators. Safe to repeat.
-    pub async fn change_owners(
-        &self,
-        share: Name,
-        add: Vec<Name>,
-        remove: Vec<Name>,
-    ) -> Result<(), Refusal> {
-        self.plain(Command::ChangeOwners { share, add, remove }).await
-    }
-
     /// Creates a share, or makes `version` the newest of one that this device owns.
     pub async fn publish(&self, share: Name, version: Version) -> Result<ShareId, Refusal> {
         self.publishing(Command::Publish { share, version }).await
@@ -220,7 +188,7 @@ impl Client {
         self.renewing(Command::Renew { cap }).await
     }
 
-    /// Revokes a capability and all that derives from it. Safe to repeat.
+    /// Revokes a capability, what has replaced it, and all that derives from those. Safe to repeat.
     pub async fn revoke(&self, cap: CapId) -> Result<Receipt, Refusal> {
         self.revoking(Command::Revoke { cap }).await
     }
@@ -263,15 +231,7 @@ impl Client {
                 Revoked::Share(share, scope) => {
                     self.outstanding_in(share.clone(), scope.clone()).await?
                 }
-                Revoked::Capability(cap) => match self.show(*cap).await {
-                    Ok(view) => {
-                        let (outstanding, held_by) = (view.subtree_outstanding, view.held_by);
-                        Receipt { revoked: 0, outstanding, held_by }
-                    }
-                    // Its record was collected, which happens only once nothing is outstanding.
-                    Err(Refusal::Revoked) => Receipt::default(),
-                    Err(refusal) => return Err(refusal),
-                },
+                Revoked::Capability(cap) => self.outstanding_under(*cap).await?,
             };
             let remaining = limit.saturating_sub(started.elapsed());
             if left.outstanding == 0 || remaining.is_zero() {

@@ -47,6 +47,7 @@ mod queries;
 mod raw;
 mod read;
 mod release;
+mod roles;
 mod routes;
 mod spill;
 mod status;

@@ -1,11 +1,10 @@
 //! Finding out who reads a share, stopping them, and limiting what a device may take.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use countdown_model::command::{Command, Holding, Receipt};
+use countdown_model::command::{Command, Receipt};
 use countdown_model::consent::Consent;
-use countdown_model::oversight::{Access, GRANTS_PER_CALL, Limits, Listing, Meter, Usage};
+use countdown_model::oversight::{Access, GRANTS_PER_CALL, Limits, Listing, Meter, Reader, Usage};
 use countdown_model::query::{Answer, Page, Query};
 use countdown_model::{Name, Refusal, Scope};
 
@@ -26,22 +25,27 @@ impl Client {
     /// Safe to repeat. For the share's owners and administrators.
     ///
     /// The whole share is revoked in one step. For part of it, the grants are first looked up, so
-    /// one that an owner makes meanwhile may stay.
+    /// one that an owner makes meanwhile may stay. One that is renewed meanwhile does not.
     pub async fn revoke_share(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
         if scope == Scope::everything() {
             return self.revoking(Command::RevokeGrants { share, only: None }).await;
         }
         let found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
-        let mut receipts = Vec::new();
+        let mut revoked = 0;
         for grants in found.capabilities.chunks(GRANTS_PER_CALL) {
             let (share, only) = (share.clone(), Some(grants.iter().map(|it| it.id).collect()));
-            receipts.push(self.revoking(Command::RevokeGrants { share, only }).await?);
+            revoked += self.revoking(Command::RevokeGrants { share, only }).await?.revoked;
         }
-        // A repeat finds no live grant, and must still tell what is out.
-        if receipts.is_empty() {
-            return self.outstanding_in(share, scope).await;
-        }
-        Ok(sum(receipts))
+        // Grants that were revoked earlier may have units out too.
+        Ok(Receipt { revoked, ..self.outstanding_in(share, scope).await? })
+    }
+
+    /// The live grants of `share` that `devices` answer for. For the share's owners and administrators.
+    pub async fn grants_by(&self, share: Name, devices: &[Name]) -> Result<Vec<Reader>, Refusal> {
+        let all = self.search_access(&share, &Scope::everything(), |_| Listing::Grants).await?;
+        let is_theirs = |it: &Reader| it.granted_by.as_ref().is_some_and(|by| devices.contains(by));
+        let mut seen = BTreeSet::new();
+        Ok(all.capabilities.into_iter().filter(|it| is_theirs(it) && seen.insert(it.id)).collect())
     }
 
     /// The totals of the capabilities that may be reading now and that this device may revoke, some
@@ -101,20 +105,4 @@ impl Client {
         }
         Ok(all)
     }
-}
-
-/// One receipt for revocations of separate subtrees.
-fn sum(receipts: Vec<Receipt>) -> Receipt {
-    let (mut total, mut held) = (Receipt::default(), BTreeMap::<_, u64>::new());
-    for receipt in receipts {
-        total.revoked += receipt.revoked;
-        total.outstanding += receipt.outstanding;
-        for Holding { peer, device, units } in receipt.held_by {
-            *held.entry((peer, device)).or_default() += units;
-        }
-    }
-    let held = held.into_iter().map(|((peer, device), units)| Holding { peer, device, units });
-    total.held_by = held.collect();
-    total.held_by.sort_by_key(|holding| Reverse(holding.units));
-    total
 }

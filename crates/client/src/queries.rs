@@ -96,6 +96,11 @@ impl Client {
         ask!(self.group(), Query::OutstandingFor(holder), Outstanding)
     }
 
+    /// What is out on peers under `cap`, and under the revoked capabilities that replaced it.
+    pub async fn outstanding_under(&self, cap: CapId) -> Result<Receipt, Refusal> {
+        ask!(self.group(), Query::OutstandingUnder(cap), Outstanding)
+    }
+
     /// What is still out on peers under the revoked grants of `share` that cover any of `scope`.
     pub async fn outstanding_in(&self, share: Name, scope: Scope) -> Result<Receipt, Refusal> {
         ask!(self.group(), Query::OutstandingIn { share, scope }, Outstanding)
@@ -147,8 +152,8 @@ impl Client {
         ask_all!(self.group(), |cursor| Query::Unheld { device: device.clone(), cursor }, Unheld)
     }
 
-    /// The administrators, owners and mirrors that `device` made, and that still are. For
-    /// administrators.
+    /// The administrators, owners and mirrors that `device` made, and what its removal made of them.
+    /// For administrators.
     pub async fn appointees(&self, device: Name) -> Result<Vec<Appointee>, Refusal> {
         let query = |cursor| Query::Appointees { device: device.clone(), cursor };
         let found: Result<_, Refusal> = ask_all!(self.group(), |cursor| query(cursor), Appointees);

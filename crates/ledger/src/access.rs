@@ -97,9 +97,13 @@ impl Ledger {
                 continue;
             }
             comparer.work += self.caps.fences().len();
-            let is_revoked = self.caps.is_revoked(slot);
-            let can_read = !is_revoked || (cap.window() > 0 && listing != Listing::Grants);
-            if can_read && comparer.meets(cap.scope, &Effort::new(STEPS_AT_ONCE))? {
+            let reading = match listing {
+                Listing::Grants => self.standing_for(slot),
+                _ => (!self.caps.is_revoked(slot) || cap.window() > 0).then_some(slot),
+            };
+            if let Some(slot) = reading
+                && comparer.meets(self.caps[slot].scope, &Effort::new(STEPS_AT_ONCE))?
+            {
                 page.count += 1;
                 page.capabilities.extend((listing != Listing::None).then(|| self.reader(slot)));
             }
@@ -121,8 +125,8 @@ impl Ledger {
                 return Err(Refusal::over_limit("grants in one revocation", GRANTS_PER_CALL));
             }
             Some(ids) => {
-                // One that has no record any more was revoked long ago.
-                let slots = Vec::from_iter(ids.iter().filter_map(|id| self.caps.slot(*id).ok()));
+                // One that has no record any more was revoked long ago. Any may have been renewed.
+                let slots = Vec::from_iter(ids.iter().filter_map(|id| self.last_replacement(*id)));
                 if slots.iter().any(|slot| self.caps[*slot].share != share) {
                     return Err(Refusal::NotYours);
                 }
@@ -182,17 +186,17 @@ impl Ledger {
     }
 
     fn reader(&self, slot: Slot) -> Reader {
-        let cap = &self.caps[slot];
-        // What other leaves of a pool have out may come back to it.
-        let counts = self.caps.drawn_on(slot).map(|count| self.caps[count].units());
-        let left = counts.map(|units| units.free + units.outstanding).min().unwrap_or(0);
+        let (cap, issuers) = (&self.caps[slot], &self.added.issuers);
         Reader {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),
             holder: self.devices[cap.holder].name.clone(),
+            granted_by: issuers
+                .of(slot)
+                .map(|it| self.devices[issuers.answering_for(it)].name.clone()),
             state: self.cap_state(slot),
             follows: cap.follows(),
-            reads_left: if self.caps.is_revoked(slot) { cap.window() } else { left },
+            reads_left: self.reads_left(slot),
             served: cap.own_served(),
         }
     }

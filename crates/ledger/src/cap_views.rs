@@ -101,6 +101,16 @@ impl Ledger {
         Ok(page(views.map(|view| (u64::from_be_bytes(view.id.0), view))))
     }
 
+    /// A pooled capability has no more than any count that it draws on.
+    pub(crate) fn reads_left(&self, slot: Slot) -> u64 {
+        if self.caps.is_revoked(slot) {
+            return self.caps[slot].window();
+        }
+        // What other leaves of a pool have out may come back to it.
+        let counts = self.caps.drawn_on(slot).map(|count| self.caps[count].units());
+        counts.map(|units| units.free + units.outstanding).min().unwrap_or(0)
+    }
+
     fn cap_view(&self, slot: Slot) -> CapView {
         let cap = &self.caps[slot];
         CapView {
@@ -117,6 +127,7 @@ impl Ledger {
             pooled: cap.pooled,
             leaves: cap.leaves,
             units: cap.units(),
+            reads_left: self.reads_left(slot),
             subtree_served: cap.subtree().served,
             subtree_outstanding: cap.subtree().outstanding,
             worst_leak: cap.subtree().worst_leak(),

@@ -94,7 +94,10 @@ impl Ledger {
                 self.report_watch(call, share, trouble.as_deref())
             }
             Command::ChangeOwners { share, add, remove } => {
-                self.change_owners(call, share, add, remove)
+                self.change_owners(call, share, add, remove, false)
+            }
+            Command::ChangeOwnersKeepingGrants { share, add, remove } => {
+                self.change_owners(call, share, add, remove, true)
             }
             Command::Appoint { share, peer, scope } => self.appoint(call, share, peer, scope),
             Command::AppointOnDemand { share, peer, scope } => {

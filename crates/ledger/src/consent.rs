@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
+use countdown_catalogue::roles::Role;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::consent::Consent;
 use countdown_model::limits::OWNERS;
@@ -58,7 +59,11 @@ impl Ledger {
             self.record(Row { device: owner, invitee, units, ..call.row(action) });
         }
         let is_denial = consent == Consent::Denied;
-        Ok(Done::Revoked(if is_denial { self.dismiss_denied(call, peer) } else { <_>::default() }))
+        Ok(Done::Revoked(match is_denial {
+            true if self.replays_format5() => self.dismiss_denied_shares(call, peer),
+            true => self.dismiss_denied(call, peer),
+            false => Receipt::default(),
+        }))
     }
 
     /// Refuses an appointment that the peer does not accept. Any other fault is left for the command.
@@ -95,8 +100,36 @@ impl Ledger {
         }
     }
 
-    /// Ends the appointments of `peer` whose sponsors it does not accept.
+    /// Ends each appointment of `peer` whose sponsor it does not accept, or whose sponsor's heir it has
+    /// denied by name. The receipt also has what earlier dismissals left out.
     fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
+        let (consents, roles) = (&self.format5.consents, &self.format6.roles);
+        let is_denied = |sponsor| {
+            let heir = self.added.issuers.answering_for(sponsor);
+            consents.of(&self.devices, peer, sponsor) == Consent::Denied
+                || (heir != peer
+                    && consents.words.get(&(peer, Some(heir))) == Some(&Consent::Denied))
+        };
+        let copies = self.shares.mirrored_by(peer);
+        let copies = Vec::from_iter(copies.filter(|it| is_denied(consents.sponsor(peer, *it))));
+        let caches =
+            Vec::from_iter(self.format5.on_demand.served_by(peer, 0).filter(|share| {
+                roles.giver((Role::OnDemand(*share), peer)).is_some_and(is_denied)
+            }));
+        caches.iter().for_each(|share| self.end_on_demand(call, *share, peer));
+        copies.iter().for_each(|share| self.end_appointment(call, *share, peer));
+        let ended = BTreeSet::from_iter(copies.into_iter().chain(caches));
+        // If it has an appointment of the other kind, it grants itself what that needs.
+        let held = self.caps.derived.for_mirror.range((peer, 0, 0)..(peer + 1, 0, 0));
+        let lapsed = held.filter(|(_, share, slot)| {
+            let is_out = self.caps[*slot].in_force() && !self.answers_for(*share, peer);
+            is_out || ended.contains(share)
+        });
+        self.revoke_all(call, lapsed.map(|(.., slot)| *slot).collect())
+    }
+
+    /// The rule of format 5, which had one sponsor for both kinds of appointment.
+    fn dismiss_denied_shares(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
         let consents = &self.format5.consents;
         let served = self.shares.mirrored_by(peer).chain(self.format5.on_demand.served_by(peer, 0));
         let denied = BTreeSet::from_iter(served.filter(|share| {

@@ -3,6 +3,7 @@
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::devices::{Device, Invitation};
 use countdown_catalogue::lookalikes::Order;
+use countdown_catalogue::roles::Role;
 use countdown_model::command::Done;
 use countdown_model::limits::{DEVICES, OPEN_INVITATIONS};
 use countdown_model::query::AuditAction;
@@ -75,10 +76,14 @@ impl Ledger {
     /// Uses up the invitation and admits `key`.
     pub(crate) fn join(&mut self, key: DeviceId, secret: &[u8; 32]) -> Result<DeviceRef, Refusal> {
         let hash = Hash(blake3::hash(secret).into());
-        let Invitation { name, admin, .. } =
+        let Invitation { name, admin, by } =
             self.devices.invitations.remove(&hash).ok_or_else(not_invited)?;
         self.devices.invited.remove(&name);
-        Ok(self.devices.admit(key, name, admin, Some(hash)))
+        let device = self.devices.admit(key, name, admin, Some(hash));
+        if admin {
+            self.format6.roles.give((Role::Administrator, device), by);
+        }
+        Ok(device)
     }
 
     /// Joining again is harmless with the same invitation, and leaves any other unused.

@@ -56,6 +56,9 @@ impl Ledger {
         }
         self.format6 = Format6::default();
         self.format6.in_force = true;
+        self.index_renewals();
+        self.index_roles();
+        self.index_tied_grants();
         // No program that could ask for these results can connect.
         self.requests = Default::default();
     }

@@ -178,6 +178,7 @@ impl Ledger {
     /// Revokes the capability, and issues one like it for the units that this frees.
     pub(crate) fn renew(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let slot = self.renewable(call.by, id)?;
+        self.require_room_for_renewal(call.by, id)?;
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
         self.return_credit_under(slot, call.effects);
         self.require_room_to_renew(slot)?;

@@ -4,12 +4,44 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use countdown_catalogue::issuers::{Grants, Issuers};
+use countdown_catalogue::roles::Tie;
 use countdown_model::query::AuditAction;
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::state::Ledger;
 
 impl Ledger {
+    /// Says who answers for `grant`, or that its record is about to go.
+    pub(crate) fn set_issuer(&mut self, grant: Slot, issuer: Option<DeviceRef>) {
+        let (cap, tied) = (&self.caps[grant], &mut self.format6.tied_grants.0);
+        let key = |issuer| match cap {
+            _ if cap.for_mirror => None,
+            _ if cap.holder == issuer => Some((issuer, cap.share, Tie::Own)),
+            _ => cap.follows().then_some((issuer, cap.share, Tie::Follows)),
+        };
+        if let Some(key) = self.added.issuers.of(grant).and_then(key)
+            && let Some(grants) = tied.get_mut(&key)
+        {
+            grants.remove(&grant);
+            if grants.is_empty() {
+                tied.remove(&key);
+            }
+        }
+        if let Some(key) = issuer.and_then(key) {
+            tied.entry(key).or_default().insert(grant);
+        }
+        match issuer {
+            Some(issuer) => self.added.issuers.set(grant, issuer),
+            None => self.added.issuers.forget(grant),
+        }
+    }
+
+    pub(crate) fn index_tied_grants(&mut self) {
+        for (grant, issuer) in self.added.issuers.by_grant.clone() {
+            self.set_issuer(grant, Some(issuer));
+        }
+    }
+
     /// The grants that `device` answers for go to `heir`, or else are returned to be revoked.
     pub(crate) fn pass_on_grants(
         &mut self,
@@ -20,8 +52,7 @@ impl Ledger {
             return Vec::new();
         }
         let issuers = &mut self.added.issuers;
-        let earlier = issuers.heirs.iter().filter(|(_, heir)| **heir == device);
-        let all: Vec<_> = earlier.map(|(issuer, _)| *issuer).chain([device]).collect();
+        let all = issuers.answered_for_by(device);
         let Some(heir) = heir else {
             return all
                 .iter()

@@ -51,8 +51,8 @@ impl Ledger {
             && by.is_some_and(|by| self.may_lack(by, &request.command, refusal))
     }
 
-    /// Whether the command may have been refused for want of units, or of room under a limit. No sweep
-    /// lifts any other refusal, so those are given at once.
+    /// Whether the command may have been refused for want of units or of room under a limit, or for
+    /// grants that are being revoked. No sweep lifts any other refusal, so those are given at once.
     fn may_lack(&self, by: DeviceRef, command: &Command, refusal: &Refusal) -> bool {
         use Command::{Delegate, DelegatePinned, Grant, GrantVersion, Renew, RenewAlone};
         let has_room = |share, issue: &Issue| {
@@ -62,6 +62,8 @@ impl Ledger {
         let live = |id| self.live(id, |slot| self.may_revoke(by, slot));
         match command {
             _ if matches!(refusal, Refusal::TooFewLeft { .. }) => true,
+            // What lies behind a fence counts as a live grant until it is marked.
+            Command::Unshare { revoke: false, .. } => matches!(refusal, Refusal::BadInput(_)),
             Grant { share, issue, .. } | GrantVersion { share, issue, .. } => {
                 self.shares.named(share).is_ok_and(|share| {
                     !has_room(share, issue) || self.require_room_for_repair(share, by).is_err()

@@ -23,7 +23,12 @@ impl Ledger {
         connections: Option<u64>,
     ) -> Result<Done, Refusal> {
         self.require_admin(call.by, "change a device's quotas")?;
-        let device = self.devices.member(name)?;
+        // A share counts against its publisher until the next version, also after a removal.
+        let still_counts = |it: &DeviceRef| self.devices.owned[*it].shares > 0;
+        let device = match self.devices.named(name).ok().filter(still_counts) {
+            Some(publisher) if !self.replays_format5() => publisher,
+            _ => self.devices.member(name)?,
+        };
         let allowed = u64::from(FEWEST_CONNECTIONS)..=CONNECTIONS as u64;
         if connections.is_some_and(|count| !allowed.contains(&count)) {
             return Err(Refusal::BadInput(format!(

@@ -36,11 +36,12 @@ impl Ledger {
     pub(crate) fn share_view(&self, by: DeviceRef, id: ShareId) -> ShareView {
         let share = &self.shares[id];
         let sees_all = share.is_owner(by) || self.devices[by].admin;
-        let shown = share.appointments.range(if sees_all { 0..=DeviceRef::MAX } else { by..=by });
-        let shown =
-            shown.filter(|(peer, _)| **peer != share.publisher && !self.devices[**peer].removed);
+        let range = if sees_all { 0..=DeviceRef::MAX } else { by..=by };
+        let is_mirror = |peer: DeviceRef| peer != share.publisher && !self.devices[peer].removed;
+        let shown = || share.appointments.range(range.clone()).filter(|it| is_mirror(*it.0));
+        let mirrors = shown().count() as u64;
         let rows =
-            shown.map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
+            shown().map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
             id,
             name: share.name.clone(),
@@ -53,6 +54,7 @@ impl Ledger {
             ended: self.is_ended(id),
             watch_troubles: if sees_all { self.watch_troubles(id) } else { Vec::new() },
             appointments: page(rows).rows,
+            mirrors,
             on_demand: self.format5.on_demand.of(id).appointments.len() as u64,
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_catalogue::audit::Row;
+use countdown_catalogue::roles::Role;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, Scope, ShareId};
@@ -27,6 +28,7 @@ impl Ledger {
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         self.set_appointment(share, peer, Some(scope.clone()));
         self.format5.consents.sponsors.insert((peer, share), call.by);
+        self.format6.roles.give((Role::Mirror(share), peer), call.by);
         self.on_reappointed(peer, share, call.effects);
         let effort = &self.effort();
         self.added.held.appointed(share, peer, scope, effort);
@@ -50,7 +52,11 @@ impl Ledger {
         self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
         self.set_on_demand(share, peer, Some(scope));
-        self.format5.consents.sponsors.insert((peer, share), call.by);
+        // Format 5 kept one sponsor for both kinds of appointment.
+        if self.replays_format5() {
+            self.format5.consents.sponsors.insert((peer, share), call.by);
+        }
+        self.format6.roles.give((Role::OnDemand(share), peer), call.by);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
+use countdown_catalogue::roles::{Role, Tie};
+use countdown_counts::Selection;
 use countdown_model::command::Done;
 use countdown_model::limits::OWNERS;
 use countdown_model::query::AuditAction;
@@ -13,13 +15,14 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// Safe to repeat. What a former owner granted to others stays.
+    /// Safe to repeat.
     pub(crate) fn change_owners(
         &mut self,
         call: &mut Call,
         name: &Name,
         add: &[Name],
         remove: &[Name],
+        keep_grants: bool,
     ) -> Result<Done, Refusal> {
         let share = if self.devices[call.by].admin {
             self.shares.named(name)?
@@ -45,6 +48,14 @@ impl Ledger {
             return Err(Refusal::over_limit("owners of a share", OWNERS));
         }
         added.into_iter().for_each(|device| self.set_owner(call, share, device, true));
+        if !self.replays_format5() && !removed.is_empty() {
+            let mut lapsed = Selection::default();
+            for device in removed {
+                self.end_ownership(call, share, device, keep_grants, &mut lapsed);
+            }
+            let selection = Selection { granted: lapsed.granted, ..self.selection(lapsed.listed) };
+            return Ok(Done::Revoked(self.revoke_selected(call, selection)));
+        }
         for device in removed {
             if self.shares[share].is_owner(device) && !self.replays_format4() {
                 self.end_new_versions(call, share, device);
@@ -54,7 +65,42 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    /// Ends both ways in which `device` gets a share's later versions without asking an owner.
+    /// Ends all that `device` has by its role, and adds the capabilities to `lapsed`. Those that it
+    /// granted to others stay if they are pinned, or with `keep_grants`. Returns how many records it
+    /// looked at.
+    pub(crate) fn end_ownership(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+        device: DeviceRef,
+        keep_grants: bool,
+        lapsed: &mut Selection,
+    ) -> usize {
+        let tied = &self.format6.tied_grants.0;
+        lapsed.granted.extend(tied.get(&(device, share, Tie::Own)).cloned());
+        let issuers = self.added.issuers.answered_for_by(device).into_iter();
+        let following = issuers.filter_map(|issuer| tied.get(&(issuer, share, Tie::Follows)));
+        lapsed.granted.extend(following.filter(|_| !keep_grants).cloned());
+        // A repeat spares what other owners have given the device since, and still tells what is out.
+        let is_owner = self.shares[share].is_owner(device);
+        // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
+        if is_owner && self.shares[share].publisher != device {
+            self.end_appointments(call, share, device);
+        }
+        self.set_owner(call, share, device, false);
+        let (mut looked_at, is_mirror) = (0, self.answers_for(share, device));
+        lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
+            |it| {
+                let cap = &self.caps[*it];
+                cap.share == share
+                    && (cap.follows() || (cap.for_mirror && !is_mirror))
+                    && (is_owner || (self.caps.is_revoked(*it) && cap.subtree().outstanding > 0))
+            },
+        ));
+        looked_at
+    }
+
+    /// The rule of format 5. Ends both ways in which `device` gets a share's later versions without asking an owner.
     fn end_new_versions(&mut self, call: &mut Call, share: ShareId, device: DeviceRef) {
         // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
         if self.shares[share].publisher != device {
@@ -112,6 +158,9 @@ impl Ledger {
 
     fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
         if self.shares.set_owner(share, device, owns) {
+            if owns {
+                self.format6.roles.give((Role::Owner(share), device), call.by);
+            }
             let action = if owns { AuditAction::OwnerAdded } else { AuditAction::OwnerRemoved };
             self.record(Row { device: Some(device), share: Some(share), ..call.row(action) });
         }

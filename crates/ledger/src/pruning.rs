@@ -47,7 +47,11 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, name, "unshare it")?;
         if self.is_ended(share) {
-            return Ok(Done::Revoked(Receipt::default()));
+            let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
+            return Ok(Done::Revoked(match self.replays_format5() {
+                true => Receipt::default(),
+                false => self.receipt(&self.busy_leaves_of(&grants)),
+            }));
         }
         if !revoke && self.caps.granted_roots(share, None).any(|(_, for_mirror)| !for_mirror) {
             return Err(Refusal::BadInput(format!(

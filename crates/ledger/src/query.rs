@@ -21,6 +21,7 @@ impl Ledger {
                 let device = self.devices.named(name)?;
                 Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
+            Query::OutstandingUnder(id) => Answer::Outstanding(self.outstanding_under(by, *id)?),
             Query::ReachOver { holder, cursor } => {
                 Answer::Reach(self.reach(by, self.devices.named(holder)?, from(cursor)))
             }

@@ -43,16 +43,33 @@ impl Ledger {
             leaves,
             ..Cap::default()
         };
-        let issuer = self.added.issuers.of(slot);
-        let id = self.issue(call, AuditAction::Renewed, &model, reads, &[holder])[0];
+        let (old, issuer) = (self.caps.id(slot), self.added.issuers.of(slot));
+        let id = self.insert_records(call, AuditAction::Renewed, &model, reads, &[holder])[0];
         if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
-            self.added.issuers.set(new, issuer);
+            self.set_issuer(new, Some(issuer));
         }
+        // Linked first, so that the old record is not collected as one that nothing replaced.
+        self.format6.renewals.add(old, id, call.by);
+        self.collect(1);
+        self.give_units(&[id], reads);
         id
     }
 
     /// They have no units yet. `reads` is for their audit rows.
     pub(crate) fn make_records(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        model: &Cap,
+        reads: u64,
+        holders: &[DeviceRef],
+    ) -> Vec<CapId> {
+        let ids = self.insert_records(call, action, model, reads, holders);
+        self.collect(holders.len());
+        ids
+    }
+
+    fn insert_records(
         &mut self,
         call: &Call,
         action: AuditAction,
@@ -68,14 +85,13 @@ impl Ledger {
             let slot = self.caps.insert(Cap { holder, audit_row, ..model.clone() });
             if model.parent.is_none() {
                 self.shares.grants.insert((model.share, slot));
-                self.added.issuers.set(slot, call.by);
+                self.set_issuer(slot, Some(call.by));
             }
             self.scopes.hold(model.scope);
             self.scopes.add_user(call.by, model.scope);
             self.record(self.row_about(call, action, slot, reads));
             ids.push(self.caps.id(slot));
         }
-        self.collect(holders.len());
         ids
     }
 
@@ -127,17 +143,19 @@ impl Ledger {
                 return;
             }
             let Some(slot) = self.caps.revoked.pop_front() else { return };
+            let stands = !self.replays_format5() && self.standing_for(slot).is_some();
             let cap = &self.caps[slot];
-            if cap.children > 0 || cap.window() > 0 || cap.credit().is_some() {
+            if cap.children > 0 || cap.window() > 0 || cap.credit().is_some() || stands {
                 self.caps.revoked.push_back(slot);
                 continue;
             }
             if !self.replays_format4() {
                 self.keep_usage(slot);
             }
+            self.set_issuer(slot, None);
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
-            self.added.issuers.forget(slot);
+            self.forget_renewals(id);
             self.added.following.forget(slot);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);

@@ -15,7 +15,8 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// Also cancels an unused invitation. Safe to repeat, and a repeat may add `destroyed`.
+    /// Also cancels an unused invitation. Safe to repeat. A repeat may add `destroyed`, and ends the
+    /// next slice of the roles that the device gave.
     pub(crate) fn remove_device(
         &mut self,
         call: &mut Call,
@@ -31,19 +32,26 @@ impl Ledger {
         let admin = self.remaining_admin(call.by, device).ok_or_else(|| {
             Refusal::Denied("the last administrator cannot be removed; invite another first".into())
         })?;
+        // It could neither end the next slice of roles nor wait for the peers.
+        if device == call.by && !self.replays_format5() {
+            let remover = &self.devices[admin].name;
+            return Err(Refusal::Denied(format!(
+                "a device cannot remove itself; ask another administrator, such as `{remover}`"
+            )));
+        }
         let heir = heir.map(|heir| self.devices.member(heir)).transpose()?;
         if heir == Some(device) {
             let fault = format!("`{name}` cannot inherit its own shares; name another device");
             return Err(Refusal::BadInput(fault));
         }
+        if let Some(heir) = heir.filter(|_| !self.replays_format5()) {
+            self.require_same_heir(device, heir)?;
+        }
         if self.devices.mark_removed(device) {
             self.set_address(device, None);
             self.drop_on_demand(device);
             self.record(Row { device: Some(device), ..call.row(AuditAction::Removed) });
-            // It knows their secrets, and could otherwise come back under a new key.
-            for name in self.devices.invited_by(device) {
-                self.withdraw_invitation(call, &name);
-            }
+            self.withdraw_invitations_of(call, device);
         }
         let units = self.stop_runs(device, |_| destroyed, call.effects);
         if destroyed {
@@ -53,7 +61,12 @@ impl Ledger {
         let passed = self.pass_on_shares(call, device, heir.or(Some(admin)));
         let grants = self.pass_on_grants(device, heir);
         let closed = if heir.is_none() { &passed[..] } else { &[] };
-        let receipt = self.end_access(call, device, closed, grants);
+        let mut lapsed = Selection { granted: grants, ..Selection::default() };
+        closed.iter().for_each(|share| self.close_share(call, *share));
+        if !self.replays_format5() && !self.added.issuers.heirs.contains_key(&device) {
+            self.end_given_roles(call, device, admin, &mut lapsed);
+        }
+        let receipt = self.revoke_for_removal(call, device, closed, lapsed);
         let shares = passed.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone());
         Ok(Done::Removed { receipt, shares: shares.collect() })
     }
@@ -67,11 +80,40 @@ impl Ledger {
         granted: Vec<Grants>,
     ) -> Receipt {
         shares.iter().for_each(|share| self.close_share(call, *share));
+        self.revoke_for_removal(call, device, shares, Selection { granted, ..Selection::default() })
+    }
+
+    /// A repeat moves nothing, so it must not be told that another heir has it all.
+    fn require_same_heir(&self, device: DeviceRef, heir: DeviceRef) -> Result<(), Refusal> {
+        let (name, wanted) = (&self.devices[device].name, &self.devices[heir].name);
+        match self.added.issuers.heirs.get(&device) {
+            _ if !self.devices[device].removed => Ok(()),
+            Some(known) if *known == heir => Ok(()),
+            Some(known) => Err(Refusal::BadInput(format!(
+                "`{name}` is already removed, and what it had went to `{}`, not to `{wanted}`; \
+                 leave out --transfer-to, and move shares with `countdown owners`",
+                self.devices[*known].name
+            ))),
+            None => Err(Refusal::BadInput(format!(
+                "`{name}` is already removed, with no heir, and a repeat passes nothing on; leave \
+                 out --transfer-to, and move shares with `countdown owners`"
+            ))),
+        }
+    }
+
+    fn revoke_for_removal(
+        &mut self,
+        call: &mut Call,
+        device: DeviceRef,
+        shares: &[ShareId],
+        Selection { listed, granted, .. }: Selection,
+    ) -> Receipt {
         let mut selection =
-            Selection { shares: shares.to_vec(), granted, ..self.selection(Vec::new()) };
+            Selection { shares: shares.to_vec(), granted, ..self.selection(listed) };
         selection.shares.sort_unstable();
         let busy = self.busy_leaves_of(&selection).into_iter();
-        let grants = busy.map(|leaf| self.caps.lineage(leaf).last().unwrap_or(leaf));
+        let named = |leaf| self.caps.lineage(leaf).filter(|it| selection.names(&self.caps, *it));
+        let grants = busy.map(|leaf| named(leaf).last().unwrap_or(leaf));
         let unsettled: BTreeSet<_> = grants.map(|grant| (self.caps[grant].share, grant)).collect();
         let unsettled: Vec<_> = unsettled.iter().map(|(_, grant)| self.caps.id(*grant)).collect();
         self.devices[device].closed_grants.extend(unsettled);
@@ -126,15 +168,5 @@ impl Ledger {
         let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
         let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };
         Ok(Done::Revoked(self.revoke_selected(call, selection)))
-    }
-
-    /// Says whether `name` had an unused invitation.
-    pub(crate) fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
-        let was_open = self.devices.cancel_invitation(name);
-        if was_open {
-            let invitee = Some(name.clone());
-            self.record(Row { invitee, ..call.row(AuditAction::Removed) });
-        }
-        was_open
     }
 }

@@ -66,6 +66,11 @@ impl Ledger {
             ledger.presume_consent();
         }
         ledger.added.unlogged = self.added.unlogged.clone();
+        ledger.added.issuers.heirs = self.added.issuers.heirs.clone();
+        match self.replays_format5() {
+            true => ledger.index_roles(),
+            false => ledger.format6.roles = self.format6.roles.clone(),
+        }
         ledger.added.fates.copy_forfeits(&self.added.fates);
         ledger.added.held = self.added.held.clone();
         ledger.added.relays = self.added.relays.clone();

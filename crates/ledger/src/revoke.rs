@@ -4,20 +4,16 @@ use countdown_counts::{Cap, Selection};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Refusal};
-use countdown_tables::{Found, Slot};
+use countdown_tables::Slot;
 
 use crate::call::{Call, Effects};
 use crate::state::Ledger;
 use crate::sweep::RECORDS_PER_ROW;
 
 impl Ledger {
+    /// Also revokes what has replaced the capability.
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
-        let caps = match self.caps.find(id) {
-            Found::At(slot) if self.may_revoke(call.by, slot) => vec![slot],
-            Found::At(_) => return Err(Refusal::NotYours),
-            Found::Removed => Vec::new(),
-            Found::NeverIssued => return Err(Refusal::UnknownCapability),
-        };
+        let caps = self.with_replacements(call.by, id)?;
         Ok(Done::Revoked(self.revoke_all(call, caps)))
     }
 

@@ -92,6 +92,7 @@ impl Ledger {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
             Command::RevokeGrants { .. } | Command::SetConsent { .. } => sweeps(),
+            Command::ChangeOwners { .. } | Command::ChangeOwnersKeepingGrants { .. } => sweeps(),
             Grant { issue, .. }
             | Delegate { issue, .. }
             | Command::GrantVersion { issue, .. }

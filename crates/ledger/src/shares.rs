@@ -2,6 +2,7 @@
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::lookalikes::Order;
+use countdown_catalogue::roles::Role;
 use countdown_catalogue::shares::{Share, next_date};
 use countdown_model::command::{Done, Version};
 use countdown_model::query::AuditAction;
@@ -73,6 +74,7 @@ impl Ledger {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
             self.format5.consents.sponsors.remove(&(call.by, share));
+            self.format6.roles.forget((Role::Mirror(share), call.by));
             // It has every file now, and stays a full copy once another publishes.
             self.end_on_demand(call, share, call.by);
             let fetches = |slot: &Slot| self.caps[*slot].fetches();

@@ -6,7 +6,7 @@ use std::iter::successors;
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
 use countdown_model::limits::DEPTH;
-use countdown_model::query::{Appointee, AuditAction, AuditRecord, DeviceRole, Page};
+use countdown_model::query::{AuditAction, AuditRecord, Page};
 use countdown_model::{CapId, Name};
 use countdown_tables::DeviceRef;
 
@@ -63,34 +63,6 @@ impl Ledger {
             rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
             next: next.or_else(|| rows.next().map(|(number, _)| number)),
         }
-    }
-
-    /// The members that still have a role which `device` gave them.
-    pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
-        let mut rows = self.audit.rows_from(cursor);
-        let own = rows.by_ref().take(MOST_LOOKED_AT);
-        let own = own.filter(|(number, row)| self.author(*number, row) == Some(device));
-        let mut page = page(own.filter_map(|(number, row)| Some((number, self.appointee(row)?))));
-        page.next = page.next.or_else(|| rows.next().map(|(number, _)| number));
-        page
-    }
-
-    fn appointee(&self, row: &Row) -> Option<Appointee> {
-        let device = row.device.or_else(|| self.devices.named(row.invitee.as_ref()?).ok())?;
-        let share = row.share.map(|share| &self.shares[share]);
-        let (role, lasts) = match row.action {
-            AuditAction::Invited => (DeviceRole::Administrator, self.devices[device].admin),
-            AuditAction::OwnerAdded => (DeviceRole::Owner, share?.is_owner(device)),
-            AuditAction::Appointed => {
-                (DeviceRole::Mirror, share?.appointments.contains_key(&device))
-            }
-            AuditAction::AppointedOnDemand => {
-                (DeviceRole::Mirror, self.on_demand_scope(row.share?, device).is_some())
-            }
-            _ => return None,
-        };
-        let (device, share) = (&self.devices[device], share.map(|share| share.name.clone()));
-        (lasts && !device.removed).then(|| Appointee { device: device.name.clone(), role, share })
     }
 
     fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
@@ -170,9 +142,14 @@ impl Search<'_> {
     }
 
     fn involves(&self, device: DeviceRef, number: u64, row: &Row) -> bool {
+        let Ledger { caps, added, audit, format6, .. } = self.ledger;
         let granted = |link: Link| {
+            // A renewal does not change who granted it. The trail knows that once the record is gone.
+            let first = self.ledger.link(format6.renewals.place(link.id).0).unwrap_or(link);
+            let issuer = caps.slot(link.id).ok().and_then(|slot| added.issuers.of(slot));
+            let issuer = issuer.or_else(|| Some(audit.row(first.issue)?.by));
             link.parent.is_none()
-                && self.ledger.audit.row(link.issue).is_some_and(|issue| issue.by == device)
+                && issuer.is_some_and(|it| [it, added.issuers.answering_for(it)].contains(&device))
         };
         self.ledger.author(number, row) == Some(device)
             || row.device == Some(device)
@@ -184,6 +161,8 @@ impl Search<'_> {
         ledger.devices[by].admin
             || row.by == by
             || row.device == Some(by)
+            || (matches!(row.action, AuditAction::Allowed | AuditAction::Denied)
+                && row.invitee.as_ref() == Some(&ledger.devices[by].name))
             || row.share.is_some_and(|share| ledger.shares[share].is_owner(by))
             || self.lineage(row).any(|link| link.holder == Some(by))
     }

@@ -26,14 +26,15 @@ pub enum Command {
     Join { secret: [u8; 32] },
     /// `Removed`. With `destroyed`, what the device held as a peer is forfeited. The shares that
     /// only it owns pass to `heir` as they are, or else to the caller with no grant or mirror left.
-    /// What it granted of any share passes to `heir` too, or else is revoked.
+    /// What it granted of any share passes to `heir` too, or else is revoked. So do the roles that it
+    /// gave, a slice for each repeat: see [`crate::query::RoleFate`]. A repeat may name no other heir.
     RemoveDevice { name: Name, destroyed: bool, heir: Option<Name> },
     /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
     /// The caller becomes its publisher.
     Publish { share: Name, version: Version },
-    /// `Ok`. For the share's owners and administrators. At least one owner must be left. A former
-    /// owner stops mirroring the share, and the following capabilities of it that it holds are
-    /// revoked.
+    /// `Ok`, or `Revoked` if it removes any. For the share's owners and administrators. At least one
+    /// owner must be left. A former owner stops mirroring the share. What it granted to itself is
+    /// revoked, and so are the following capabilities of the share that it holds or granted.
     ChangeOwners { share: Name, add: Vec<Name>, remove: Vec<Name> },
     /// `Ok`. Lets `peer` serve `scope` of the share, in place of any earlier appointment. Revokes
     /// the capabilities that it has for copying anything else.
@@ -52,7 +53,7 @@ pub enum Command {
     /// `Renewed`. Only for the issuer's side: a holder could otherwise dodge a revocation. All that
     /// was delegated from the capability is revoked with it.
     Renew { cap: CapId },
-    /// `Revoked`.
+    /// `Revoked`. If the capability was renewed, its replacement is revoked too.
     Revoke { cap: CapId },
     /// `Revoked`. Everything that `holder` holds and the caller may revoke. An owner or an
     /// administrator also ends its appointments.
@@ -109,11 +110,18 @@ pub enum Command {
     SetConsent { peer: Name, owners: Option<Vec<Name>>, consent: Consent },
     /// `Ok`. Changes the quotas that are given. For administrators.
     SetLimits { device: Name, capabilities: Option<u64>, connections: Option<u64> },
+    /// Like `ChangeOwners`, but all that a former owner granted to others stays.
+    ChangeOwnersKeepingGrants { share: Name, add: Vec<Name>, remove: Vec<Name> },
 }
 
 impl Command {
     /// Whether it takes access away. Such a command goes ahead of all others.
     pub fn ends_access(&self) -> bool {
+        if let Self::ChangeOwners { remove, .. } | Self::ChangeOwnersKeepingGrants { remove, .. } =
+            self
+        {
+            return !remove.is_empty();
+        }
         matches!(
             self,
             Self::Revoke { .. }

@@ -83,6 +83,11 @@ pub const FOLLOWED_VERSIONS: usize = 1_024;
 /// Most capabilities that one connection to a grantor follows.
 pub const FOLLOWED: usize = 1_024;
 
+/// Most times that one capability and its replacements are renewed.
+pub const RENEWALS: usize = 1_024;
+/// Most renewals by one device of capabilities that still have a record, live or revoked.
+pub const RENEWALS_BY_DEVICE: usize = 1_000_000;
+
 /// Most unused invitations in a group.
 pub const OPEN_INVITATIONS: usize = 100_000;
 

@@ -12,7 +12,8 @@ pub const GRANTS_PER_CALL: usize = 4_096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Listing {
     None,
-    /// The live ones that have no parent. Every other live one derives from these.
+    /// Those that have no parent, and are live or being renewed. Every other live one derives from these.
+    /// One that an earlier release renewed may come more than once.
     Grants,
     All,
 }
@@ -37,6 +38,8 @@ pub struct Reader {
     pub id: CapId,
     pub parent: Option<CapId>,
     pub holder: Name,
+    /// If it has no parent: the device that answers for it.
+    pub granted_by: Option<Name>,
     pub state: CapState,
     pub follows: bool,
     /// The most that can still be served under it without a top-up, apart from its children.

@@ -29,6 +29,8 @@ pub enum Query {
     /// `Outstanding`: what is still out under revoked capabilities of this holder, and under all
     /// that its removal revoked.
     OutstandingFor(Name),
+    /// `Outstanding`: what is out under this capability, and under the revoked ones that replaced it.
+    OutstandingUnder(CapId),
     /// `Reach`: how much of what this holder has the caller may revoke. The rows add up.
     ReachOver { holder: Name, cursor: u64 },
     /// `Routes`. For the holder, even once revoked, and for the share's mirrors. Any replica answers from what it has applied,
@@ -48,8 +50,7 @@ pub enum Query {
     /// `Unheld`: the shares that `device` published or mirrored, and whose newest version no peer
     /// holds whole. For administrators.
     Unheld { device: Name, cursor: u64 },
-    /// `Appointees`: the members that still have a role which the audit trail says `device` gave
-    /// them, some more than once. For administrators.
+    /// `Appointees`: the roles that `device` gave, and what its removal made of them. For administrators.
     Appointees { device: Name, cursor: u64 },
     /// `Shares`: those that the caller owns or is appointed to.
     Shares { cursor: u64 },
@@ -165,6 +166,8 @@ pub struct CapView {
     /// The limit on leaves.
     pub leaves: u32,
     pub units: Units,
+    /// The most that can still be served under it without a top-up, apart from its children.
+    pub reads_left: u64,
     /// Operations reported served under it and everything derived from it.
     pub subtree_served: u64,
     /// Units out on peers under it and everything derived from it.
@@ -265,6 +268,8 @@ pub struct ShareView {
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.
     pub appointments: Vec<(Name, Scope)>,
+    /// How many of those there are, also beyond the page.
+    pub mirrors: u64,
     /// How many on-demand mirrors it has.
     pub on_demand: u64,
     /// Only for owners and administrators.
@@ -335,6 +340,24 @@ pub struct Appointee {
     pub role: DeviceRole,
     /// An administrator has none.
     pub share: Option<Name>,
+    pub fate: RoleFate,
+}
+
+/// What the removal of the device that gave a role makes of it. It is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleFate {
+    /// That device is a member, or has an heir.
+    Stays,
+    /// A repeat of the removal will judge it.
+    Ending,
+    Ended,
+    /// Kept: the remover has it.
+    Remover,
+    /// Kept: the share has no other owner.
+    LastOwner,
+    /// Kept: no other peer serves all of the newest version.
+    OnlyCopy,
 }
 
 /// What an [`Appointee`] is.
@@ -431,6 +454,8 @@ pub enum AuditAction {
     /// The device's quota is now `units`.
     LimitedCapabilities,
     LimitedConnections,
+    /// The device stopped being an administrator, as the one that invited it was removed.
+    Demoted,
 }
 
 /// Why a peer is not told the root of a version.

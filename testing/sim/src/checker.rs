@@ -63,6 +63,8 @@ pub struct Cap {
     pub sliced_children: u64,
     /// Someone has asked to revoke or renew it.
     pub doomed: bool,
+    /// Someone has asked to revoke it or one that it replaces, which dooms its replacements too.
+    pub is_named: bool,
     /// Once its revocation is acknowledged: how many more operations the receipt allows under it.
     pub allowance: Option<u64>,
     /// The units out under it by its latest receipt.
@@ -112,6 +114,12 @@ impl Checker {
         for id in predecessors(&self.caps, id).collect::<Vec<_>>() {
             self.cap(id).most = self.cap(id).most.strict_add_signed(by);
         }
+    }
+
+    /// `id`, and those that are known to have replaced it.
+    pub fn with_replacements(&self, id: CapId) -> Vec<CapId> {
+        let next = |old: &CapId| self.caps.iter().find(|it| it.1.replaces == Some(*old));
+        successors(Some(id), |old| next(old).map(|(id, _)| *id)).collect()
     }
 
     pub fn on_revoked(&mut self, id: CapId, outstanding: u64) {

@@ -270,18 +270,22 @@ impl Holders {
         let Some((new, receipt)) = result else { return };
         checker.on_revoked(old, receipt.outstanding);
         checker.tally.count("renewals", 1);
-        let Cap { holder, pooled, most, .. } = *checker.cap(old);
+        let Cap { holder, pooled, most, is_named, .. } = *checker.cap(old);
         let names = checker.names_of_new(true, first, Some(old));
         let cap =
             Cap { parent, replaces: Some(old), holder, pooled, names, most, ..Cap::default() };
-        checker.on_issued(new, cap);
+        checker.on_issued(new, Cap { doomed: is_named, is_named, ..cap });
     }
 
     pub async fn revoke(&self, id: CapId) {
-        self.doom(id);
+        let named = self.checker.lock().with_replacements(id);
+        for &id in &named {
+            self.doom(id);
+            self.checker.lock().cap(id).is_named = true;
+        }
         let by = self.dice.pick(&[&self.admin, self.issuer_of(id), self.client_of(id)]);
         if let Ok(receipt) = self.command(None, by.revoke(id)).await {
-            self.checker.lock().on_revoked(id, receipt.outstanding);
+            named.iter().for_each(|id| self.checker.lock().on_revoked(*id, receipt.outstanding));
         }
     }
 

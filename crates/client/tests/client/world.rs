@@ -230,6 +230,7 @@ impl World {
             pooled: false,
             leaves: 1,
             units: Units { free: state.units, ..Units::default() },
+            reads_left: 0,
             subtree_served: 0,
             subtree_outstanding: 64,
             worst_leak: 64,

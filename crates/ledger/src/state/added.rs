@@ -11,6 +11,8 @@ use countdown_catalogue::pruning::Pruning;
 use countdown_catalogue::publications::Publications;
 use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
+use countdown_catalogue::renewals::Renewals;
+use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
@@ -78,11 +80,14 @@ impl Format5 {
 pub struct Format6 {
     /// Whether the rules of format 6 are in force.
     pub in_force: bool,
+    pub renewals: Renewals,
+    pub roles: Roles,
+    pub tied_grants: TiedGrants,
 }
 
 impl Format6 {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
-        Self { in_force: true }
+        Self { in_force: true, ..Self::default() }
     }
 }

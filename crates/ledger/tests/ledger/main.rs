@@ -8,6 +8,7 @@ mod bounds;
 mod capabilities;
 mod copies;
 mod devices;
+mod endings;
 mod excludes;
 mod fairness;
 mod floods;

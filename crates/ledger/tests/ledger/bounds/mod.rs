@@ -234,7 +234,7 @@ impl Earlier {
             let state = &stored[12..*length];
             let snapshot =
                 [&stored[..8], &5u32.to_le_bytes(), state, blake3::hash(state).as_bytes()].concat();
-            Ledger::read_from(&snapshot[..]).ok()
+            Ledger::read_from(&snapshot[..]).ok().filter(Ledger::replays_format5)
         };
         let ledger = (12..stored.len() - 32).rev().find_map(|length| decodes(&length)).unwrap();
         assert!(ledger.replays_format5());

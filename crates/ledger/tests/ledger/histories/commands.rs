@@ -1,8 +1,11 @@
 //! The commands of a history, and what their issuers learn once those have committed.
 
-use countdown_ledger::unfinished;
+use std::iter::successors;
+
+use countdown_ledger::{Ledger, unfinished};
 use countdown_model::CapId;
 use countdown_model::command::{Command, Done, Issue};
+use countdown_model::query::AuditAction;
 
 use super::History;
 use super::events::{Order, Role};
@@ -68,7 +71,10 @@ impl History {
                 }
             }
         };
-        let leak = (at < self.caps.len()).then(|| view(self.world.leader.ledger(), cap).worst_leak);
+        let ledger = self.world.leader.ledger();
+        let chain = successors(Some(cap), |old| replacement(ledger, *old));
+        let leak =
+            (at < self.caps.len()).then(|| chain.map(|it| view(ledger, it).worst_leak).sum());
         let (serial, result) = self.world.submit(by, self.world.next_request(), command);
         let done = match (&order, result) {
             (Order::Delegate { .. } | Order::TopUp { .. } | Order::Renew { .. }, Err(_)) => return,
@@ -110,4 +116,13 @@ impl History {
     fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {
         self.caps.push(Known { id, parent, count, served: 0, bound: None });
     }
+}
+
+/// By the audit trail, where one command revokes `old` and issues the other.
+fn replacement(ledger: &Ledger, old: CapId) -> Option<CapId> {
+    let rows = |action| ledger.trail().rows_from(0).filter(move |(_, row)| row.action == action);
+    let (_, revoked) =
+        rows(AuditAction::Revoked).find(|it| it.1.cap.is_some_and(|it| it.0 == old))?;
+    let (_, renewed) = rows(AuditAction::Renewed).find(|it| it.1.position == revoked.position)?;
+    renewed.cap.map(|(id, _)| id)
 }

@@ -1,0 +1,78 @@
+//! Who gave each role, so that the giver's removal can end it, and the grants that end with one.
+
+use countdown_model::ShareId;
+use countdown_model::query::RoleFate;
+use countdown_tables::DeviceRef;
+use serde::{Deserialize, Serialize};
+
+use crate::issuers::Grants;
+
+/// A way to reach a share, or any, without a grant. A removal judges them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Administrator,
+    Owner(ShareId),
+    Mirror(ShareId),
+    OnDemand(ShareId),
+}
+
+/// A role, and the device that has it.
+pub type Post = (Role, DeviceRef);
+
+/// An entry may outlast its role. It is replaced when the role is next given.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Roles {
+    #[serde(deserialize_with = "countdown_tables::map")]
+    givers: imbl::OrdMap<Post, DeviceRef>,
+    /// By giver: those that no removal has judged yet.
+    open: imbl::OrdSet<(DeviceRef, Post)>,
+    /// What the removal of each device made of the roles that it had given.
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub judged: imbl::OrdMap<DeviceRef, imbl::Vector<(Post, RoleFate)>>,
+}
+
+impl Roles {
+    pub fn give(&mut self, post: Post, giver: DeviceRef) {
+        self.forget(post);
+        self.givers.insert(post, giver);
+        self.open.insert((giver, post));
+    }
+
+    pub fn forget(&mut self, post: Post) {
+        if let Some(giver) = self.givers.remove(&post) {
+            self.open.remove(&(giver, post));
+        }
+    }
+
+    pub fn giver(&self, post: Post) -> Option<DeviceRef> {
+        self.givers.get(&post).copied()
+    }
+
+    /// Those that `giver` gave, and no removal has judged.
+    pub fn open(&self, giver: DeviceRef) -> impl Iterator<Item = Post> {
+        let first = |giver| (giver, (Role::Administrator, 0));
+        self.open.range(first(giver)..first(giver + 1)).map(|(_, post)| *post)
+    }
+
+    /// No removal judges it again, until it is given anew.
+    pub fn close(&mut self, post: Post) {
+        if let Some(giver) = self.giver(post) {
+            self.open.remove(&(giver, post));
+        }
+    }
+}
+
+/// Why a grant ends when its issuer stops being an owner.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tie {
+    /// The issuer holds it.
+    Own,
+    Follows,
+}
+
+/// By issuer and share. Each set can be handed to a revocation as it is.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct TiedGrants(
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub  imbl::OrdMap<(DeviceRef, ShareId, Tie), Grants>,
+);

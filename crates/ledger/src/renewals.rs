@@ -1,0 +1,107 @@
+//! A renewal changes a capability's id, and not what a revocation by the old id means.
+
+use std::collections::BTreeMap;
+
+use countdown_model::command::Receipt;
+use countdown_model::limits::{RENEWALS, RENEWALS_BY_DEVICE};
+use countdown_model::query::AuditAction;
+use countdown_model::{CapId, Refusal};
+use countdown_tables::{DeviceRef, Found, Slot};
+
+use crate::quotas::within;
+use crate::state::Ledger;
+
+impl Ledger {
+    /// The records of `id` and of all that replaced it, if `by` may revoke them.
+    pub(crate) fn with_replacements(&self, by: DeviceRef, id: CapId) -> Result<Vec<Slot>, Refusal> {
+        if matches!(self.caps.find(id), Found::NeverIssued) {
+            return Err(Refusal::UnknownCapability);
+        }
+        let known = if self.replays_format5() { 1 } else { usize::MAX };
+        let chain = self.format6.renewals.onward(id).take(known);
+        let slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
+        // All have the same holder, parent and share.
+        match slots.first() {
+            Some(slot) if !self.may_revoke(by, *slot) => Err(Refusal::NotYours),
+            _ => Ok(slots),
+        }
+    }
+
+    /// The record of what stands for `id` now, if there still is one.
+    pub(crate) fn last_replacement(&self, id: CapId) -> Option<Slot> {
+        let last = if self.replays_format5() { id } else { self.format6.renewals.last(id) };
+        self.caps.slot(last).ok()
+    }
+
+    /// What is out under `id`, and under those of its replacements that are revoked.
+    pub(crate) fn outstanding_under(&self, by: DeviceRef, id: CapId) -> Result<Receipt, Refusal> {
+        let mut tops = self.with_replacements(by, id)?;
+        tops.retain(|slot| self.caps.id(*slot) == id || self.caps.is_revoked(*slot));
+        tops.sort_unstable();
+        let is_top = |slot| tops.binary_search(&slot).is_ok();
+        Ok(self.receipt(&self.busy_leaves(tops.iter().copied(), is_top)))
+    }
+
+    /// The record that is live, or is being renewed, in place of `slot`. That may be `slot` itself.
+    ///
+    /// Only the first of a chain has one. Its record is kept meanwhile, so a search that goes through
+    /// the slots page by page finds every grant, however often that is renewed between two pages.
+    pub(crate) fn standing_for(&self, slot: Slot) -> Option<Slot> {
+        let id = self.caps.id(slot);
+        // A chain from before format 6 may have lost its first record, and then each of its records does.
+        let first = self.format6.renewals.place(id).0;
+        let last =
+            self.last_replacement(id).filter(|_| first == id || self.caps.slot(first).is_err())?;
+        let is_being_renewed =
+            || self.added.sweeps.pending.iter().any(|it| it.renews == Some(last));
+        (!self.caps.is_revoked(last) || is_being_renewed()).then_some(last)
+    }
+
+    pub(crate) fn require_room_for_renewal(&self, by: DeviceRef, id: CapId) -> Result<(), Refusal> {
+        if self.replays_format5() {
+            return Ok(());
+        }
+        let renewals = &self.format6.renewals;
+        within(u64::from(renewals.place(id).1) + 1, RENEWALS, || {
+            format!(
+                "a capability is renewed at most {RENEWALS} times; revoke it, and issue another"
+            )
+        })?;
+        within(renewals.made_by(by) + 1, RENEWALS_BY_DEVICE, || {
+            format!(
+                "the group remembers at most {RENEWALS_BY_DEVICE} renewals by one device; revoke \
+                 this capability, and issue another"
+            )
+        })
+    }
+
+    /// The record of `id` has been collected. A chain is forgotten with its last record.
+    pub(crate) fn forget_renewals(&mut self, id: CapId) {
+        let renewals = &mut self.format6.renewals;
+        let first = renewals.place(id).0;
+        if renewals.onward(first).rev().all(|id| self.caps.slot(id).is_err()) {
+            renewals.forget(first);
+        }
+    }
+
+    /// Earlier formats tell of a renewal only by two audit rows of one command.
+    pub(crate) fn index_renewals(&mut self) {
+        let mut revoked = BTreeMap::new();
+        for (_, row) in self.audit.rows_from(0) {
+            let Some((id, _)) = row.cap else { continue };
+            let key = (row.position, row.at_unix_ms, row.by, row.device, row.share, row.parent);
+            match row.action {
+                AuditAction::Revoked => drop(revoked.insert(key, id)),
+                // After a restore the trail also has ids of another group.
+                AuditAction::Renewed if !matches!(self.caps.find(id), Found::NeverIssued) => {
+                    let old = revoked.remove(&key);
+                    old.into_iter().for_each(|old| self.format6.renewals.add(old, id, row.by));
+                }
+                _ => {}
+            }
+        }
+        for id in self.format6.renewals.firsts() {
+            self.forget_renewals(id);
+        }
+    }
+}

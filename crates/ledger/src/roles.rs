@@ -1,0 +1,168 @@
+//! Ends the roles that a removed device gave, and says what became of each.
+//!
+//! One entry judges a slice of them. The sender repeats the removal until none is left.
+
+use std::collections::BTreeMap;
+
+use countdown_catalogue::audit::Row;
+use countdown_catalogue::pages::page;
+use countdown_catalogue::roles::{Post, Role};
+use countdown_counts::Selection;
+use countdown_model::query::{Appointee, AuditAction, DeviceRole, Page, RoleFate};
+use countdown_model::{Name, Scope, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+/// Ending a role takes as long as revoking this many records.
+const RECORDS_PER_ROLE: usize = 8;
+/// Looking at this many records takes as long as revoking one.
+const LOOKS_PER_RECORD: usize = 8;
+
+impl Ledger {
+    /// Judges the next roles that `leaver` answers for, and adds what lapses to `lapsed`.
+    pub(crate) fn end_given_roles(
+        &mut self,
+        call: &mut Call,
+        leaver: DeviceRef,
+        remover: DeviceRef,
+        lapsed: &mut Selection,
+    ) {
+        let mut work = 0;
+        for giver in self.added.issuers.answered_for_by(leaver) {
+            while work < self.slice() {
+                let Some(post) = self.format6.roles.open(giver).next() else { break };
+                work += RECORDS_PER_ROLE;
+                self.format6.roles.close(post);
+                if !self.has_role(post) {
+                    continue;
+                }
+                let fate = self.judge(post, remover);
+                if fate == RoleFate::Ended {
+                    work += self.end_role(call, post, lapsed) / LOOKS_PER_RECORD;
+                }
+                self.format6.roles.judged.entry(leaver).or_default().push_back((post, fate));
+            }
+        }
+    }
+
+    /// What the removal of `device` made of the roles that it gave, and then those that are still open.
+    pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
+        let (roles, issuers) = (&self.format6.roles, &self.added.issuers);
+        let is_ending = self.devices[device].removed && !issuers.heirs.contains_key(&device);
+        let fate = if is_ending { RoleFate::Ending } else { RoleFate::Stays };
+        let open = issuers.answered_for_by(device).into_iter().flat_map(|it| roles.open(it));
+        let judged = roles.judged.get(&device).into_iter().flatten().copied();
+        let all = (0..).zip(judged.chain(open.map(|post| (post, fate)))).skip(cursor as usize);
+        let shown = all.filter(|(_, (post, fate))| match fate {
+            RoleFate::Ended => !self.has_role(*post),
+            _ => self.has_role(*post),
+        });
+        page(shown.map(|(at, ((role, holder), fate))| {
+            let (role, share) = match role {
+                Role::Administrator => (DeviceRole::Administrator, None),
+                Role::Owner(share) => (DeviceRole::Owner, Some(share)),
+                Role::Mirror(share) | Role::OnDemand(share) => (DeviceRole::Mirror, Some(share)),
+            };
+            let share = share.map(|share| self.shares[share].name.clone());
+            (at, Appointee { device: self.devices[holder].name.clone(), role, share, fate })
+        }))
+    }
+
+    /// Earlier formats kept who gave a role only in the audit trail, and as a mirror's sponsor.
+    pub(crate) fn index_roles(&mut self) {
+        let roles = &mut self.format6.roles;
+        *roles = Default::default();
+        for (&(peer, share), &sponsor) in &self.format5.consents.sponsors {
+            roles.give((Role::Mirror(share), peer), sponsor);
+            roles.give((Role::OnDemand(share), peer), sponsor);
+        }
+        let mut inviters = BTreeMap::<&Name, _>::new();
+        for (number, row) in self.audit.rows_from(0) {
+            let post = |role: fn(ShareId) -> Role| row.share.map(role).zip(row.device);
+            let given = match row.action {
+                _ if self.added.unlogged.of_upgrade.contains(&number) => None,
+                AuditAction::OwnerAdded => post(Role::Owner),
+                AuditAction::Appointed => post(Role::Mirror),
+                AuditAction::AppointedOnDemand => post(Role::OnDemand),
+                AuditAction::Published => {
+                    row.share.iter().for_each(|it| roles.forget((Role::Mirror(*it), row.by)));
+                    None
+                }
+                // A name is not invited again while a member has it, so the last invitation is its own.
+                AuditAction::Invited => {
+                    inviters.extend(row.invitee.as_ref().map(|name| (name, row.by)));
+                    None
+                }
+                _ => None,
+            };
+            given.into_iter().for_each(|post| roles.give(post, row.by));
+        }
+        for (name, inviter) in inviters {
+            let admin = self.devices.by_name.get(name).filter(|it| self.devices[**it].admin);
+            admin.into_iter().for_each(|admin| roles.give((Role::Administrator, *admin), inviter));
+        }
+    }
+
+    /// A publisher is no mirror, and the mirror of a share that has ended has only to delete it.
+    fn has_role(&self, (role, holder): Post) -> bool {
+        !self.devices[holder].removed
+            && match role {
+                Role::Administrator => self.devices[holder].admin,
+                Role::Owner(share) => self.shares[share].is_owner(holder),
+                Role::Mirror(share) => {
+                    self.shares.appointment(share, holder).is_some()
+                        && self.shares[share].publisher != holder
+                        && !self.is_ended(share)
+                }
+                Role::OnDemand(share) => self.on_demand_scope(share, holder).is_some(),
+            }
+    }
+
+    fn judge(&self, (role, holder): Post, remover: DeviceRef) -> RoleFate {
+        match role {
+            _ if holder == remover => RoleFate::Remover,
+            Role::Owner(share) if self.shares[share].owners.len() == 1 => RoleFate::LastOwner,
+            Role::Mirror(share) if !self.is_whole_without(share, holder) => RoleFate::OnlyCopy,
+            _ => RoleFate::Ended,
+        }
+    }
+
+    /// Whether a peer other than `mirror` serves all of the newest version.
+    fn is_whole_without(&self, share: ShareId, mirror: DeviceRef) -> bool {
+        let (record, everything) = (&self.shares[share], Scope::everything());
+        let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
+        let mut copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
+        serves(record.publisher)
+            || copies.any(|(&(_, peer), copy)| {
+                let is_whole = copy.scope == everything && copy.has(record.newest.root);
+                peer != mirror && serves(peer) && is_whole
+            })
+    }
+
+    /// Returns how many records it looked at.
+    fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Selection) -> usize {
+        let share = match role {
+            Role::Administrator => {
+                self.devices[holder].admin = false;
+                self.record(Row { device: Some(holder), ..call.row(AuditAction::Demoted) });
+                self.withdraw_invitations_of(call, holder);
+                return self.devices.invitations.len();
+            }
+            Role::Owner(share) => return self.end_ownership(call, share, holder, false, lapsed),
+            Role::Mirror(share) => {
+                self.end_appointment(call, share, holder);
+                share
+            }
+            Role::OnDemand(share) => {
+                self.end_on_demand(call, share, holder);
+                share
+            }
+        };
+        // If it has an appointment of the other kind, it grants itself what that needs.
+        let before = lapsed.listed.len();
+        lapsed.listed.extend(self.held_for_mirroring(share, holder));
+        lapsed.listed.len() - before
+    }
+}

@@ -1,0 +1,95 @@
+//! Who has access and why, by the manual's rules, in plain lists.
+
+use std::collections::BTreeMap;
+
+use countdown_model::CapId;
+
+pub type Device = &'static str;
+
+#[derive(Clone, Debug)]
+pub struct Cap {
+    pub id: CapId,
+    pub holder: Device,
+    /// Of a grant.
+    pub issuer: Option<Device>,
+    pub parent: Option<usize>,
+    pub replaces: Option<usize>,
+    pub folder: &'static str,
+    pub follows: bool,
+    pub for_mirror: bool,
+    pub is_live: bool,
+}
+
+#[derive(Default)]
+pub struct Model {
+    /// Each comes after its parent and after what it replaces.
+    pub caps: Vec<Cap>,
+    /// Each with the device that gave it the role.
+    pub owners: BTreeMap<Device, Device>,
+    pub mirrors: BTreeMap<Device, Device>,
+    pub heirs: BTreeMap<Device, Device>,
+}
+
+impl Model {
+    /// The capabilities that `is_named` accepts, and all that was delegated from them.
+    pub fn named(&self, is_named: impl Fn(usize, &Cap) -> bool) -> Vec<usize> {
+        let mut all = Vec::new();
+        for (at, cap) in self.caps.iter().enumerate() {
+            if is_named(at, cap) || cap.parent.is_some_and(|parent| all.contains(&parent)) {
+                all.push(at);
+            }
+        }
+        all
+    }
+
+    pub fn is_or_replaces(&self, at: usize, old: usize) -> bool {
+        at == old || self.caps[at].replaces.is_some_and(|it| self.is_or_replaces(it, old))
+    }
+
+    pub fn answers_for(&self, device: Device, giver: Device) -> bool {
+        giver == device || self.last_heir(giver) == device
+    }
+
+    pub fn last_heir(&self, device: Device) -> Device {
+        self.heirs.get(device).map_or(device, |heir| self.last_heir(heir))
+    }
+
+    /// Ends an ownership, and returns the live capabilities that end with it.
+    pub fn end_ownership(&mut self, device: Device, keep_grants: bool) -> Vec<usize> {
+        let was_owner = self.owners.remove(device).is_some();
+        self.named(|_, cap| {
+            let granted = cap.issuer.is_some_and(|issuer| self.answers_for(device, issuer));
+            let to_itself = cap.issuer == Some(cap.holder);
+            cap.is_live
+                && ((cap.holder == device && (to_itself || (cap.follows && was_owner)))
+                    || (granted && cap.follows && !keep_grants))
+        })
+    }
+
+    pub fn dismiss(&mut self, mirror: Device) -> Vec<usize> {
+        self.mirrors.remove(mirror);
+        self.named(|_, cap| cap.holder == mirror && cap.for_mirror)
+    }
+
+    pub fn remove(&mut self, device: Device, heir: Option<Device>) -> Vec<usize> {
+        self.owners.remove(device);
+        let mut named = self.named(|_, cap| cap.holder == device);
+        if let Some(heir) = heir {
+            self.heirs.insert(device, heir);
+            return named;
+        }
+        named
+            .extend(self.named(|_, cap| cap.issuer.is_some_and(|it| self.answers_for(device, it))));
+        for (owner, giver) in self.owners.clone() {
+            if self.answers_for(device, giver) {
+                named.extend(self.end_ownership(owner, false));
+            }
+        }
+        for (mirror, giver) in self.mirrors.clone() {
+            if self.answers_for(device, giver) {
+                named.extend(self.dismiss(mirror));
+            }
+        }
+        named
+    }
+}

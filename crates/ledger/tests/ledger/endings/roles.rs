@@ -1,0 +1,266 @@
+//! What ends with a role, and which roles end with the device that gave them.
+
+use countdown_ledger::{Admission, Ledger, Request};
+use countdown_model::command::{RequestId, Version};
+use countdown_model::consent::Consent;
+use countdown_model::mirror::{CopyReport, CopyState};
+use countdown_model::query::RoleFate::{self, *};
+use countdown_model::{GroupId, Hash, Refusal};
+
+use super::*;
+
+fn fates(world: &World, giver: &str) -> Vec<(String, RoleFate)> {
+    let query = Query::Appointees { device: name(giver), cursor: 0 };
+    let Ok(Answer::Appointees(page)) = world.query("admin", query) else { panic!() };
+    page.rows.iter().map(|it| (it.device.to_string(), it.fate)).collect()
+}
+
+fn invite_admin(world: &mut World, by: &str, device: &str) {
+    let Command::Invite { name, secret_hash, .. } = invite(device) else { panic!() };
+    world.ok(by, Command::Invite { name, secret_hash, admin: true });
+    world.ok(device, Command::Join { secret: key(device).0 });
+}
+
+fn serves(world: &World, peer: &str) -> (bool, bool) {
+    let Ok(Answer::Fetchable(page)) = world.query(peer, Query::Fetchable { cursor: 0 }) else {
+        panic!()
+    };
+    page.rows.first().map_or((false, false), |it| (it.copied.is_some(), it.on_demand.is_some()))
+}
+
+fn deny(peer: &str, owner: &str) -> Command {
+    let owners = Some(names(&[owner]));
+    Command::SetConsent { peer: name(peer), owners, consent: Consent::Denied }
+}
+
+fn on_demand(peer: &str) -> Command {
+    Command::AppointOnDemand { share: name("reel"), peer: name(peer), scope: scope(&["a"]) }
+}
+
+/// Applies `history` under the rules of format 5.
+fn before_the_upgrade(history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
+    // A snapshot of format 5 is one of today's, without its last part.
+    let founded = bytes(&Ledger::found(GroupId([7; 16]), key("admin"), name("admin")));
+    let (magic, state) = (&founded[..8], &founded[12..founded.len() - 32]);
+    let read = |end| {
+        let (state, format) = (&state[..end], 5u32.to_le_bytes());
+        Ledger::read_from(&[magic, &format, state, blake3::hash(state).as_bytes()].concat()[..])
+            .ok()
+    };
+    let mut ledger = (0..state.len()).rev().filter_map(read).find(Ledger::replays_format5).unwrap();
+    let run =
+        |(at, (by, command)): (u64, &(&str, Command))| apply(&mut ledger, at, by, command.clone());
+    let results = (1..).zip(history).map(run).collect();
+    (ledger, results)
+}
+
+#[test]
+fn a_former_owner_keeps_nothing_that_it_gave_itself_and_its_grants_stop_following() {
+    for keeps in [false, true] {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann"], &[]));
+        let own = world.issued("ann", grant(issue(&["ann"], 100)))[0];
+        let pinned = world.issued("ann", grant(issue(&["bob"], 100)))[0];
+        let follows = world.issued("ann", following("bob"))[0];
+        let follows = world.renew(follows);
+        let (given, others) = (world.grant("ann", 100), world.issued("owner", following("bob"))[0]);
+        world.refill("p0", report(own, 0, 0, 3));
+        world.refill("p0", report(follows, 0, 0, 4));
+
+        let (share, add, remove) = (name("reel"), Vec::new(), names(&["ann"]));
+        let command = match keeps {
+            true => Command::ChangeOwnersKeepingGrants { share, add, remove },
+            false => Command::ChangeOwners { share, add, remove },
+        };
+        let receipt = world.receipt("owner", command.clone());
+        assert_eq!((receipt.revoked, receipt.outstanding), if keeps { (1, 3) } else { (2, 7) });
+        let live = [own, pinned, follows, given, others].map(|cap| world.is_live(cap));
+        assert_eq!(live, [false, true, keeps, true, true]);
+        assert_eq!(world.receipt("owner", command).outstanding, receipt.outstanding);
+    }
+}
+
+#[test]
+fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
+    let mut world = World::new();
+    invite_admin(&mut world, "admin", "boss");
+    invite_admin(&mut world, "boss", "deputy");
+    world.ok("deputy", invite("spare"));
+    world.ok("owner", change_owners(&["boss", "cy"], &[]));
+    world.ok("boss", change_owners(&["ann", "admin", "cy"], &[]));
+    world.ok("boss", appoint("p0"));
+    world.ok("boss", on_demand("p1"));
+    let own = world.issued("ann", following("ann"))[0];
+    world.refill("p2", report(own, 0, 0, 9));
+    world.set_slice(8);
+
+    let mut repeats = 0;
+    while repeats == 0 || fates(&world, "boss").iter().any(|it| it.1 == Ending) {
+        world.ok("admin", remove("boss", false));
+        repeats += 1;
+    }
+    assert_eq!(repeats, 5);
+    let expected =
+        [("deputy", Ended), ("admin", Remover), ("ann", Ended), ("p0", Ended), ("p1", Ended)];
+    assert_eq!(fates(&world, "boss"), expected.map(|(it, fate)| (it.to_owned(), fate)));
+    assert_eq!(world.ledger.admission(key("deputy")), Admission::Member);
+    assert!(world.ask("spare", Command::Join { secret: key("spare").0 }).is_err());
+    assert!(world.ask("ann", following("ann")).is_err() && !world.is_live(own));
+    world.ok("cy", following("cy"));
+    assert_eq!((serves(&world, "p0"), serves(&world, "p1")), ((false, false), (true, false)));
+    assert_eq!(world.outstanding(Query::OutstandingFor(name("boss"))), 9);
+}
+
+#[test]
+fn a_removal_keeps_a_last_owner_and_a_mirror_with_the_only_copy() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    let Ok(Answer::Appointments(own)) = world.query("p3", Query::Appointments { cursor: 0 }) else {
+        panic!()
+    };
+    let report =
+        CopyReport { target: own.rows[0].target, state: CopyState::Complete, missing: None };
+    world.ok("p3", Command::ReportCopy { share: name("reel"), report });
+    world.ok("admin", remove("owner", true));
+    let expected =
+        [("ann", LastOwner), ("p0", Ended), ("p1", Ended), ("p2", Ended), ("p3", OnlyCopy)];
+    assert_eq!(fates(&world, "owner"), expected.map(|(it, fate)| (it.to_owned(), fate)));
+    world.ok("ann", grant(issue(&["bob"], 1)));
+}
+
+#[test]
+fn roles_pass_to_an_heir_and_end_with_it_also_after_a_restore() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    world.ok("ann", appoint("p0"));
+    world.ok("admin", transfer("ann", "bob"));
+    let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
+    world.ok("admin", remove("ann", false));
+    assert_eq!(serves(&world, "p0"), (true, false));
+    world.ok("admin", remove("bob", false));
+    assert_eq!(serves(&world, "p0"), (false, false));
+}
+
+#[test]
+fn a_repeated_removal_may_name_no_other_heir() {
+    let mut world = World::new();
+    world.ok("admin", transfer("ann", "bob"));
+    world.ok("admin", transfer("ann", "bob"));
+    assert!(matches!(world.ask("admin", transfer("ann", "cy")), Err(Refusal::BadInput(_))));
+    world.ok("admin", remove("cy", false));
+    assert!(matches!(world.ask("admin", transfer("cy", "bob")), Err(Refusal::BadInput(_))));
+}
+
+#[test]
+fn a_reused_name_makes_nobody_an_appointee_and_no_device_removes_itself() {
+    let mut world = World::new();
+    invite_admin(&mut world, "admin", "boss");
+    world.ok("boss", invite("dee"));
+    world.ok("boss", remove("dee", false));
+    invite_admin(&mut world, "admin", "dee");
+    assert!(matches!(world.ask("boss", remove("boss", false)), Err(Refusal::Denied(_))));
+    world.ok("admin", remove("boss", false));
+    assert_eq!(fates(&world, "boss"), []);
+    assert_eq!(world.ledger.admission(key("dee")), Admission::Admin);
+}
+
+#[test]
+fn each_kind_of_appointment_has_its_own_sponsor() {
+    for (denied, left) in [("owner", (false, true)), ("ann", (true, false))] {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann"], &[]));
+        world.ok("ann", on_demand("p0"));
+        world.ok("p0", deny("p0", denied));
+        assert_eq!(serves(&world, "p0"), left);
+    }
+}
+
+#[test]
+fn an_heir_answers_for_mirrors_and_can_have_its_quota_raised() {
+    let mut world = World::new();
+    let copy = Command::GrantCopy { share: name("reel"), root: Hash([1; 32]), reads: 100 };
+    let copy = world.issued("p0", copy)[0];
+    world.refill("p1", report(copy, 0, 0, 6));
+    world.ok("admin", transfer("owner", "ann"));
+    for _ in 0..2 {
+        assert_eq!(world.receipt("p0", deny("p0", "ann")).outstanding, 6);
+        assert_eq!(serves(&world, "p0"), (false, false));
+    }
+    let limit = |device| Command::SetLimits {
+        device: name(device),
+        capabilities: Some(2_000_000),
+        connections: None,
+    };
+    world.ok("admin", limit("owner"));
+    world.ok("admin", remove("bob", false));
+    assert!(world.ask("admin", limit("bob")).is_err());
+}
+
+#[test]
+fn what_release_0_4_recorded_ends_in_the_same_way() {
+    let join =
+        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
+    let mut history = ["owner", "ann", "bob", "cy", "p0"].map(join).concat();
+    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+    let consent = Consent::Allowed { bytes: None };
+    history.extend([
+        ("owner", Command::Publish { share: name("reel"), version }),
+        ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+        ("owner", change_owners(&["ann"], &[])),
+        ("ann", change_owners(&["bob"], &[])),
+        ("ann", appoint("p0")),
+        ("owner", on_demand("p0")),
+        ("bob", following("cy")),
+        ("owner", grant(issue(&["cy"], 9))),
+    ]);
+    let (_, results) = before_the_upgrade(&history);
+    let [.., Done::Issued(follows), Done::Issued(first)] = &results[..] else { panic!() };
+    history.extend(
+        [Command::Renew { cap: first[0] }, Command::Revoke { cap: first[0] }]
+            .map(|it| ("admin", it)),
+    );
+    let (ledger, results) = before_the_upgrade(&history);
+    let [.., Done::Renewed { cap: second, .. }, _] = results[..] else { panic!() };
+
+    let mut restored = World::on(ledger.restored_as(GroupId([8; 16]), |_| true));
+    let mut upgraded = World::on(ledger);
+    assert!(upgraded.is_live(second), "an old entry keeps its result");
+    assert_eq!(upgraded.revoke(first[0]).revoked, 1);
+    for world in [&mut upgraded, &mut restored] {
+        world.ok("admin", remove("ann", false));
+        assert_eq!(fates(world, "ann"), [("bob".into(), Ended), ("p0".into(), Ended)]);
+        assert_eq!(serves(world, "p0"), (false, true));
+    }
+    assert!(!upgraded.is_live(follows[0]));
+}
+
+#[test]
+fn a_search_finds_a_grant_whose_first_record_release_0_4_collected() {
+    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+    let mut history = vec![
+        ("admin", invite("bob")),
+        ("bob", Command::Join { secret: key("bob").0 }),
+        ("admin", Command::Publish { share: name("reel"), version }),
+        ("admin", grant(issue(&["admin"], 9))),
+    ];
+    let Some(Done::Issued(first)) = before_the_upgrade(&history).1.pop() else { panic!() };
+    history.push(("admin", Command::Renew { cap: first[0] }));
+    let (mut ledger, results) = before_the_upgrade(&history);
+    let [.., Done::Renewed { cap: second, .. }] = results[..] else { panic!() };
+    for round in 1..400 {
+        let Done::Issued(many) =
+            apply(&mut ledger, 10 * round, "admin", grant(issue(&["bob"; 300], 1)))
+        else {
+            panic!()
+        };
+        apply(&mut ledger, 10 * round + 1, "admin", revoke_grants(Some(many)));
+    }
+    let world = World::on(ledger);
+    assert_eq!(world.query("admin", Query::Capability(first[0])), Err(Refusal::Revoked));
+    assert_eq!(world.grants_of("a"), [second]);
+}
+
+fn apply(ledger: &mut Ledger, position: u64, by: &str, command: Command) -> Done {
+    let id = RequestId { floor: position, nonce: position };
+    ledger.command(&Request { position, at_unix_ms: 0, by: key(by), id, command }).unwrap()
+}

@@ -1,0 +1,21 @@
+# `--path /` granted the whole share
+
+## Found by
+
+An independent tester of the clients, as one of five small wrong answers.
+
+## How it showed
+
+`--path "$SEQ/$SHOT"` with both variables unset granted everything.
+
+## Cause
+
+An empty path was refused for this very reason, but slashes at the ends of a path are dropped, which left the top of the share.
+
+## Fix
+
+An item of `--path` or `--paths-from` that has only slashes is refused. `.` still means everything.
+
+## Test
+
+`a_mistyped_path_revokes_what_it_meets_and_then_fails` in `tests/cli/receipts/endings.rs`.

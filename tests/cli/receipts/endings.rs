@@ -1,0 +1,97 @@
+//! Commands that end access: what they reach, and what they say of it.
+
+use rustix::process::Signal;
+
+use crate::common::{Cluster, Process, eventually, write};
+
+#[test]
+fn revoking_an_old_id_or_a_path_reaches_what_a_renewal_made() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 10)]);
+    let (admin, old) = (cluster.admin(), cluster.grant(10));
+    let new = admin.ok(&format!("renew {old}"));
+    cluster.agent(1).bytes(&format!("cat {new} f"));
+    let receipt = admin.json(&format!("revoke {old} --wait"));
+    assert_eq!((&receipt["revoked"], &receipt["outstanding"]), (&1.into(), &0.into()));
+    cluster.agent(1).refused(4, &format!("cat {new} f"));
+}
+
+#[test]
+fn a_wait_for_a_path_covers_the_grants_that_were_revoked_before() {
+    let cluster = Cluster::with(1, 2);
+    let (admin, peer) = (cluster.admin(), cluster.device("peer-1"));
+    (0..500).for_each(|name| write(cluster.path(format!("reel/a/{name}")), name.to_string()));
+    peer.ok("share reel --name reel");
+    // A peer that is paused between two refills may hold no unit.
+    eventually("a revoked grant has units on the paused peer", || {
+        cluster.signal("peer-1", Signal::CONT);
+        let busy = peer.ok("grant reel --to agent-1 --reads 1000 --path a");
+        let mut get = Process::spawn(&mut cluster.agent(1).command(&format!("get {busy} {busy}")));
+        eventually("it reads", || (!get.is_running() || get.bytes_written() > 0).then_some(()));
+        cluster.pause("peer-1");
+        (admin.json(&format!("revoke {busy}"))["outstanding"] != 0).then_some(())
+    });
+    peer.ok("grant reel --to agent-2 --reads 1000 --path a");
+    let said = admin.refused(6, "revoke --share reel --path a --wait --timeout 1");
+    assert!(said.contains("peer-1"), "{said}");
+}
+
+#[test]
+fn a_mistyped_path_revokes_what_it_meets_and_then_fails() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("sh010/a", 10), ("sh020/a", 10)]);
+    let (admin, whole) = (cluster.admin(), cluster.grant(10));
+    for typed in ["reel/sh010", "SH010", "sh010/p.####.exr"] {
+        assert!(admin.refused(3, &format!("revoke --share reel --path {typed}")).contains(typed));
+        admin.refused(3, &format!("access reel {typed}"));
+    }
+    cluster.agent(1).refused(4, &format!("cat {whole} sh010/a"));
+    admin.refused(3, "revoke --share reel --path sh010 --path sh030");
+    admin.ok("revoke --share reel --path sh010/ --path sh020/a");
+    for command in ["grant reel --to agent-1 --reads 1", "revoke --share reel"] {
+        admin.refused(2, &format!("{command} --path /"));
+    }
+    admin.ok("grant reel --to agent-1 --reads 1 --path .");
+}
+
+#[test]
+fn a_former_owners_grants_are_named_or_ended() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let (admin, leaver) = (cluster.admin(), cluster.agent(2));
+    admin.ok("owners reel --add agent-2");
+    let [own, pinned, follows] = ["agent-2", "agent-1", "agent-1 --follow"]
+        .map(|to| leaver.ok(&format!("grant reel --reads 9 --to {to}")));
+    let kept = |said: serde_json::Value| {
+        let kept = said["grants_kept"].as_array().unwrap().iter();
+        Vec::from_iter(kept.map(|it| it["id"].as_str().unwrap().to_owned()))
+    };
+    let said = leaver.json("owners reel --remove agent-2 --keep-grants");
+    assert_eq!(kept(said), [pinned.clone(), follows.clone()]);
+    leaver.refused(4, &format!("cat {own} f"));
+    cluster.agent(1).bytes(&format!("cat {follows} f"));
+    assert_eq!(kept(admin.json("owners reel --remove agent-2")), std::slice::from_ref(&pinned));
+    cluster.agent(1).refused(4, &format!("cat {follows} f"));
+    cluster.agent(1).bytes(&format!("cat {pinned} f"));
+}
+
+#[test]
+fn remove_says_which_roles_ended_and_tells_the_truth_when_repeated() {
+    let cluster = Cluster::with(0, 3);
+    cluster.share(&[("f", 10)]);
+    let admin = cluster.admin();
+    admin.ok("owners reel --add agent-1");
+    cluster.agent(1).ok("owners reel --add agent-2");
+    cluster.agent(2).ok("owners reel --add agent-3");
+    let said = admin.ok("remove agent-1 --wait");
+    assert!(said.contains("agent-1 made agent-2 owner of reel, and that has ended"), "{said}");
+    assert!(said.contains("agent-2 made agent-3 owner of reel, and that stays"), "{said}");
+    cluster.agent(2).refused(4, "grant reel --to agent-2 --reads 1");
+    let trail = admin.ok("audit --device agent-1");
+    assert!(!trail.lines().any(|row| row.contains(" removed ") && row.contains("outstanding")));
+    admin.refused(2, "remove agent-1 --transfer-to agent-3");
+
+    admin.ok("invite guest");
+    admin.ok("remove guest --wait");
+    admin.refused(3, "remove guest");
+}
