@@ -109,7 +109,7 @@ fn a_former_owner_gets_no_later_version() {
     write(cluster.path("studio/a/f"), "second");
     admin.ok("share studio --name work --wait --allow-shrink --allow-revert");
 
-    admin.ok("owners work --remove peer-1");
+    admin.ok("owners work --remove peer-1 --keep-grants");
     write(cluster.path("studio/a/f"), "third");
     admin.ok("share studio --name work --wait");
     assert!(!admin.ok("mirror list work").contains("peer-1"));

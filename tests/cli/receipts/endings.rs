@@ -32,8 +32,8 @@ fn a_wait_for_a_path_covers_the_grants_that_were_revoked_before() {
         (admin.json(&format!("revoke {busy}"))["outstanding"] != 0).then_some(())
     });
     peer.ok("grant reel --to agent-2 --reads 1000 --path a");
-    let said = admin.refused(6, "revoke --share reel --path a --wait --timeout 1");
-    assert!(said.contains("peer-1"), "{said}");
+    let said = admin.run("revoke --share reel --path a --wait --timeout 1");
+    assert!(said.code == 6 && said.stderr.contains("peer-1"), "{said:?}");
 }
 
 #[test]
@@ -42,11 +42,13 @@ fn a_mistyped_path_revokes_what_it_meets_and_then_fails() {
     cluster.share(&[("sh010/a", 10), ("sh020/a", 10)]);
     let (admin, whole) = (cluster.admin(), cluster.grant(10));
     for typed in ["reel/sh010", "SH010", "sh010/p.####.exr"] {
-        assert!(admin.refused(3, &format!("revoke --share reel --path {typed}")).contains(typed));
-        admin.refused(3, &format!("access reel {typed}"));
+        for command in ["revoke --share reel --path", "access reel"] {
+            let said = admin.run(&format!("{command} {typed}"));
+            assert!(said.code == 3 && said.stderr.contains(typed), "{said:?}");
+        }
     }
     cluster.agent(1).refused(4, &format!("cat {whole} sh010/a"));
-    admin.refused(3, "revoke --share reel --path sh010 --path sh030");
+    assert_eq!(admin.run("revoke --share reel --path sh010 --path sh030").code, 3);
     admin.ok("revoke --share reel --path sh010/ --path sh020/a");
     for command in ["grant reel --to agent-1 --reads 1", "revoke --share reel"] {
         admin.refused(2, &format!("{command} --path /"));
