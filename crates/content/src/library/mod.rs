@@ -15,6 +15,7 @@ mod forgetting;
 mod format1;
 mod hashing;
 mod layout;
+mod loaded_folders;
 mod manifests;
 mod open_versions;
 mod patterns;

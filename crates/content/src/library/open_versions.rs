@@ -22,17 +22,13 @@ pub(super) struct Key {
     pub(super) root: Hash,
 }
 
-/// Each holds one descriptor, and the folders of its manifest that have been touched.
+/// Each holds one descriptor.
 pub(super) static VERSIONS: LazyLock<Cache<Key, Arc<StoredVersion>>> =
     LazyLock::new(|| bounded(16, 1024));
 
 /// By path. Each holds one descriptor, and shares a second with the other files of its pack.
 pub(super) static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
     LazyLock::new(|| bounded(6, 4096));
-
-/// Past this, all folders are dropped, to be loaded again as they are needed. It holds a whole
-/// version of a million files.
-const MAX_MANIFEST_MEMORY: usize = 320 << 20;
 
 /// The files of a version are closed once none of them was read for one to two times this long.
 /// Until then their disk cannot be unmounted, and a deleted one keeps its room.
@@ -61,14 +57,13 @@ fn close_idle_files() {
 }
 
 impl Library {
-    /// With [`Wait::Yes`], notices that the version was stored or replaced by another process.
-    pub(super) fn version(&self, key: Key, wait: Wait) -> Result<Arc<StoredVersion>, Fault> {
-        if wait == Wait::Yes
-            && StoredVersion::memory_used() > MAX_MANIFEST_MEMORY
-            && VERSIONS.iter().map(|(_, it)| it.memory()).sum::<usize>() > MAX_MANIFEST_MEMORY
-        {
-            VERSIONS.clear();
-        }
+    /// The version, for one request. With [`Wait::Yes`], notices that it was stored or replaced by
+    /// another process.
+    pub(super) fn version(&self, key: Key, wait: Wait) -> Result<StoredVersion, Fault> {
+        Ok(self.open_version(key, wait)?.for_request(key.library, key.share))
+    }
+
+    fn open_version(&self, key: Key, wait: Wait) -> Result<Arc<StoredVersion>, Fault> {
         match VERSIONS.get(&key) {
             Some(version) if wait == Wait::No || version.is_current() => return Ok(version),
             _ if wait == Wait::No => return Err(Unserved::WouldBlock.into()),
@@ -87,7 +82,7 @@ impl Library {
         &self,
         share: ShareId,
         version: &StoredVersion,
-    ) -> Option<Arc<StoredVersion>> {
+    ) -> Option<StoredVersion> {
         let root = self.layout.newest(share).ok()?.filter(|root| *root != version.root)?;
         self.version(Key { library: self.serial, share, root }, Wait::Yes).ok()
     }

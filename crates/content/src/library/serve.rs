@@ -100,6 +100,7 @@ impl Drop for Library {
     fn drop(&mut self) {
         FILES.retain(|(key, _), _| key.library != self.serial);
         VERSIONS.retain(|key, _| key.library != self.serial);
+        StoredVersion::forget_folders(self.serial);
     }
 }
 

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 
-use countdown_model::{Hash, SharePath};
+use countdown_model::{Hash, ShareId, SharePath};
 use parking_lot::Mutex;
 
 use super::LibraryError;
@@ -16,7 +15,8 @@ use super::copy::FileCopy;
 use super::disk::OpenFile;
 use super::format1::{self, Image};
 use super::layout::{self, ShareDir, TREES};
-use super::stored_folder::{Address, Below, Held, StoredFolder};
+use super::loaded_folders::{LoadedFolders, Slot};
+use super::stored_folder::{Address, Below, Held, Place, StoredFolder};
 use crate::codec::{Format, Reader};
 use crate::fault::Fault;
 use crate::folder::{Folder, Totals};
@@ -27,18 +27,39 @@ use crate::{FileEntry, Unserved, Wait};
 
 const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 2 };
 
-static MEMORY_USED: AtomicUsize = AtomicUsize::new(0);
+/// For the folders that are served, beside the largest. It holds a whole version of a million files.
+const SERVED_MEMORY: usize = 320 << 20;
+/// A folder whose head is longer has some thousands of rows.
+const SMALL_HEAD_BYTES: u32 = 4 << 10;
+
+/// By library, share and place.
+static SERVED: LazyLock<LoadedFolders<(u64, ShareId, Origin), StoredFolder>> =
+    LazyLock::new(|| LoadedFolders::new(SERVED_MEMORY));
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Origin {
+    Stored(Place),
+    Format1(Hash, u32),
+}
 
 pub(super) struct StoredVersion {
     pub share_dir: ShareDir,
     pub root: Hash,
     /// Held open, so that no other file gets its inode.
-    file: File,
+    file: Arc<File>,
     top: Arc<Below>,
-    format1: Option<Image>,
-    memory: AtomicUsize,
+    format1: Option<Arc<Image>>,
     /// Kept open by the open files that use them.
-    packs: Mutex<BTreeMap<u32, Weak<OpenFile>>>,
+    packs: Arc<Mutex<BTreeMap<u32, Weak<OpenFile>>>>,
+    /// Without one, it keeps each folder that it has loaded for as long as it lives.
+    request: Option<Request>,
+}
+
+/// One request to a peer, which takes its folders from those that all requests share.
+struct Request {
+    library: u64,
+    share: ShareId,
+    in_use: boxcar::Vec<Arc<Slot<StoredFolder>>>,
 }
 
 /// A handle on one folder of a [`StoredVersion`].
@@ -92,17 +113,26 @@ impl StoredVersion {
         top: Address,
         format1: Option<Image>,
     ) -> Self {
-        let (top, memory, packs) = (Below::new(top), AtomicUsize::new(0), Mutex::default());
-        Self { share_dir, root, file, top, format1, memory, packs }
+        let (file, top, format1) = (file.into(), Below::new(top), format1.map(Arc::new));
+        Self { share_dir, root, file, top, format1, packs: Arc::default(), request: None }
     }
 
-    /// The memory that the loaded folders of all versions take in this process.
-    pub fn memory_used() -> usize {
-        MEMORY_USED.load(Relaxed)
+    /// The same version, which keeps the folders that it touches in memory until it is dropped.
+    pub fn for_request(&self, library: u64, share: ShareId) -> Self {
+        Self {
+            share_dir: self.share_dir.clone(),
+            root: self.root,
+            file: self.file.clone(),
+            top: self.top.clone(),
+            format1: self.format1.clone(),
+            packs: self.packs.clone(),
+            request: Some(Request { library, share, in_use: boxcar::Vec::new() }),
+        }
     }
 
-    pub fn memory(&self) -> usize {
-        self.memory.load(Relaxed)
+    /// Frees what requests to a library have loaded.
+    pub fn forget_folders(library: u64) {
+        SERVED.forget(|(own, ..)| *own == library);
     }
 
     pub fn is_in_format_1(&self) -> bool {
@@ -248,6 +278,18 @@ impl StoredVersion {
         wait: Wait,
         path: impl FnOnce() -> Result<SharePath, Fault>,
     ) -> Result<Handle<'a>, Fault> {
+        if let Some(Request { library, share, in_use }) = &self.request {
+            let (origin, is_large) = match below.address {
+                Address::Stored(head, _) => (Origin::Stored(head), head.length > SMALL_HEAD_BYTES),
+                Address::Format1(number) => (Origin::Format1(self.root, number), true),
+            };
+            let slot = SERVED.get((*library, *share, origin), wait, is_large, || {
+                let folder = self.load(below.address, path()?)?;
+                let bytes = folder.memory();
+                Ok((folder, bytes))
+            })?;
+            return Ok(Handle { version: self, stored: in_use[in_use.push(slot)].folder(), wait });
+        }
         let stored = match below.loaded.get() {
             Some(stored) => stored,
             None if wait == Wait::No => return Err(Unserved::WouldBlock.into()),
@@ -256,8 +298,6 @@ impl StoredVersion {
                 let _turn = below.loading.lock();
                 if below.loaded.get().is_none() {
                     let folder = self.load(below.address, path()?)?;
-                    self.memory.fetch_add(folder.memory(), Relaxed);
-                    MEMORY_USED.fetch_add(folder.memory(), Relaxed);
                     below.loaded.get_or_init(|| folder);
                 }
                 below.loaded.wait()
@@ -282,12 +322,6 @@ impl StoredVersion {
 
     fn image(&self) -> &Image {
         self.format1.as_ref().expect("only an image gives addresses in itself")
-    }
-}
-
-impl Drop for StoredVersion {
-    fn drop(&mut self) {
-        MEMORY_USED.fetch_sub(self.memory(), Relaxed);
     }
 }
 

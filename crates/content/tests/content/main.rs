@@ -5,6 +5,7 @@ mod cache;
 mod damage;
 mod excludes;
 mod listings;
+mod loaded_folders;
 mod manifests;
 mod reads;
 mod sharing;
