@@ -23,22 +23,21 @@ For later work:
 
 ## The choice
 
-The last of each.
+For later work, the last. When its group changes, a device asks which of the versions in its store the group keeps, and records the others. One that is published again leaves the list. While any is left, the store
+gets second names in a folder that nothing deletes, before a deletion or a change of the tree. Only a whole newest version that has all their files makes that needless.
 
-A share's *origin* is the group in which it was made. The ledger keeps one row for each founding and restore, with the first number that was given out after it.
-A group from before 0.5 has no row, so its shares have no origin, and the names in existing homes stay right without a migration.
+For identity, the last is the right one, but it is not built: the ledger does not record which group gave a number out. What homes do without it:
 
 | In a home | How it is kept apart |
 |---|---|
-| The record of what `get` wrote | Filed by origin and number |
 | The cache of an on-demand mirror | Disposable, so it is emptied when the group changes |
-| The library and a mirror's store | Filed by name, and reviewed when the group changes, as before. Bindings stay only if the name, number and creator all match. So an owner that shares a lost share again finds its mirrors' files |
+| The library and a mirror's store | Filed by name, and reviewed when the group changes. Bindings stay only if the name, number and creator all match |
+| The record of what `get` wrote | Not at all |
 
-At that review a device asks which of the versions in its store the group does not know, and records them. One that is published again leaves the list. While any is left, the store
-gets second names in a folder that nothing deletes, before a deletion or a change of the tree. Only a whole newest version that has all their files makes that needless.
-
-`serve` confirms a share only with a version that is the backup's newest or is known to follow it. A command that runs until it is stopped ends when its home moves to another group.
+`serve` confirms a share only with a version that is the backup's newest or is known to follow it. `serve`, `relay` and a watch end when their home moves to another group.
 
 ## What is left
 
-Two groups that releases before 0.5 made have the same origin, none. A copy's record, or a cache that has yet to meet 0.5, can still mix up shares across a restore that 0.4 carried out.
+- `get --delete` of a share that got a lost share's number can delete that share's files from the same folder.
+- A cache from before 0.5 is not emptied if its first start under 0.5 is in a restored group.
+- A mirror that the restore did not trust may not list the kept versions, so until it is appointed again it counts all but the newest as unknown.

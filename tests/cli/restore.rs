@@ -1,5 +1,6 @@
 //! A group restored from a backup that is older than what its devices know.
 
+mod identity;
 mod later_work;
 mod moving_over;
 
@@ -186,7 +187,7 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
 
     // One owner takes over from the mirror's tree. Another shares what it had before.
     copy_folder(&mirrors.join("taken/newest"), &sandbox.path("copy"));
-    for (folder, share) in [("copy", "taken"), ("old", "lost")] {
+    for (folder, share) in [("copy --allow-revert", "taken"), ("old", "lost")] {
         admin.ok(&format!("share {folder} --name {share} --wait"));
         admin.ok(&format!("prune {share} --keep 1"));
     }

@@ -106,6 +106,29 @@ fn a_mirror_that_is_only_behind_is_not_said_to_hold_later_work() {
 }
 
 #[test]
+fn a_mirror_with_later_work_still_holds_the_backups_newest_version() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 201);
+    let (admin, nas, peer) = (sandbox.device("admin"), group.admit("nas"), group.admit("peer"));
+    let serving = [nas.start("serve"), peer.start("serve")];
+    peer.ok("mirror allow nas");
+    write(sandbox.path("folder/f"), "take 1");
+    nas.ok("share folder --name reel");
+    nas.ok("mirror add reel --to peer");
+    group.back_up();
+    write(sandbox.path("folder/f"), "take 2");
+    nas.ok("share folder --name reel --wait");
+    drop(serving);
+
+    group.restore(" --trust peer", &[&peer]);
+    admin.ok("remove nas --destroyed --transfer-to admin");
+    let _serving = peer.start("serve");
+    assert!(reports(&admin)[0]["reason"].to_string().contains("later work"));
+    let cap = admin.ok("grant reel --to admin --reads 9 --version 1");
+    assert_eq!(admin.ok(&format!("cat {cap} f")), "take 1");
+}
+
+#[test]
 fn a_home_that_is_older_than_the_backup_confirms_nothing() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 221);

@@ -134,6 +134,13 @@ impl PieceCache {
         Ok(cache)
     }
 
+    /// Empties the cache if it was filled for another group, in which a share's number may have meant
+    /// another share. Call it before any other use. It waits for the disk.
+    pub fn dedicate(&self, group: countdown_model::GroupId) -> std::io::Result<()> {
+        let Some((segments, _)) = &self.disk else { return Ok(()) };
+        segments.lock().dedicate(&group.to_string(), &self.index)
+    }
+
     /// A cache of the latest `max_bytes`, with no disk and no thread.
     pub fn in_memory(max_bytes: u64) -> Self {
         Self {

@@ -86,6 +86,27 @@ impl Segments {
         })
     }
 
+    /// Deletes every file unless they were stored for `group`, and notes that group beside the folder.
+    /// A folder with no note is from a release before 0.5, and stays.
+    pub fn dedicate(&mut self, group: &str, index: &Index) -> io::Result<()> {
+        let note = self.folder.with_extension("group");
+        match fs::read(&note) {
+            Ok(noted) if noted == group.as_bytes() => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => {
+                let files = Vec::from_iter((self.all.iter()).map(|it| it.path.clone()));
+                self.erase_unless(|_| false, index);
+                if files.iter().any(|file| file.exists()) {
+                    return Err(io::Error::other("it cannot be emptied"));
+                }
+                if self.folder.exists() {
+                    countdown_host::durable::sync_path(&self.folder)?;
+                }
+            }
+        }
+        countdown_host::files::replace(&note, group.as_bytes())
+    }
+
     /// Rewrites every file that has ever held a record which is not to be kept.
     pub fn erase_unless(&mut self, keep: impl Fn(&Key) -> bool, index: &Index) {
         let is_clean = |segment: &Segment| segment.records.iter().all(|it| keep(&it.key));

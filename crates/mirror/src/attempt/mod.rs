@@ -113,7 +113,13 @@ impl<'a> Attempt<'a> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
-        self.replicator.require_not_ahead(self.appointment).await?;
+        if let Err(refusal) = self.replicator.require_not_ahead(self.appointment).await {
+            // The ledger takes a failure that says nothing of missing files for a loss.
+            if self.replicator.holds_newest(self.appointment).await {
+                self.set_missing(newest.root, Missing { files: 0, bytes: 0 });
+            }
+            return Err(refusal);
+        }
         // First, since a full disk may be why it was asked for.
         let freed = self.prune().await?;
         if self.appointment.ended {
