@@ -6,7 +6,6 @@ use countdown_model::oversight::Reader;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
-use super::inspect::brief;
 use super::scope::check;
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
@@ -115,7 +114,8 @@ async fn first_unknown(
                 continue 'items;
             }
         }
-        return Ok(Some(brief(&item)));
+        let path = item.paths().first().map(ToString::to_string);
+        return Ok(path.or_else(|| item.frames().first().map(ToString::to_string)));
     }
     Ok(None)
 }
