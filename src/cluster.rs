@@ -5,14 +5,15 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use countdown_client::Client;
-use countdown_model::Refusal;
 use countdown_model::consent::Consent;
 use countdown_model::group::Endpoint;
-use countdown_wire::Home;
+use countdown_model::{Outcome, Refusal};
+use countdown_wire::{Group, Home};
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
@@ -83,8 +84,10 @@ impl Cluster {
         let members = self.start_grantors(shape.grantors, &admin).await?;
         if admin.home.roster()?.is_none() {
             let roster = countdown_grantor::found(admin.network()?, members, "admin".parse()?);
-            admin.home.save_roster(&roster.await?)?;
-            allow_everyone(&admin.client()?, "admin").await?;
+            let roster = roster.await?;
+            allow_everyone(&Client::new(Group::new(admin.network()?, roster.clone())), "admin")
+                .await?;
+            admin.home.save_roster(&roster)?;
         }
         let inviter = admin.client()?;
         let servers = || names("peer", shape.peers).chain(names("cache", shape.caches));
@@ -150,19 +153,25 @@ impl Cluster {
         Ok(members)
     }
 
+    /// A home gets its roster last, so one without it may have taken any of the steps before.
     async fn admit(&self, inviter: &Client, name: String, is_relay: bool) -> Result<()> {
         let home = self.home(&name);
-        if home.roster()?.is_none() {
+        if home.roster()?.is_some() {
+            return Ok(());
+        }
+        let newcomer = Client::new(Group::new(Arc::new(home.tls()?), inviter.group().roster()));
+        if let Err(refusal) = newcomer.myself().await {
+            ensure!(refusal.outcome() != Outcome::Unavailable, refusal);
             let invitation = match is_relay {
                 true => inviter.invite_relay(name.parse()?).await?,
                 false => inviter.invite(name.parse()?, false).await?,
             };
-            Client::join(home.path(), &invitation).await?;
-            if !is_relay && !name.starts_with("agent") {
-                allow_everyone(inviter, &name).await?;
-            }
+            newcomer.accept(&invitation).await?;
         }
-        Ok(())
+        if !is_relay && !name.starts_with("agent") {
+            allow_everyone(inviter, &name).await?;
+        }
+        Ok(home.save_roster(&inviter.group().roster())?)
     }
 
     /// Where the node listened before, or else a free port.

@@ -53,7 +53,7 @@ impl Context {
 
     /// The same, for what needs real sockets.
     pub fn tls(&self) -> Result<Tls> {
-        let tls = Tls::new(&self.home.identity()?);
+        let tls = self.home.tls()?;
         Ok(self.dial_from.into_iter().fold(tls, Tls::dialing_from))
     }
 

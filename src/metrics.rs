@@ -42,6 +42,13 @@ impl Listener {
         })
     }
 
+    /// Answers requests for ever, for a peer or a relay that has yet to register.
+    pub async fn answer_while_starting(&self) -> Infallible {
+        let why = "it is starting, and waits for a majority of the grantors";
+        self.answer(async || String::new(), async || Err(why.into())).await;
+        unreachable!("a listener accepts for ever")
+    }
+
     /// Answers requests for ever. `health` fails with what is wrong.
     pub async fn answer(
         &self,

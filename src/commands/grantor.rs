@@ -73,13 +73,7 @@ impl GrantorCommand {
             Self::Locate(locate) => return locate.run(context).await,
             Self::Keys(keys) => return keys.run(context).await,
             Self::Backup(backup) => return backup.run(context).await,
-            Self::Init { members, name } => {
-                if context.home.roster()?.is_some() {
-                    let why = "this device already belongs to a group; found with another --home";
-                    bail!(Refusal::BadInput(why.into()));
-                }
-                countdown_grantor::found(context.network()?, full_size(members)?, name).await?
-            }
+            Self::Init { members, name } => init(context, full_size(members)?, name).await?,
             Self::Add { member } => {
                 let (group, _waiting) = (context.group()?, context.out.waiting("adding"));
                 // A member that has moved may be the leader, which only this address then reaches.
@@ -152,6 +146,19 @@ impl Run {
         grantor.stop().await;
         result
     }
+}
+
+/// Founds a group, unless an earlier run with the same arguments has.
+async fn init(context: &Context, mut members: Vec<Endpoint>, name: Name) -> Result<Roster> {
+    let Some(roster) = context.home.roster()? else {
+        return Ok(countdown_grantor::found(context.network()?, members, name).await?);
+    };
+    members.sort();
+    if roster.members != members || context.client()?.myself().await?.name != name {
+        let why = "this device already belongs to a group; found with another --home";
+        bail!(Refusal::BadInput(why.into()));
+    }
+    Ok(roster)
 }
 
 /// A whole key need not be a member, so that a removal is safe to repeat.

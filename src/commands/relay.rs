@@ -54,6 +54,7 @@ impl Relay {
             () = &mut stopped => return Ok(()),
             refusal = context.group_replaced(&group) => bail!(refusal),
             relay = countdown_relay::Relay::start(config) => relay?,
+            never = scrapes.answer_while_starting() => match never {},
         };
         context.home.save(daemon::RELAY_FILE, &listening)?;
         let address = relay.address();

@@ -96,6 +96,7 @@ impl Serve {
             () = &mut stopped => return Ok(()),
             refusal = context.group_replaced(&group) => bail!(refusal),
             peer = Peer::start_on(config, refills.handle()) => peer,
+            never = scrapes.answer_while_starting() => match never {},
         };
         let ended = async |refusal: Refusal| -> Result<()> {
             if refusal == Refusal::Removed {

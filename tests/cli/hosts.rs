@@ -80,7 +80,8 @@ fn only_the_founders_key_founds_a_group_and_only_once() {
     assert_ne!(other.run(&init).code, 0);
     admin.refused(2, &format!("grantor init {}", endpoints(&grantors[..2])));
     let group = admin.json(&init)["group"].clone();
-    admin.refused(2, &init);
+    assert_eq!(admin.json(&init)["group"], group);
+    admin.refused(2, &format!("{init} --name other"));
     assert_eq!(admin.json("status")["group"], group);
 }
 

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, Process, eventually};
+use crate::common::{Cluster, Process, Ran, eventually};
 
 #[test]
 fn ls_folds_sequences_when_asked_and_prints_plain_names_in_a_pipe() {
@@ -113,6 +113,68 @@ fn metrics_count_reads_and_health_follows_the_majority() {
     cluster.kill("grantor-2");
     cluster.kill("grantor-3");
     health_becomes("HTTP/1.1 503");
+}
+
+#[test]
+fn a_peer_and_a_relay_that_start_without_a_majority_say_so() {
+    let cluster = Cluster::with_options("--peers 0 --agents 0 --relays 1");
+    ["admin", "relay-1", "grantor-2", "grantor-3"].into_iter().for_each(|node| cluster.stop(node));
+    for (node, line) in [("admin", "serve"), ("relay-1", "relay")] {
+        let log = cluster.path(format!("{node}.log"));
+        let mut command = cluster.device(node).command(&format!("{line} --metrics 127.0.0.1:0"));
+        let _process = Process::spawn(command.stderr(File::create(&log).unwrap()));
+        let address = eventually("the port is bound", || {
+            let log = fs::read_to_string(&log).unwrap();
+            Some(log.split_once("http://")?.1.split_once('/')?.0.to_owned())
+        });
+        let health = get(&address, "/health");
+        assert!(health.starts_with("HTTP/1.1 503") && health.contains("majority"), "{health}");
+        assert!(get(&address, "/metrics").starts_with("HTTP/1.1 200"));
+    }
+}
+
+#[test]
+fn init_can_be_run_again_by_the_founder_with_the_same_arguments() {
+    let cluster = Cluster::with(0, 1);
+    let status = cluster.admin().json("status");
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    let endpoint = |it: &Value| format!("{}@{}", text(&it["key"]), text(&it["address"]));
+    let members = Vec::from_iter(status["grantors"].as_array().unwrap().iter().map(endpoint));
+    let init = format!("grantor init {}", members.join(" "));
+    assert!(cluster.admin().ok(&init).ends_with("has 3 grantors"));
+    cluster.admin().refused(2, &format!("{init} --name other"));
+    cluster.admin().refused(2, &format!("{init}0"));
+    cluster.agent(1).refused(2, &init);
+}
+
+#[test]
+fn up_finishes_admitting_a_device_that_joined_just_before_an_interruption() {
+    let cluster = Cluster::with(1, 1);
+    cluster.stop("peer-1");
+    for device in ["peer-1", "agent-1"] {
+        fs::remove_file(cluster.device(device).home.join("group.json")).unwrap();
+    }
+    cluster.reopen();
+    cluster.share(&[("f", 1)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.agent(1).bytes(&format!("cat {} f", cluster.grant(1)));
+}
+
+#[test]
+fn a_removed_grantor_leaves_its_home_usable_for_a_device_and_stays_removed() {
+    let cluster = Cluster::with(0, 0);
+    let (shared, log) = (cluster.device("grantor-3"), cluster.path("homes/grantor-3/log"));
+    assert_eq!(Ran::of(&mut shared.command("join"), &cluster.admin().ok("invite both")).code, 0);
+    cluster.admin().ok(&format!("grantor remove {}", shared.ok("id")));
+    let is_told = || fs::read_to_string(&log).unwrap().contains("it was removed").then_some(());
+    eventually("the grantor is told", is_told);
+    cluster.stop("grantor-3");
+    shared.ok("caps");
+
+    cluster.stop("grantor-1");
+    cluster.stop("grantor-2");
+    let (_grantor, address) = start_monitored(&cluster, "grantor-3", "grantor run");
+    eventually("it knows", || get(&address, "/health").contains("it was removed").then_some(()));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use countdown_model::command::{Command, Done};
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, Name, Refusal};
-use countdown_wire::{Group, Home, Network, Tls};
+use countdown_wire::{Group, Home, Network};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -129,8 +129,7 @@ impl Client {
     /// behind every refill. This one keeps to a following capability.
     pub(crate) fn second_link(&self) -> &Group {
         let Inner { group, second_link, .. } = &*self.0;
-        let new = || Group::new(group.network().clone(), group.roster()).led_by(group.leader());
-        second_link.get_or_init(new)
+        second_link.get_or_init(|| group.another_link())
     }
 
     /// A handle with the routes of another device's capability, whose requests `leaves` pay for.
@@ -154,7 +153,7 @@ impl Client {
 }
 
 fn network_of(home: &Home) -> Result<Arc<dyn Network>, Refusal> {
-    Ok(Arc::new(Tls::new(&home.identity().map_err(unusable_home)?)))
+    Ok(Arc::new(home.tls().map_err(unusable_home)?))
 }
 
 fn unusable_home(error: std::io::Error) -> Refusal {

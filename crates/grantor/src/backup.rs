@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Seek};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_ledger::Ledger;
@@ -16,6 +17,7 @@ use countdown_storage::{Condition, Disk};
 use countdown_wire::{Connection, Group, decode};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::access::{Required, judge};
 use crate::founding::{failed, reach};
@@ -48,7 +50,12 @@ impl Backup {
         group.query(Query::Myself).await?;
         let (roster, mut last) = (group.roster(), Refusal::NoMajority);
         for member in &roster.members {
-            match fetch(group, member).await.unwrap_or_else(|error| Err(failed(member, error))) {
+            let fetched = tokio::select! {
+                biased;
+                fetched = fetch(group, member) => fetched.unwrap_or_else(|it| Err(failed(member, it))),
+                silence = falls_silent(group, member) => Err(silence),
+            };
+            match fetched {
                 Ok(file) => return Ok((decode_file(io::Cursor::new(&file))?.0, file)),
                 Err(refusal) if refusal.outcome() == Outcome::Unavailable => last = refusal,
                 Err(refusal) => return Err(refusal),
@@ -110,6 +117,19 @@ async fn fetch(group: &Group, member: &Endpoint) -> io::Result<Result<Vec<u8>, R
         file.extend_from_slice(&chunk);
     }
     Ok(Ok(file))
+}
+
+/// A large backup takes long to make, and its connection is quiet meanwhile.
+async fn falls_silent(group: &Group, member: &Endpoint) -> Refusal {
+    let mut misses = 0;
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        match group.status_of(member).await {
+            Ok(_) => misses = 0,
+            Err(refusal) if misses == 2 => return refusal,
+            Err(_) => misses += 1,
+        }
+    }
 }
 
 /// The grantor's side of [`Opening::Backup`].

@@ -11,6 +11,10 @@ use countdown_wire::{Home, Network};
 
 use crate::office::Merging;
 
+/// The roster with no members that marks a grantor as removed. It is not the home's own roster, which
+/// a device in the same home still needs.
+const REMOVED_FILE: &str = "grantor-removed.json";
+
 /// Opens a grantor's data folder.
 pub type OpenDisk = Box<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>;
 /// Stores a grantor's roster durably.
@@ -54,8 +58,11 @@ impl GrantorConfig {
         let (folder, device, owned) = (home.grantor_dir(), network.device(), home.clone());
         let open_disk: OpenDisk = Box::new(move || Ok(FileDisk::open(&folder, device)?));
         Ok(Self {
-            roster: home.roster()?,
-            save_roster: Box::new(move |roster| owned.save_roster(roster)),
+            roster: stored_roster(home)?,
+            save_roster: Box::new(move |roster| match roster.members.is_empty() {
+                true => owned.save(REMOVED_FILE, roster),
+                false => owned.save_roster(roster),
+            }),
             own_thread: true,
             ..Self::new(network, listen, open_disk)
         })
@@ -78,4 +85,9 @@ impl GrantorConfig {
             clock: || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         }
     }
+}
+
+/// Release 0.4 left the mark of a removal in the home's own roster.
+fn stored_roster(home: &Home) -> io::Result<Option<Roster>> {
+    home.load(REMOVED_FILE)?.map_or_else(|| home.roster(), |removed| Ok(Some(removed)))
 }

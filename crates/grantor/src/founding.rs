@@ -57,15 +57,19 @@ pub async fn restore(
 pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
     // Brings the roster up to date. The stored one must do if there is no majority, as this may be
     // the very member that the majority lacks.
-    match group.query(Query::Myself).await {
+    let lacks_majority = match group.query(Query::Myself).await {
         Err(refusal) if refusal.outcome() != Outcome::Unavailable => return Err(refusal),
-        _ => {}
-    }
+        answer => answer.err() == Some(Refusal::NoMajority),
+    };
     let enlist = Opening::Enlist(group.roster());
     match ask::<Result<(), Refusal>>(&**group.network(), &newcomer, enlist).await {
         // One that has another founder may know the group already. The leader will find out.
         Ok(Ok(())) | Err(Refusal::Denied(_)) => {}
         Ok(Err(refusal)) | Err(refusal) => return Err(refusal),
+    }
+    // Only a member can bring the majority back, so only that is worth the long wait.
+    if lacks_majority && group.roster().members.iter().all(|it| it.device != newcomer.device) {
+        return Err(Refusal::NoMajority);
     }
     group.call(Call::AddGrantor(newcomer)).await.map(drop)
 }

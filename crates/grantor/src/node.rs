@@ -20,7 +20,8 @@ use crate::stats::{Counters, GrantorStats};
 
 /// What a grantor says of itself once it has been told of its tombstone.
 pub const REMOVED: &str = "it was removed from its group and never takes part again; stop it, and \
-                           delete its home";
+                           delete its home. If a device of the group uses that home too, first \
+                           give its roles to another";
 
 pub struct Node {
     pub config: GrantorConfig,
@@ -149,7 +150,7 @@ impl Node {
             replica.map(|replica| replica.core.office.traffic()).unwrap_or_default();
         GrantorStats {
             status: self.status(),
-            in_majority: replica.is_some_and(|replica| replica.in_majority()),
+            in_majority: replica.is_some_and(|it| it.in_majority() && !it.disk_hangs()),
             connections: counters.connections(),
             attached_runs: replica.map_or(0, |replica| replica.core.office.attached.count() as u64),
             leaders_total: counters.leaders.get(),

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use countdown_model::group::{Leader, ReplicaStatus, Role};
 use countdown_model::{DeviceId, Position};
@@ -27,6 +28,10 @@ use crate::subscribers::Subscribers;
 
 const STALLED: &str = "it cannot commit, so it gives way to any grantor that can be elected; check \
                        the grantors' disks and the network between them";
+
+const DISK_HANGS: &str = "its disk has not finished a write for 5 s, so it helps to commit nothing; \
+                          check that disk";
+const DISK_LIMIT: Duration = Duration::from_secs(5);
 
 /// A replica has the leader work on at most this many commands that end no access. The rest wait here,
 /// so that its link to the leader always has room for votes, queries and revocations.
@@ -133,6 +138,10 @@ impl Replica {
         self.detector.lock().in_majority(Instant::now())
     }
 
+    pub fn disk_hangs(&self) -> bool {
+        self.log.write_owed_for() >= DISK_LIMIT
+    }
+
     pub fn note_stall(&self, term: Option<u64>) {
         if std::mem::replace(&mut *self.stalled.lock(), term) != term && term.is_some() {
             tracing::error!("this grantor has stalled as the leader: {STALLED}");
@@ -199,6 +208,7 @@ impl Replica {
             ledger_differs: difference.is_some(),
             stalled,
             trouble: difference
+                .or(self.disk_hangs().then(|| DISK_HANGS.into()))
                 .or(stalled.then(|| STALLED.into()))
                 .or((!in_majority).then(|| trouble.into())),
         }

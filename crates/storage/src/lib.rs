@@ -46,5 +46,5 @@ pub use format::{Register, is_log_or_snapshot};
 pub use recovery::{Condition, is_cut_short};
 #[cfg(feature = "test-doubles")]
 pub use sim_disk::{Image, SimDrive};
-pub use snapshot::{Incoming, Snapshot};
+pub use snapshot::{Chunks, Incoming, Snapshot};
 pub use store::Store;

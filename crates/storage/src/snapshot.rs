@@ -25,6 +25,11 @@ impl Snapshot {
         &self.info
     }
 
+    /// Two files may hold the same contents.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        self.name() == other.name()
+    }
+
     /// Up to `max` bytes from `offset`, and none at the end. Their receiver checks them.
     pub async fn chunk(&self, offset: u64, max: usize) -> io::Result<Bytes> {
         let file = self.file.handle.clone();
@@ -32,6 +37,11 @@ impl Snapshot {
         let offset = FILE_HEADER as u64 + offset.min(self.info.length);
         let read = move || file.read_at(offset, &mut bytes).map(|()| bytes.into());
         on_lane(&*self.file.disk, Lane::Short, read).await
+    }
+
+    /// The contents in pieces of up to `max` bytes, checked as they are read.
+    pub fn chunks(&self, max: usize) -> Chunks {
+        Chunks { snapshot: self.clone(), max, offset: 0, hasher: Box::default() }
     }
 
     /// Streams the contents to `parse` in the background. Fails if the checksum is wrong.
@@ -75,10 +85,35 @@ impl Snapshot {
         let mut reader = BufReader::with_capacity(self.file.disk.sizes().burst, source);
         let parsed = parse(&mut reader);
         io::copy(&mut reader, &mut io::sink())?;
-        if reader.get_ref().hasher.digest() != self.info.checksum {
+        self.check(&reader.get_ref().hasher).and(parsed)
+    }
+
+    fn check(&self, contents: &Xxh3) -> io::Result<()> {
+        if contents.digest() != self.info.checksum {
             return Err(damage(format!("{} has the wrong checksum", self.name())));
         }
-        parsed
+        Ok(())
+    }
+}
+
+/// A snapshot that is being read to be sent.
+pub struct Chunks {
+    snapshot: Snapshot,
+    max: usize,
+    offset: u64,
+    hasher: Box<Xxh3>,
+}
+
+impl Chunks {
+    /// The next piece. In place of the end, it fails if the pieces have the wrong checksum.
+    pub async fn next(&mut self) -> io::Result<Option<Bytes>> {
+        if self.offset == self.snapshot.info.length {
+            return self.snapshot.check(&self.hasher).map(|()| None);
+        }
+        let chunk = self.snapshot.chunk(self.offset, self.max).await?;
+        self.hasher.update(&chunk);
+        self.offset += chunk.len() as u64;
+        Ok(Some(chunk))
     }
 }
 

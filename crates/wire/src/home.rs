@@ -12,6 +12,7 @@ use countdown_model::{DeviceId, GroupId, Position, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::tls::{KnownNames, NameStore, Tls};
 use crate::{Group, GroupStore, Identity, Network};
 
 const FORMAT: u32 = 1;
@@ -19,6 +20,7 @@ const KEY_FILE: &str = "device.key";
 const ROSTER_FILE: &str = "group.json";
 const SEEN_FILE: &str = "seen.json";
 const LEADER_FILE: &str = "leader.json";
+const NAMES_FILE: &str = "names.json";
 
 /// A device's key, its group, and the folders of its roles.
 #[derive(Clone, Debug)]
@@ -46,6 +48,11 @@ struct Seen {
 #[derive(Serialize, Deserialize)]
 struct Led {
     leader: DeviceId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Names {
+    names: KnownNames,
 }
 
 impl Home {
@@ -94,6 +101,11 @@ impl Home {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => self.identity(),
             saved => saved.map(|()| identity),
         }
+    }
+
+    /// The device's transport, which remembers here what host names stand for.
+    pub fn tls(&self) -> io::Result<Tls> {
+        Ok(Tls::new(&self.identity()?).keeping_names_in(Box::new(self.clone())))
     }
 
     /// Gives a home that has no key this one.
@@ -179,6 +191,16 @@ impl GroupStore for Home {
 
     fn keep_leader(&self, leader: DeviceId) -> io::Result<()> {
         self.jot(LEADER_FILE, &Led { leader })
+    }
+}
+
+impl NameStore for Home {
+    fn kept_names(&self) -> KnownNames {
+        self.load::<Names>(NAMES_FILE).ok().flatten().map(|it| it.names).unwrap_or_default()
+    }
+
+    fn keep_names(&self, names: &KnownNames) -> io::Result<()> {
+        self.save(NAMES_FILE, &Names { names: names.clone() })
     }
 }
 

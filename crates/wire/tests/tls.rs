@@ -2,7 +2,7 @@
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits;
-use countdown_wire::{Connection, FrameReader, Home, Identity, Network, Tls, decode};
+use countdown_wire::{Connection, FrameReader, Home, Identity, NameStore, Network, Tls, decode};
 use futures::FutureExt;
 use tokio::io::AsyncWriteExt;
 use tokio::task::unconstrained;
@@ -79,4 +79,28 @@ async fn readers_on_one_thread_get_only_their_own_bytes() {
     for (own, _, _, kept) in ends {
         assert!(kept == (0..200).map(|number| frame(own, number)).collect::<Vec<_>>());
     }
+}
+
+/// A name with no port fails its look-up without asking any name server.
+#[tokio::test]
+async fn the_next_process_dials_what_a_name_last_stood_for_beside_its_look_up() {
+    let (server, folder) = (Tls::new(&Identity::generate()), tempfile::tempdir().unwrap());
+    let (home, mut listener) =
+        (Home::new(folder.path()), server.listen("127.0.0.1:0").await.unwrap());
+    let (bound, name) =
+        (listener.address().to_owned(), listener.address().replace("127.0.0.1", "localhost"));
+    tokio::spawn(async move { while listener.accept().await.is_some() {} });
+    let dial = async |name: &str| {
+        let endpoint = Endpoint { device: server.device(), address: name.into() };
+        home.tls().unwrap().dial(&endpoint).await.map(drop)
+    };
+    dial(&name).await.unwrap();
+    assert!(home.kept_names()[&name].contains(&bound.parse().unwrap()));
+
+    dial("unresolved").await.unwrap_err();
+    let (good, closed) = (vec![bound.parse().unwrap()], vec!["127.0.0.1:1".parse().unwrap()]);
+    home.keep_names(&[("unresolved".into(), good), (name.clone(), closed)].into()).unwrap();
+    dial("unresolved").await.unwrap();
+    dial(&name).await.unwrap();
+    assert!(home.kept_names()[&name].contains(&bound.parse().unwrap()), "a move is noted");
 }

@@ -15,9 +15,7 @@ use tokio::time::timeout;
 use super::protocol::{Change, Opening, Request, Response};
 use super::{Channel, Link};
 use crate::entry::Proposal;
-use crate::raft::log::end_of;
 use crate::raft::{LogId, Membership, Types};
-use crate::recovery::rule::Trust;
 use crate::removals::{Removal, Stage};
 use crate::replica::Replica;
 
@@ -25,6 +23,8 @@ use crate::replica::Replica;
 const MAX_MEMBERS: usize = 7;
 const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
+/// How much later than a majority a member may store an entry, and still be counted on.
+const STORING_LIMIT: Duration = Duration::from_secs(3);
 const ASK_AGAIN: Refusal = Refusal::NoMajority;
 
 /// What a change is decided on.
@@ -96,7 +96,7 @@ impl Replica {
     async fn remove(&self, device: DeviceId, basis: &Basis) -> Result<(), Refusal> {
         let (leaving, membership) = (BTreeSet::from([device]), &basis.membership);
         let change = if membership.voter_ids().any(|voter| voter == device) {
-            self.prepare_to_lose(device, membership).await?;
+            self.prepare_to_lose(device, basis).await?;
             Some(ChangeMembers::RemoveVoters(leaving))
         } else {
             membership.get_node(&device).map(|_| ChangeMembers::RemoveNodes(leaving))
@@ -116,31 +116,34 @@ impl Replica {
         Ok(())
     }
 
-    /// Refuses unless the other voters can go on alone. A leader that is to leave hands over.
-    async fn prepare_to_lose(
-        &self,
-        device: DeviceId,
-        membership: &Membership,
-    ) -> Result<(), Refusal> {
-        let staying: BTreeSet<_> = membership.voter_ids().filter(|it| *it != device).collect();
+    /// Refuses unless the other voters can go on alone. Only one that has stored the change's
+    /// first entry counts: a member whose disk hangs answers all else. A leader that is to leave hands over.
+    async fn prepare_to_lose(&self, device: DeviceId, basis: &Basis) -> Result<(), Refusal> {
+        let staying: BTreeSet<_> =
+            basis.membership.voter_ids().filter(|it| *it != device).collect();
         if staying.is_empty() {
             return Err(Refusal::BadInput("the group's only grantor cannot be removed".into()));
         }
         let (me, majority) = (self.members.me(), staying.len() / 2 + 1);
-        let reports = self.members.survey(self.log.last().map(end_of), None).await;
-        let works = |voter| reports.get(voter).is_some_and(|r| r.trust != Trust::Recovering);
-        let working: Vec<_> = staying.iter().filter(|v| **v == me || works(*v)).collect();
-        if working.len() < majority {
+        let can_go_on = |metrics: &RaftMetrics<Types>| {
+            let works = |voter: &&DeviceId| matched(metrics, **voter) >= Some(basis.begun.index);
+            staying.iter().filter(works).count() >= majority
+        };
+        let wait = self.raft.wait(Some(STORING_LIMIT));
+        let Ok(metrics) = wait.metrics(can_go_on, "those that stay store an entry").await else {
+            if !self.is_leader() {
+                return Err(ASK_AGAIN);
+            }
             return Err(Refusal::Unavailable(
                 "without that grantor no majority would be at work; bring the others back, or \
                  remove those that are down first"
                     .into(),
             ));
-        }
+        };
         if device != me {
             return Ok(());
         }
-        if let Some(heir) = working.into_iter().max_by_key(|voter| reports[*voter].last) {
+        if let Some(heir) = staying.iter().max_by_key(|voter| matched(&metrics, **voter)) {
             self.hand_over(*heir).await;
         }
         Err(ASK_AGAIN)

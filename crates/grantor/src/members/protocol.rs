@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::digest::rule::History;
 use crate::office::Forwarded;
+use crate::raft::log::Log;
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
 use crate::recovery::rule::Report;
 use crate::recovery::starts::Starts;
@@ -205,11 +206,16 @@ pub async fn answer<T: DeserializeOwned>(connection: &mut Connection) -> io::Res
     timeout(ANSWER_LIMIT, connection.reader.message()).await?
 }
 
-/// Sends `snapshot` in as many frames as it takes.
-pub async fn send_snapshot(connection: &mut Connection, snapshot: &SnapshotFile) -> io::Result<()> {
+/// Sends `snapshot` in as many frames as it takes, and tells `log` if it cannot be read.
+pub async fn send_snapshot(
+    connection: &mut Connection,
+    snapshot: &SnapshotFile,
+    log: &Log,
+) -> io::Result<()> {
     connection.writer.push(snapshot.info())?;
-    for offset in (0..snapshot.info().length).step_by(CHUNK_BYTES) {
-        send_chunk(connection, snapshot.chunk(offset, CHUNK_BYTES).await?).await?;
+    let mut chunks = snapshot.chunks(CHUNK_BYTES);
+    while let Some(chunk) = chunks.next().await.inspect_err(|error| log.note_unreadable(error))? {
+        send_chunk(connection, chunk).await?;
     }
     send_chunk(connection, Bytes::new()).await
 }

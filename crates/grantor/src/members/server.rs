@@ -61,8 +61,9 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
         }
         Opening::InstallSnapshot(_, vote) => install_snapshot(node, connection, vote).await,
         Opening::FetchSnapshot(_) => {
-            let snapshot = node.log().and_then(|log| log.store.snapshot());
-            protocol::send_snapshot(&mut connection, &snapshot.ok_or_else(held_back)?).await
+            let log = node.log().ok_or_else(held_back)?;
+            let snapshot = log.store.snapshot().ok_or_else(held_back)?;
+            protocol::send_snapshot(&mut connection, &snapshot, &log).await
         }
         Opening::Removed(_) => {
             node.members().inspect(|members| _ = members.removed.send_replace(true));

@@ -1,6 +1,6 @@
 //! Raft's log, vote and snapshot, kept in a [`Store`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
@@ -37,7 +37,14 @@ pub struct Log {
     index: Arc<Mutex<Index>>,
     sync_time: Arc<Mutex<Duration>>,
     starts: watch::Sender<Starts>,
+    writes: Writes,
 }
+
+/// When each write began that has yet to become durable, oldest first.
+type Writes = Arc<Mutex<VecDeque<Instant>>>;
+
+/// A write that is under way until this is dropped.
+struct Writing(Writes);
 
 /// What the snapshot and the entries say about the group's members, at one instant.
 #[derive(Default)]
@@ -63,13 +70,15 @@ struct Index {
     end: Position,
     witnessed: bool,
     write_time: Duration,
+    /// Why a member could not be sent the snapshot or an entry.
+    unreadable: Option<String>,
 }
 
 impl Log {
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Condition)> {
         let (store, condition) = Store::open(disk).await?;
-        let (index, sync_time, starts) = Default::default();
-        let log = Self { store, index, sync_time, starts };
+        let (index, sync_time, starts, writes) = Default::default();
+        let log = Self { store, index, sync_time, starts, writes };
         match log.build_index(condition == Condition::Current).await {
             Ok(()) => Ok((log, condition)),
             Err(error) => log.store.close().await.and(Err(error)),
@@ -150,6 +159,21 @@ impl Log {
     /// append also waits for the one before it.
     pub fn sync_time(&self) -> Duration {
         *self.sync_time.lock()
+    }
+
+    /// For how long the disk has owed its oldest entry or vote.
+    pub fn write_owed_for(&self) -> Duration {
+        self.writes.lock().front().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// The snapshot or an entry could not be read back, so a new snapshot should replace them.
+    pub fn note_unreadable(&self, error: &io::Error) {
+        self.index.lock().unreadable = Some(error.to_string());
+    }
+
+    /// What was noted since the last call.
+    pub fn take_unreadable(&self) -> Option<String> {
+        self.index.lock().unreadable.take()
     }
 
     /// The installed snapshot's head. `None` if the disk is empty.
@@ -272,8 +296,19 @@ impl Log {
         self.clone().align_with_snapshot().await
     }
 
+    fn begin_write(&self) -> Writing {
+        self.writes.lock().push_back(Instant::now());
+        Writing(self.writes.clone())
+    }
+
     fn register<T: DeserializeOwned>(&self, register: Register) -> io::Result<Option<T>> {
         self.store.get(register).map(|bytes| Ok(decode(&bytes)?.0)).transpose()
+    }
+}
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        self.0.lock().pop_front();
     }
 }
 
@@ -359,7 +394,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let started = Instant::now();
+        let (started, _writing) = (Instant::now(), self.begin_write());
         self.store.save(Register::Vote, encode(vote)?).await?;
         self.index.lock().write_time = started.elapsed();
         Ok(())
@@ -389,7 +424,9 @@ impl RaftLogStorage<Types> for Log {
         let mut index = self.index.lock();
         entries.iter().for_each(|entry| index.push(entry));
         let (started, sync_time) = (Instant::now(), self.sync_time.clone());
+        let writing = self.begin_write();
         self.store.append(encoded, move |result| {
+            drop(writing);
             flushed.io_completed(result);
             let (took, mut usual) = (started.elapsed(), sync_time.lock());
             *usual = took.min((7 * *usual + took) / 8);

@@ -121,7 +121,7 @@ impl Client {
         let opening = Opening::InstallSnapshot(self.members.group, vote);
         let mut connection = protocol::open(&*self.members.network, &self.to, opening).await?;
         connection.writer.push(&self.log.starts())?;
-        protocol::send_snapshot(&mut connection, snapshot).await?;
+        protocol::send_snapshot(&mut connection, snapshot, &self.log).await?;
         let (theirs, vote) = protocol::answer(&mut connection).await?;
         let counts = self.log.hear(self.members.me(), self.to.device, &theirs);
         counts.then_some(vote).ok_or_else(|| io::Error::other("a newer start is known"))

@@ -48,7 +48,8 @@ pub async fn entries(log: &Log, from: Position) -> Option<Response> {
     let Some(previous) = previous else {
         return (from <= log.store.snapshot()?.info().index).then_some(Response::Compacted);
     };
-    let entries = log.page(from..Position::MAX).await.ok()?;
+    let entries = log.page(from..Position::MAX).await;
+    let entries = entries.inspect_err(|error| log.note_unreadable(error)).ok()?;
     // The log may have been cut at either end meanwhile.
     let intact = log.id_at(previous.index) == Some(previous);
     intact.then_some(Response::Entries { previous, entries })

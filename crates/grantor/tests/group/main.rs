@@ -21,3 +21,4 @@ mod stalls;
 mod subscribers;
 mod switch;
 mod timing;
+mod trouble;

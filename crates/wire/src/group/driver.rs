@@ -161,6 +161,7 @@ impl Driver {
     /// Lets the link decide, and carries that out. Returns when to look again.
     fn tend(&mut self) -> Option<Instant> {
         let (link, now) = (&mut self.link, now());
+        self.memory.follow_first_link();
         if std::mem::take(&mut self.memory.roster_is_new) {
             link.set_members(&self.shared.roster.lock().members);
         }

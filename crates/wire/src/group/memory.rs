@@ -20,12 +20,21 @@ pub struct Memory {
     /// The highest position that is known to be committed.
     pub seen: Position,
     seen_kept: Instant,
+    /// The first link's roster, as last taken over.
+    inherited: Option<Roster>,
 }
 
 impl Memory {
     pub fn new(shared: Arc<Shared>) -> Self {
         let seen = shared.seen_at_start;
-        Self { shared, roster_at: seen, roster_is_new: true, seen, seen_kept: Instant::now() }
+        Self {
+            shared,
+            roster_at: seen,
+            roster_is_new: true,
+            seen,
+            seen_kept: Instant::now(),
+            inherited: None,
+        }
     }
 
     /// Keeps what `message` tells. That comes before any caller hears of it, since the process may
@@ -59,6 +68,16 @@ impl Memory {
             }
         }
         self.seen = self.seen.max(position);
+    }
+
+    /// Takes over each change of the first link's roster, if this is a second link.
+    pub fn follow_first_link(&mut self) {
+        let Some(first) = &self.shared.first else { return };
+        let roster = first.roster.lock();
+        if self.inherited.as_ref() != Some(&roster) {
+            *self.shared.roster.lock() = roster.clone();
+            (self.inherited, self.roster_is_new) = (Some(roster.clone()), true);
+        }
     }
 
     /// Another process in this home may know of grantors that this one never heard of.

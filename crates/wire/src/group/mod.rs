@@ -55,7 +55,7 @@ struct Handle {
 impl Group {
     /// A link that knows only `roster`, and stores nothing.
     pub fn new(network: Arc<dyn Network>, roster: Roster) -> Self {
-        Self::over(network, roster, 0, None)
+        Self::over(network, roster, 0, None, None)
     }
 
     /// A link that refuses the group if its log ends before `seen`. Once used it stays connected,
@@ -66,7 +66,7 @@ impl Group {
         seen: Position,
         store: Box<dyn GroupStore>,
     ) -> Self {
-        Self::over(network, roster, seen, Some(store))
+        Self::over(network, roster, seen, Some(store), None)
     }
 
     /// Says who led when the device last heard, so that its first dial goes to another grantor.
@@ -74,6 +74,12 @@ impl Group {
     pub fn led_by(self, leader: Option<DeviceId>) -> Self {
         *self.0.shared.leader.lock() = leader;
         self
+    }
+
+    /// A link with connections of its own, which goes by the members that this one hears of.
+    pub fn another_link(&self) -> Self {
+        let first = Some(self.0.shared.clone());
+        Self::over(self.network().clone(), self.roster(), 0, None, first).led_by(self.leader())
     }
 
     /// The leader, as last heard.
@@ -161,6 +167,7 @@ impl Group {
         roster: Roster,
         seen_at_start: Position,
         store: Option<Box<dyn GroupStore>>,
+        first: Option<Arc<Shared>>,
     ) -> Self {
         let (roster, (leader, cut_off_at, path, merger, followed)) =
             (roster.into(), Default::default());
@@ -170,6 +177,7 @@ impl Group {
             leader,
             seen_at_start,
             store,
+            first,
             cut_off_at,
             path,
             merger,

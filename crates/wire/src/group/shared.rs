@@ -45,6 +45,8 @@ pub(super) struct Shared {
     pub(super) leader: Mutex<Option<DeviceId>>,
     pub(super) seen_at_start: Position,
     pub(super) store: Option<Box<dyn GroupStore>>,
+    /// The link that this one was made from. It stays connected, and so hears of changes first.
+    pub(super) first: Option<Arc<Shared>>,
     /// See [`countdown_link::Link::cut_off_at`].
     pub(super) cut_off_at: Mutex<Option<Instant>>,
     /// The quickest round trip to the grantor that gets the work.

@@ -3,9 +3,11 @@
 mod buffered;
 mod keys;
 mod limiter;
+mod names;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use countdown_model::DeviceId;
 use countdown_model::group::Endpoint;
-use futures::future::select_all;
+use futures::future::{Either, OptionFuture, select, select_all};
 use rustls::sign::CertifiedKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -27,6 +29,8 @@ use crate::{Connection, Identity, Listener, Network, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
+use names::Names;
+pub use names::{KnownNames, NameStore};
 
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A listener keeps a caller waiting for its turn for this long.
@@ -52,6 +56,7 @@ pub struct Tls {
     credentials: Arc<CertifiedKey>,
     acceptor: TlsAcceptor,
     dialer: Arc<Dialer>,
+    names: Arc<Names>,
     pub(crate) source: Option<IpAddr>,
 }
 
@@ -60,7 +65,19 @@ impl Tls {
     pub fn new(identity: &Identity) -> Self {
         let (device, credentials) = (identity.device(), keys::credentials(identity));
         let acceptor = TlsAcceptor::from(keys::accepting(credentials.clone()));
-        Self { device, credentials, acceptor, dialer: Arc::default(), source: None }
+        Self {
+            device,
+            credentials,
+            acceptor,
+            dialer: Arc::default(),
+            names: Arc::default(),
+            source: None,
+        }
+    }
+
+    /// Keeps what host names stand for in `store`, so that the next process need not wait for them.
+    pub fn keeping_names_in(self, store: Box<dyn NameStore>) -> Self {
+        Self { names: Arc::new(Names::kept_in(store)), ..self }
     }
 
     /// Makes outgoing connections from `source`, for a host with several addresses.
@@ -122,8 +139,27 @@ impl Tls {
         for name in names {
             attempts.push(async move {
                 let connect = |address| self.connect(address, remote, rank, has_socket);
-                let attempts = lookup_host(name).await?.map(connect).collect();
-                race(attempts, ADDRESS_STAGGER).await
+                if let Ok(address) = name.parse() {
+                    return connect(address).await;
+                }
+                let all = |addresses: Vec<_>| {
+                    race(addresses.into_iter().map(connect).collect(), ADDRESS_STAGGER)
+                };
+                // What the name last stood for is dialed while it is looked up again.
+                let (known, found) = (self.names.known(name), self.names.look_up(name));
+                let old = pin!(all(known.clone()));
+                let new = async {
+                    let mut found = found.await?;
+                    found.retain(|address| !known.contains(address));
+                    OptionFuture::from((!found.is_empty()).then(|| all(found))).await.transpose()
+                };
+                match select(old, pin!(new)).await {
+                    Either::Left((Ok(connection), _)) => Ok(connection),
+                    Either::Left((Err(error), new)) => new.await?.ok_or(error),
+                    Either::Right((Ok(Some(connection)), _)) => Ok(connection),
+                    Either::Right((Ok(None), old)) => old.await,
+                    Either::Right((Err(error), old)) => old.await.map_err(|_| error),
+                }
             });
         }
         race(attempts, ADDRESS_STAGGER).await

@@ -1,0 +1,111 @@
+//! Members whose disks hang or rot, and commands that meet a member in trouble.
+
+use std::time::Duration;
+
+use countdown_grantor::{Backup, add, remove};
+use countdown_model::{DeviceId, Refusal};
+use countdown_storage::SimDrive;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::*;
+use crate::link::key;
+use crate::paused::Bed;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HUNG: Duration = Duration::from_secs(3_600);
+
+#[tokio::test(start_paused = true)]
+async fn a_member_whose_disk_hangs_says_so_and_is_not_counted_on() {
+    let bed = Bed::new().await;
+    bed.grantors[1].1.set_exact_latency(HUNG);
+    grant(&bed.group).await;
+    sleep(6 * SECOND).await;
+    let troubles: Vec<_> = bed.grantors.iter().map(|it| it.0.status().trouble).collect();
+    assert!(matches!(&troubles[..], [None, Some(it), None] if it.contains("disk")), "{troubles:?}");
+    assert!(!bed.grantors[1].0.stats().in_majority, "it fails its health check");
+
+    let refusal = remove(&bed.group, key(&bed, 2)).await.unwrap_err();
+    assert!(refusal.to_string().contains("no majority would be at work"), "{refusal}");
+    grant(&bed.group).await;
+    remove(&bed.group, key(&bed, 1)).await.unwrap();
+    grant(&bed.group).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_whose_disks_are_only_slow_are_counted_on() {
+    let bed = Bed::new().await;
+    bed.grantors[1].1.set_exact_latency(SECOND);
+    remove(&bed.group, key(&bed, 2)).await.unwrap();
+    assert_eq!(bed.grantors[1].0.status().trouble, None);
+}
+
+/// Changes one byte of the first file whose name starts so, under the running process.
+fn rot(drive: &SimDrive, prefix: &str, place: impl Fn(&[u8]) -> usize) {
+    let image = drive.image();
+    let (name, bytes) = image.0.iter().find(|(name, _)| name.starts_with(prefix)).unwrap();
+    let (file, at) = (drive.mount().open(name).unwrap(), place(bytes));
+    file.write_at(at as u64, &[!bytes[at]]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_snapshot_or_log_has_rotted_still_brings_an_empty_member_back() {
+    for file in ["snapshot-", "log-"] {
+        let (mut cluster, group) = Cluster::founded(5).await;
+        let cap = grant(&group).await;
+        for _ in 0..100 {
+            grant(&group).await;
+        }
+        cluster.agree().await;
+        let [leader, emptied] = cluster.by_role().await;
+        for drive in cluster.members.iter().map(|member| &member.drive) {
+            // The administrator's key is in the ledger, and in each of its commands.
+            let admin = cluster.admin.device().0;
+            rot(drive, file, |bytes| bytes.windows(32).position(|it| it == admin).unwrap());
+        }
+        cluster.kill_and_empty(emptied).await;
+        cluster.start(emptied).await;
+        cluster.agree().await;
+        assert!(is_live(&group, cap).await);
+        assert_eq!(cluster.grantor(leader).stats().disk_failures_total, 0, "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_is_soon_told_that_there_is_no_majority() {
+    let mut bed = Bed::new().await;
+    let newcomer = bed.admin.start_grantor(DeviceId([4; 32]), &SimDrive::new(4)).await;
+    bed.grantors.truncate(1);
+    let added = timeout(30 * SECOND, add(&bed.group, newcomer.endpoint())).await;
+    assert_eq!(added, Ok(Err(Refusal::NoMajority)));
+}
+
+/// Its disk holds the backup up for long enough to be paused in the middle of it.
+#[tokio::test(start_paused = true)]
+async fn a_backup_leaves_a_grantor_that_freezes_and_waits_for_one_that_is_slow() {
+    let bed = Bed::new().await;
+    let first = bed.group.roster().members[0].device;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(SECOND / 2));
+    let freeze = async {
+        sleep(SECOND / 4).await;
+        bed.admin.conditions.send_modify(|now| now.held = [first].into());
+    };
+    let (taken, ()) = tokio::join!(timeout(30 * SECOND, Backup::take(&bed.group)), freeze);
+    taken.expect("another grantor was asked").unwrap();
+
+    let bed = Bed::new().await;
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(40 * SECOND));
+    Backup::take(&bed.group).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_link_that_was_idle_knows_the_members_that_the_first_has_heard_of() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let (second, cap) = (group.another_link(), grant(&group).await);
+    for old in 0..3 {
+        let new = cluster.another().await;
+        add(&group, cluster.members[new].endpoint.clone()).await.unwrap();
+        remove(&group, cluster.members[old].endpoint.device).await.unwrap();
+        cluster.kill(old).await;
+    }
+    assert!(is_live(&second, cap).await);
+}
