@@ -1,10 +1,12 @@
-//! Old, empty and damaged disks, within the limit of the design: one in a group of 3, and two in a
-//! group of 5. A removed member counts as one for as long as it is switched on.
+//! Old, empty and damaged disks, and machines that a home has left, within the limit of the design:
+//! one in a group of 3, and two in a group of 5.
+//!
+//! A removed member counts as one for as long as it is switched on.
 
 use countdown_grantor::Grantor;
-use countdown_storage::Image;
+use countdown_storage::{Image, SimDrive};
 
-use super::{Fault, kill, victim};
+use super::{Fault, Storm, kill, victim};
 use crate::machine::{Enlistment, GrantorJob, Job, Machine};
 use crate::world::World;
 
@@ -69,4 +71,59 @@ pub fn tend(world: &mut World) {
             machine.grantor_mut().backups.push(backup);
         }
     }
+}
+
+impl Storm {
+    /// Once the new machine works, a minority misses some commits. Then the old machine may return.
+    pub(super) fn move_home(&mut self, world: &mut World, until: u64) -> Option<()> {
+        let index = victim(world, |machine| is_member(machine) && is_sound(machine))?;
+        kill(world, index, true, until);
+        let job = world.machines[index].grantor_mut();
+        let new = SimDrive::new(world.dice.any());
+        new.restore(job.drive.image());
+        job.left_behind = Some(std::mem::replace(&mut job.drive, new));
+        tracing::info!(host = world.machines[index].host, "home moved");
+        self.when(
+            move |world| is_sound(&world.machines[index]),
+            move |storm, world| {
+                let due = world.now + world.dice.scale(storm.longest);
+                let mut behind = others(world, index);
+                behind.sort_by_cached_key(|_| world.dice.any());
+                behind.truncate(world.size / 2);
+                behind.iter().for_each(|other| kill(world, *other, true, due));
+                storm
+                    .after(due, move |storm, world| storm.start_old_machine(world, index, &behind));
+                Some(())
+            },
+        );
+        Some(())
+    }
+
+    /// All the others but those that are `behind` go down at that moment.
+    fn start_old_machine(&self, world: &mut World, index: usize, behind: &[usize]) -> Option<()> {
+        (is_member(&world.machines[index]) && world.may_lose_a_disk()).then_some(())?;
+        for other in others(world, index).into_iter().filter(|other| !behind.contains(other)) {
+            kill(world, other, true, world.now + world.dice.scale(self.longest));
+        }
+        kill(world, index, true, world.now);
+        let job = world.machines[index].grantor_mut();
+        job.drive = job.left_behind.take()?;
+        (job.forgetful, job.on_old_machine) = (true, true);
+        tracing::info!(host = world.machines[index].host, "old machine started");
+        world.checker.lock().tally.count("old machines started", 1);
+        Some(())
+    }
+}
+
+fn is_member(machine: &Machine) -> bool {
+    machine.is_in_use() && machine.grantor().is_some_and(|job| job.enlistment == Enlistment::Member)
+}
+
+fn is_sound(machine: &Machine) -> bool {
+    machine.grantor().is_some_and(|job| !job.forgetful)
+        && machine.inspect(|grantor| grantor.ledger().is_some()) == Some(true)
+}
+
+fn others(world: &World, index: usize) -> Vec<usize> {
+    (0..world.machines.len()).filter(|it| *it != index && is_member(&world.machines[*it])).collect()
 }

@@ -4,7 +4,6 @@
 //! power, but only a minority of grantors may be without some acknowledged write at one time.
 
 mod disks;
-mod homes;
 mod leaders;
 mod members;
 mod mergers;
