@@ -5,7 +5,9 @@
 //! is deleted or replaced, it is set aside, unless the newest version has all of the later files.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
+use countdown_client::Client;
 use countdown_content::{Catalog, Library, LibraryError};
 use countdown_model::mirror::Appointment;
 use countdown_model::{Hash, Name, Refusal, Scope};
@@ -13,43 +15,50 @@ use countdown_wire::Home;
 
 use crate::records::UNLISTED;
 use crate::store::Store;
-use crate::{Replicator, ShareRecords, blocking, local};
+use crate::{ShareRecords, blocking, local};
 
 /// With more unknown versions than this, setting a store aside takes less than comparing them.
 const MOST_COMPARED: usize = 16;
 
-impl Replicator {
-    /// Refuses while the ledger's newest version may be older than this mirror's.
-    pub(crate) async fn require_not_ahead(&self, appointment: &Appointment) -> Result<(), Refusal> {
-        let (share, id) = (&appointment.share, appointment.share_id);
-        let unknown = ShareRecords::new(&self.home).unknown_versions(share)?;
-        if appointment.ended || unknown.is_empty() {
-            return Ok(());
-        }
-        let library = self.library.clone();
-        let own = blocking(move || library.newest(id)).await.ok().flatten();
-        let is_known =
-            own.is_some_and(|it| !unknown.contains(&it.root) && !unknown.contains(&UNLISTED));
-        if is_known || self.client.share(share.clone()).await?.unconfirmed.is_none() {
-            return Ok(());
-        }
-        Err(Refusal::Unavailable(format!(
-            "it holds a version that the restored group does not know, which may be later work; \
-             share the latest files again, or a copy of `mirrors/{share}/newest` from its home \
-             with --allow-revert"
-        )))
+/// Refuses while the ledger's newest version may be older than this mirror's.
+pub(crate) async fn require_not_ahead(
+    client: &Client,
+    home: &Home,
+    library: &Arc<Library>,
+    appointment: &Appointment,
+) -> Result<(), Refusal> {
+    let (share, id) = (&appointment.share, appointment.share_id);
+    let unknown = ShareRecords::new(home).unknown_versions(share)?;
+    if appointment.ended || unknown.is_empty() {
+        return Ok(());
     }
+    let library = library.clone();
+    let own = blocking(move || library.newest(id)).await.ok().flatten();
+    let is_known =
+        own.is_some_and(|it| !unknown.contains(&it.root) && !unknown.contains(&UNLISTED));
+    if is_known || client.share(share.clone()).await?.unconfirmed.is_none() {
+        return Ok(());
+    }
+    Err(Refusal::Unavailable(format!(
+        "it holds a version that the restored group does not know, which may be later work; \
+         share the latest files again, or a copy of `mirrors/{share}/newest` from its home \
+         with --allow-revert"
+    )))
+}
 
-    /// Call it before changing the tree. This mirror must have all of the ledger's newest version.
-    pub(crate) async fn keep_later_work(&self, appointment: &Appointment) -> Result<(), Refusal> {
-        let (Self { home, library, .. }, appointment) = (self.clone(), appointment.clone());
-        blocking(move || {
-            set_aside_unless(&home, &appointment.share, |unknown| {
-                are_within(&library, &appointment, unknown).unwrap_or(false)
-            })
+/// Call it before changing the tree. This mirror must have all of the ledger's newest version.
+pub(crate) async fn keep_later_work(
+    home: &Home,
+    library: &Arc<Library>,
+    appointment: &Appointment,
+) -> Result<(), Refusal> {
+    let (home, library, appointment) = (home.clone(), library.clone(), appointment.clone());
+    blocking(move || {
+        set_aside_unless(&home, &appointment.share, |unknown| {
+            are_within(&library, &appointment, unknown).unwrap_or(false)
         })
-        .await
-    }
+    })
+    .await
 }
 
 /// Call it before deleting from the store of `share`. It waits for the disk.

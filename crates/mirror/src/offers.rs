@@ -21,6 +21,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::calls::{call, lost};
+use crate::later_work::require_not_ahead;
 use crate::store::Store;
 use crate::{Replicator, blocking};
 
@@ -101,7 +102,7 @@ impl Replicator {
         let appointment = own.next().filter(|it| !it.ended).ok_or(Refusal::NotHere)?;
         let Appointment { share_id: share, scope, .. } = appointment.clone();
         self.record_share(&name).await?;
-        self.require_not_ahead(&appointment).await?;
+        require_not_ahead(&self.client, &self.home, &self.library, &appointment).await?;
         if self.has_version(share, root).await {
             return Ok(());
         }

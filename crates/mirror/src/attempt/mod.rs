@@ -21,7 +21,7 @@ use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Freed, Replicator, blocking, tree, while_awaited};
+use crate::{Freed, Replicator, blocking, later_work, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -99,7 +99,7 @@ impl<'a> Attempt<'a> {
         progress: impl Fn(Progress) + Send + Sync + 'static,
     ) -> Result<Adopted, Refusal> {
         self.retract_complete().await?;
-        self.replicator.require_not_ahead(self.appointment).await?;
+        self.require_not_ahead().await?;
         let newest = self.appointment.newest;
         let manifest = self.manifest(newest.root, Some(newest)).await;
         // `serve` may be at work, so this uses and revokes no capability but its own.
@@ -113,7 +113,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
-        if let Err(refusal) = self.replicator.require_not_ahead(self.appointment).await {
+        if let Err(refusal) = self.require_not_ahead().await {
             // The ledger takes a failure that says nothing of missing files for a loss.
             if self.replicator.holds_newest(self.appointment).await {
                 self.set_missing(newest.root, Missing { files: 0, bytes: 0 });
@@ -150,6 +150,11 @@ impl<'a> Attempt<'a> {
         self.revoke(|cap| has_copied_missed || cap.root == newest.root).await?;
         // Again, for what the copy was built on.
         self.prune().await.map(drop)
+    }
+
+    async fn require_not_ahead(&self) -> Result<(), Refusal> {
+        let Replicator { client, home, library, .. } = self.replicator;
+        later_work::require_not_ahead(client, home, library, self.appointment).await
     }
 
     /// Copies what still exists of the earlier versions that holders read, and of those that an
@@ -225,7 +230,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
         let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
-        self.replicator.keep_later_work(self.appointment).await?;
+        later_work::keep_later_work(&self.replicator.home, &library, self.appointment).await?;
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
         let bytes_done = self.bytes_done.clone();
