@@ -3,12 +3,17 @@
 use std::io;
 use std::net::SocketAddr;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::Result;
+use futures::future::select_all;
 use nix::sys::signal::SigSet;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::outlet::IS_STOPPING;
 
 /// The file in a home that holds its grantor's [`Listening`].
 pub const GRANTOR_FILE: &str = "grantor.json";
@@ -37,6 +42,8 @@ pub fn prepare_process() -> io::Result<()> {
     // No child is to hold the caller's pipes and locks, or to be deaf to signals that it had blocked.
     close_fds::set_fds_cloexec(3, &[]);
     SigSet::empty().thread_set_mask()?;
+    // While SIGCHLD is ignored, no child's exit code can be had. Any handler ends that.
+    signal_hook::flag::register(SIGCHLD, Arc::default())?;
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // If this is refused, the lower limit still serves all but the largest loads.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -54,17 +61,22 @@ pub fn background_command() -> io::Result<Command> {
     Ok(command)
 }
 
-/// Completes at SIGTERM or Ctrl-C. Signals are caught from this call on, not from the first poll.
+/// Completes at SIGTERM, Ctrl-C or a hang-up that the caller does not ignore, as `nohup` does.
+/// Signals are caught from this call on, not from the first poll.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        tokio::select! {
-            biased;
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
+    let mut signals = Vec::new();
+    for number in [SIGTERM, SIGINT].into_iter().chain((!ignores_hang_up()?).then_some(SIGHUP)) {
+        signal_hook::flag::register(number, IS_STOPPING.clone())?;
+        signals.push(signal(SignalKind::from_raw(number))?);
+    }
+    Ok(async move { _ = select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await })
+}
+
+/// Read from `/proc`, since asking the kernel takes unsafe code.
+fn ignores_hang_up() -> Result<bool> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:")).unwrap_or("0");
+    Ok(u64::from_str_radix(mask.trim(), 16)? & (1 << (SIGHUP - 1)) != 0)
 }
 
 /// Whether only this machine can dial `address`.

@@ -6,6 +6,7 @@ mod context;
 mod daemon;
 mod input;
 mod metrics;
+mod outlet;
 mod output;
 mod reach;
 mod read_log;
@@ -53,23 +54,16 @@ Exit codes: 1 a local fault, 2 bad usage or input, 3 no such name, 4 revoked or 
 5 count used up, 6 unavailable (try later), 7 no copy verifies.";
 
 fn main() {
-    let status = parse_and_run();
-    let _ = io::Write::flush(&mut io::stdout());
-    // Other threads may still be running or ending, and aws-lc's exit handler asks that none is.
-    signal_hook::low_level::exit(status.into());
-}
-
-fn parse_and_run() -> u8 {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             let message = error.to_string().trim_start_matches("error: ").trim_end().to_owned();
-            return Output { json: true }.failure(&Refusal::BadInput(message).into());
+            Output { json: true }.exit(Err(Refusal::BadInput(message).into()), false)
         }
         Err(error) => error.exit(),
     };
-    let out = Output { json: cli.json };
-    run(cli, out).map_or_else(|error| out.failure(&error), |()| 0)
+    let (out, only_prints) = (Output { json: cli.json }, cli.command.only_prints());
+    out.exit(run(cli, out), only_prints)
 }
 
 fn run(cli: Cli, out: Output) -> Result<()> {
@@ -77,7 +71,7 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     if cli.command.reads_blocks() {
         countdown_host::heap::keep_freed_memory();
     }
-    start_logging(cli.command.is_server());
+    start_logging(cli.command.is_server(), out);
     let home = cli.home.or_else(|| Some(dirs::data_dir()?.join("countdown")));
     let home = home.ok_or(Refusal::BadInput("this user has no data folder; pass --home".into()))?;
     let context = Context { home: Home::new(home), dial_from: cli.dial_from, out };
@@ -90,11 +84,11 @@ fn run(cli: Cli, out: Output) -> Result<()> {
 }
 
 /// Servers log to stderr; other commands only when `COUNTDOWN_LOG` asks them to.
-fn start_logging(server: bool) {
+fn start_logging(server: bool, out: Output) {
     let default = if server { "warn,openraft=off,fuser=error,countdown=info" } else { "off" };
     let filter = EnvFilter::try_from_env("COUNTDOWN_LOG").unwrap_or_else(|_| default.into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    log.with_writer(io::stderr)
+    log.with_writer(move || out)
         .with_ansi(io::stderr().is_terminal())
         .log_internal_errors(false)
         .init();

@@ -9,6 +9,8 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressDrawTarget, Progres
 use serde::Serialize;
 use serde_json::json;
 
+use crate::outlet::{self, Stream, Unwritten};
+
 /// How often progress is noted where no bar can be drawn.
 const PROGRESS_NOTES: Duration = Duration::from_secs(5);
 
@@ -30,24 +32,33 @@ impl Output {
         value: &impl Serialize,
         lines: impl IntoIterator<Item = impl Display>,
     ) -> anyhow::Result<()> {
-        let mut stdout = io::BufWriter::new(io::stdout().lock());
+        let mut bytes = Vec::new();
         if self.json {
-            writeln!(stdout, "{}", serde_json::to_string(value)?)?;
+            writeln!(bytes, "{}", serde_json::to_string(value)?)?;
         } else {
-            lines.into_iter().try_for_each(|line| writeln!(stdout, "{line}"))?;
+            lines.into_iter().try_for_each(|line| writeln!(bytes, "{line}"))?;
         }
-        Ok(stdout.flush()?)
+        self.send(Stream::Results, bytes);
+        Ok(())
+    }
+
+    /// Never waits, and never fails. [`Self::exit`] answers for what could not be written.
+    pub fn send(self, stream: Stream, lines: Vec<u8>) {
+        stream.send(lines, |dropped| {
+            self.note_line(format!(
+                "{} dropped here, as nothing read them",
+                counted(dropped, "line")
+            ))
+        });
     }
 
     /// Tells the user something that is not the result.
     pub fn note(self, text: impl Display) {
-        let line = if self.json {
-            json!({"note": text.to_string()}).to_string()
-        } else {
-            text.to_string()
-        };
-        // With stderr gone there is nobody left to tell.
-        let _ = writeln!(io::stderr(), "{line}");
+        self.send(Stream::Notes, self.note_line(text.to_string()).into());
+    }
+
+    fn note_line(self, text: String) -> String {
+        if self.json { format!("{}\n", json!({"note": text})) } else { text + "\n" }
     }
 
     /// A bar that counts bytes until it is dropped. Off a terminal it is a note now and then.
@@ -60,12 +71,21 @@ impl Output {
         self.indicator("{spinner} {prefix} {msg} {elapsed}", what)
     }
 
-    /// Reports `error`, and gives its exit code. A reader that hung up is no error.
-    pub fn failure(self, error: &anyhow::Error) -> u8 {
-        let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
-        if kind == Some(io::ErrorKind::BrokenPipe) {
-            return 0;
-        }
+    /// Ends the process. A failure stays one, and a success becomes one if its result was lost.
+    /// Only a command that `only_prints` may end well after its reader has left.
+    pub fn exit(self, outcome: anyhow::Result<()>, only_prints: bool) -> ! {
+        let written = outlet::flush().map_err(|error| Unwritten(error).into());
+        let has_left = |lost: &Unwritten| lost.0.kind() == io::ErrorKind::BrokenPipe;
+        let code = match outcome.and(written) {
+            Ok(()) => 0,
+            Err(error) if only_prints && error.downcast_ref().is_some_and(has_left) => 0,
+            Err(error) => self.failure(&error),
+        };
+        exit_with(code.into())
+    }
+
+    /// Reports `error`, and gives its exit code.
+    fn failure(self, error: &anyhow::Error) -> u8 {
         let refusal = error.chain().find_map(|e| e.downcast_ref());
         let outcome = refusal.map_or(Outcome::LocalFault, Refusal::outcome);
         let code = outcome.code();
@@ -74,7 +94,7 @@ impl Output {
         } else {
             format!("error: {error:#}")
         };
-        let _ = writeln!(io::stderr(), "{line}");
+        self.send(Stream::Notes, (line + "\n").into());
         code
     }
 
@@ -101,6 +121,25 @@ impl Output {
         });
         bar
     }
+}
+
+/// Takes the log's lines, each of which comes in one piece.
+impl Write for Output {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.send(Stream::Notes, line.into());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Ends the process with a code that has been explained already.
+pub fn exit_with(code: i32) -> ! {
+    let _ = outlet::flush();
+    // Other threads may still be running or ending, and aws-lc's exit handler asks that none is.
+    signal_hook::low_level::exit(code)
 }
 
 /// Lines with the cells of `rows` aligned in columns, under `heading` unless that is empty.

@@ -33,13 +33,12 @@ mod up;
 mod usage;
 mod version;
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use clap::CommandFactory;
 use countdown_mirror::ShareRecords;
 
 use crate::context::Context;
+use crate::outlet::Stream;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -181,9 +180,32 @@ impl Command {
                     "countdown",
                     &mut script,
                 );
-                Ok(io::stdout().write_all(&script)?)
+                context.out.send(Stream::Results, script);
+                Ok(())
             }
         }
+    }
+
+    /// Whether it changes nothing, so that its reader may leave once it has seen enough.
+    pub fn only_prints(&self) -> bool {
+        matches!(
+            self,
+            Self::Devices(_)
+                | Self::Shares(_)
+                | Self::Versions(_)
+                | Self::Mirror(mirror::MirrorCommand::List { .. })
+                | Self::Ls(_)
+                | Self::Cat(_)
+                | Self::Caps(_)
+                | Self::Show(_)
+                | Self::Tree(_)
+                | Self::Status(_)
+                | Self::Top(_)
+                | Self::Access(_)
+                | Self::Audit(_)
+                | Self::Usage(_)
+                | Self::Completions { .. }
+        )
     }
 
     /// Whether it allocates and frees a block for each MiB that it reads.

@@ -1,7 +1,7 @@
 //! `mount` and `unmount`: a capability as a read-only folder.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -15,7 +15,8 @@ use super::gateway::Reading;
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
-use crate::output::counted;
+use crate::outlet::{self, Stream, Unwritten};
+use crate::output::{counted, exit_with};
 
 /// The file in a home that its background mounts log to.
 const LOG_FILE: &str = "mount.log";
@@ -85,6 +86,7 @@ impl Mount {
         let text = format!("mounted {id} at {}", shown(dir));
         context.out.result(&value, &text)?;
         if self.detached {
+            outlet::flush().map_err(Unwritten)?;
             rustix::stdio::dup2_stdout(nowhere()?)?;
         }
         tracing::info!("{text}");
@@ -108,9 +110,10 @@ impl Mount {
         if result.is_empty() {
             // It has said why on the stderr that both share.
             let code = child.wait()?.code().context("the mount's process was killed")?;
-            std::process::exit(code);
+            exit_with(code);
         }
-        Ok(io::stdout().write_all(result.as_bytes())?)
+        context.out.send(Stream::Results, result.into());
+        Ok(())
     }
 }
 
@@ -139,6 +142,7 @@ impl Unmount {
 
 /// Lets go of the caller's stderr, which a script may be waiting to see closed.
 fn log_to(log: &Path) -> io::Result<()> {
+    outlet::flush()?;
     // A full disk should not keep anyone from reading.
     let log = File::options().append(true).create(true).open(log);
     Ok(rustix::stdio::dup2_stderr(log.or_else(|_| nowhere())?)?)

@@ -1,9 +1,9 @@
 //! `ls` and `cat`.
 
 use std::collections::HashSet;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use countdown_client::{Described, Entry, Kind, Listed};
 use countdown_model::{SharePath, escape};
 use futures::TryStreamExt;
@@ -11,6 +11,7 @@ use indicatif::HumanBytes;
 use tokio::task::block_in_place;
 
 use crate::context::Context;
+use crate::outlet::{Stream, Unwritten};
 use crate::output::{counted, table};
 use crate::sequences::{Row, fold};
 
@@ -77,10 +78,8 @@ impl Cat {
     pub async fn run(self, context: &Context) -> Result<()> {
         let capability = context.capability(&self.cap).await?;
         let mut pieces = capability.stream(self.path, self.offset, self.length.unwrap_or(u64::MAX));
-        // Unbuffered: `Stdout` would search every piece for its last newline.
-        let mut stdout = std::fs::File::from(rustix::io::dup(io::stdout())?);
         while let Some(piece) = pieces.try_next().await? {
-            block_in_place(|| stdout.write_all(&piece)).context("cannot write to stdout")?;
+            block_in_place(|| Stream::Results.write_now(&piece)).map_err(Unwritten)?;
         }
         Ok(())
     }

@@ -26,6 +26,7 @@ mod mount;
 mod on_demand;
 mod one_version;
 mod operating;
+mod outputs;
 mod oversight;
 mod own_work;
 mod owners;

@@ -9,6 +9,7 @@ mod removals;
 mod session;
 mod shared_budget;
 mod strangers;
+mod vitals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use vitals::Vitals;
 
 /// How long a stopping peer tries to give its units back. What it keeps is forfeited.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
@@ -62,6 +64,7 @@ pub struct Peer {
     callers: Mutex<Option<mpsc::Receiver<Caller>>>,
     serving: JoinSet<()>,
     _refilling: JoinSet<()>,
+    vitals: Vitals,
 }
 
 /// A connection that began with a request for [upkeep](countdown_model::upkeep). Anyone may send one.
@@ -163,22 +166,35 @@ impl Peer {
             load: Mutex::default(),
         });
         let (mut serving, mut refilling) = (JoinSet::new(), JoinSet::new());
-        let pumped = shared.clone();
-        refilling
-            .spawn_on(async move { pumped.budget.pump(link, &pumped.removals).await }, &refills);
+        let (pumped, vitals) = (shared.clone(), Vitals::default());
+        let pump = async move { pumped.budget.pump(link, &pumped.removals).await };
+        refilling.spawn_on(vitals.watch(pump), &refills);
         let (told, asked) = (shared.clone(), group.clone());
-        serving.spawn(async move { told.removals.follow(&asked).await });
+        serving.spawn(vitals.watch(async move { told.removals.follow(&asked).await }));
         let asking = shared.clone();
-        serving.spawn(async move { asking.versions.ask(&asking.group).await });
+        serving.spawn(vitals.watch(async move { asking.versions.ask(&asking.group).await }));
         let guarded = shared.clone();
-        serving.spawn(async move { guarded.strangers.drop_all(&guarded.group).await });
+        serving
+            .spawn(vitals.watch(async move { guarded.strangers.drop_all(&guarded.group).await }));
         let (limited, logged) = (shared.clone(), shared.clone());
-        serving.spawn(async move { limited.occupants.follow_quotas(&limited.group).await });
-        serving.spawn(async move { logged.refusals.log().await });
+        serving.spawn(
+            vitals.watch(async move { limited.occupants.follow_quotas(&limited.group).await }),
+        );
+        serving.spawn(vitals.watch(async move { logged.refusals.log().await }));
         let (entrance, entering) = mpsc::channel(1);
-        serving.spawn(accept(listener, entering, shared.clone()));
+        serving.spawn(vitals.watch(accept(listener, entering, shared.clone())));
         let callers = Mutex::new(Some(callers));
-        Ok(Self { address, run, group, shared, entrance, callers, serving, _refilling: refilling })
+        Ok(Self {
+            address,
+            run,
+            group,
+            shared,
+            entrance,
+            callers,
+            serving,
+            _refilling: refilling,
+            vitals,
+        })
     }
 
     /// The address that was bound.
@@ -222,10 +238,14 @@ impl Peer {
         self.shared.nudge.notified().await;
     }
 
-    /// Returns when the run can serve no more, because another has taken over or the device was
-    /// removed. Call [`Self::stop`].
+    /// Returns when the run can serve no more, because another has taken over, the device was
+    /// removed or one of its tasks has died. Call [`Self::stop`].
     pub async fn ended(&self) -> Refusal {
-        let refusal = self.shared.budget.closed().await;
+        let refusal = tokio::select! {
+            biased;
+            () = self.vitals.failed() => return Refusal::LocalFault("a task of the peer died".into()),
+            refusal = self.shared.budget.closed() => refusal,
+        };
         // The ledger stops a run in the same words for both causes.
         loop {
             match self.group.query(Query::Myself).await {

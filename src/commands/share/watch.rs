@@ -52,7 +52,8 @@ impl Share {
         only: Option<Scope>,
     ) -> Result<()> {
         // Hashing cannot be interrupted, and needs no tidying up.
-        tokio::spawn(stop_signal()?.map(|()| std::process::exit(0)));
+        let out = context.out;
+        tokio::spawn(stop_signal()?.map(move |()| out.exit(Ok(()), false)));
         let watched = only.clone().unwrap_or_else(Scope::everything);
         let (mut backlog, mut told) = (Backlog::default(), Told::default());
         let (mut looking, mut root, mut is_first_try) = (None::<Looking>, None, true);

@@ -1,0 +1,177 @@
+//! What a command's caller does with its output and its signals changes no outcome.
+
+use std::fs::{self, File};
+use std::io::{PipeReader, Read, Write, pipe};
+use std::process::{Command, Stdio};
+
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::process::Signal;
+
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, write};
+use crate::mount::Unmounts;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sink {
+    /// Its reader has left.
+    Closed,
+    /// Its disk has no room.
+    Full,
+    /// Its reader stays, and has stopped reading.
+    Blocked,
+}
+
+const SINKS: [Sink; 3] = [Sink::Closed, Sink::Full, Sink::Blocked];
+
+impl Sink {
+    /// Also gives the reader, which must be kept.
+    fn open(self) -> (Stdio, Option<PipeReader>) {
+        let (reader, mut writer) = pipe().unwrap();
+        match self {
+            Self::Closed => (writer.into(), None),
+            Self::Full => (File::options().write(true).open("/dev/full").unwrap().into(), None),
+            Self::Blocked => {
+                fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
+                while writer.write(b"\n").is_ok() {}
+                fcntl_setfl(&writer, OFlags::empty()).unwrap();
+                (writer.into(), Some(reader))
+            }
+        }
+    }
+
+    /// Starts `command` with both of its outputs going to sinks of this kind.
+    fn spawn(self, command: &mut Command) -> (Process, [Option<PipeReader>; 2]) {
+        let [(stdout, results), (stderr, notes)] = [self.open(), self.open()];
+        let process = Process::spawn(command.stdout(stdout).stderr(stderr));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        (process, [results, notes])
+    }
+
+    /// A blocked result is read in the end. Blocked notes never are.
+    fn exit_code(self, command: &mut Command) -> i32 {
+        let (mut process, [results, _notes]) = self.spawn(command);
+        results.map(|mut results| results.read_to_end(&mut Vec::new()).unwrap());
+        eventually("it ends", || process.exit_code())
+    }
+}
+
+#[test]
+fn no_failure_becomes_a_success_and_a_lost_result_is_a_failure() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 9)]);
+    let (admin, cap) = (cluster.admin(), cluster.grant(1000));
+    let own = admin.ok("grant reel --to admin --reads 1000");
+    let lists = format!(
+        "devices; shares; versions reel; mirror list; caps; show {cap}; tree {cap}; status; \
+         access reel; usage; audit; completions bash; ls {own}; cat {own} a; top --interval 1"
+    );
+    let changes = format!(
+        "id; invite guest#; share reel --name reel; grant reel --to agent-1 --reads 1; \
+         delegate {own} --to agent-1 --reads 1 --leaves 1; top-up {own} --reads 1; \
+         get {own} copy#; owners reel; limit agent-1; prune reel --keep 1; grantor backup saved#; \
+         mirror add reel --to peer-1; mirror verify reel; mirror remove reel --to peer-1; \
+         revoke {cap} --wait; share reel --name other#; unshare other#"
+    );
+    for (number, sink) in SINKS.into_iter().enumerate() {
+        let code = |line: &str| {
+            let line = line.trim().replace('#', &number.to_string());
+            (sink.exit_code(&mut admin.command(&line)), format!("{sink:?}: {line}"))
+        };
+        for (got, what) in lists.split(';').map(code) {
+            assert_eq!(got, i32::from(sink == Sink::Full), "{what}");
+        }
+        for (got, what) in changes.split(';').map(code) {
+            assert_eq!(got, i32::from(sink != Sink::Blocked), "{what}");
+        }
+        assert_eq!(code(&format!("cat {own} absent")).0, 3);
+    }
+}
+
+#[test]
+fn a_command_that_prints_before_its_verdict_still_gives_it() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 9)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    write(cluster.path("reel/a"), "changed");
+    for sink in SINKS {
+        let mut share = cluster.admin().command("share reel --name reel --wait");
+        assert_eq!(sink.exit_code(&mut share), 6, "{sink:?}");
+    }
+}
+
+#[test]
+fn a_watch_goes_on_publishing_whatever_becomes_of_its_output() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 9)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9k --follow");
+    for sink in SINKS {
+        let (mut watch, _readers) =
+            sink.spawn(&mut cluster.admin().command("share reel --name reel --watch"));
+        for take in 0..3 {
+            let text = format!("{sink:?} {take}");
+            write(cluster.path("reel/a"), &text);
+            let read = || cluster.agent(1).run(&format!("cat {cap} a")).stdout;
+            eventually("it is published", || (read() == text.as_bytes()).then_some(()));
+        }
+        assert!(!watch.stop(), "{sink:?}: its results were lost");
+    }
+}
+
+#[test]
+fn servers_work_and_stop_while_nothing_takes_their_log() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9)]);
+    let names = ["grantor-1", "grantor-2", "grantor-3", "admin"];
+    names.into_iter().rev().for_each(|name| cluster.stop(name));
+    for sink in SINKS {
+        let mut servers = names.map(|name| {
+            let line = if name == "admin" { "serve" } else { "grantor run" };
+            sink.spawn(cluster.device(name).command(line).env("COUNTDOWN_LOG", "countdown=debug"))
+        });
+        let cap = eventually("the group works", || {
+            let ran = cluster.admin().run("grant reel --to agent-1 --reads 9");
+            (ran.code == 0).then(|| String::from_utf8(ran.stdout).unwrap())
+        });
+        assert_eq!(cluster.agent(1).once_available(&format!("cat {} a", cap.trim())).code, 0);
+        assert_eq!(cluster.admin().once_available(&format!("revoke {}", cap.trim())).code, 0);
+        servers.iter_mut().rev().for_each(|(server, _)| _ = server.stop());
+    }
+}
+
+#[test]
+fn a_hang_up_gives_units_back_unless_it_is_ignored() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 40 * MIB)]);
+    let cap = cluster.grant(1000);
+    cluster.stop("admin");
+    let mut peer = cluster.admin().start("serve");
+    let gateway = cluster.agent(1).start(&format!("gateway {cap}"));
+    let url = format!("{}a", gateway.first_line);
+    let curl = ["-qsf", "--noproxy", "*", "-o", "/dev/null", &url];
+    assert_eq!(Ran::of(cluster.command("curl").args(curl), "").code, 0);
+    assert!(peer.end(Signal::HUP));
+    let view = cluster.admin().json(&format!("show {cap}"));
+    assert_eq!([&view["forfeited"], &view["outstanding"]], [0, 0]);
+
+    let mut nohup = cluster.command("nohup");
+    let peer = Process::start(nohup.args([BINARY, "--home", "homes/admin", "serve"]));
+    let status = fs::read_to_string(format!("/proc/{}/status", peer.pid())).unwrap();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:")).unwrap();
+    assert_eq!(u64::from_str_radix(ignored.trim(), 16).unwrap() & 1, 1);
+}
+
+#[test]
+fn a_caller_that_ignores_its_children_gets_the_true_exit_codes() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 9)]);
+    let (cap, _background) = (cluster.grant(9), Unmounts(&cluster, "mnt"));
+    let code = |line: &str| {
+        let mut env = cluster.command("env");
+        env.args(["--ignore-signal=CHLD", BINARY, "--home", "homes/agent-1"]);
+        Ran::of(env.args(line.split(' ')), "").code
+    };
+    assert_eq!(code(&format!("mount {cap} mnt")), 0);
+    assert_eq!(code("unmount mnt --check"), 0);
+    cluster.admin().ok(&format!("revoke {cap}"));
+    assert_eq!(code(&format!("mount {cap} mnt")), 4);
+}
