@@ -1,5 +1,6 @@
 //! `serve`: this device as a serving peer.
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -110,8 +111,9 @@ impl Serve {
         };
 
         let serving = async {
-            if let Some(listening) = listening {
-                context.home.save(daemon::PEER_FILE, &listening)?;
+            if let Some(Err(error)) = listening.map(|it| context.home.save(daemon::PEER_FILE, &it))
+            {
+                tracing::warn!("cannot remember its address; give it again next time: {error}");
             }
             let address = peer.address();
             context.out.result(&json!({"serving": address}), format_args!("serving {address}"))?;
@@ -140,7 +142,7 @@ impl Serve {
                 refusal = peer.ended() => ended(refusal).await,
                 refusal = context.group_replaced(&group) => Err(refusal.into()),
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
-                failed = record_stats(&peer, &on_demand, stats_file.as_mut()) => failed,
+                never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},
                 () = replicator.run(nudged) => Ok(()),
                 () = on_demand.run() => Ok(()),
                 () = answer_owners(&peer, &replicator) => Ok(()),
@@ -170,13 +172,21 @@ async fn answer_owners(peer: &Peer, replicator: &Replicator) {
     callers.for_each_concurrent(CALLERS_AT_ONCE, answer).await;
 }
 
-async fn record_stats(peer: &Peer, on_demand: &OnDemand, file: Option<&mut File>) -> Result<()> {
+async fn record_stats(peer: &Peer, on_demand: &OnDemand, file: Option<&mut File>) -> Infallible {
     let Some(file) = file else { return std::future::pending().await };
     let mut ticks = interval(STATS_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut is_failing = false;
     loop {
         ticks.tick().await;
-        write_stats(peer, on_demand, file)?;
+        let written = write_stats(peer, on_demand, file);
+        is_failing = written
+            .inspect_err(|error| {
+                if !is_failing {
+                    tracing::warn!("{error:#}")
+                }
+            })
+            .is_err();
     }
 }
 

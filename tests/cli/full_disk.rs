@@ -170,6 +170,36 @@ fn unshare_frees_a_mirror_that_cannot_make_even_an_empty_file() {
     assert!(!disk.outside.join("mirrors/reel").exists());
 }
 
+#[test]
+fn a_mirror_starts_on_a_full_disk_and_keeps_its_claim_to_a_version_that_it_cannot_check() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, peer)) = (cluster.admin(), small_mirror(&cluster));
+    let cap = cluster.grant(100);
+    drop(peer);
+    fs::write(disk.outside.join("stats"), "").unwrap();
+    disk.leave(0);
+    let _peer = Process::start(&mut disk.command("small", "serve --stats homes/small/stats"));
+    assert_eq!(admin.run("share reel --name reel --wait").code, 6);
+    cluster.share(&[("shot", 20 * MIB + 1)]);
+    admin.ok("grant reel --to agent-1 --reads 1 --version 1");
+    let shot = cluster.agent(1).bytes(&format!("cat {cap} shot"));
+    assert!(shot == crate::common::noise("shot", 20 * MIB));
+}
+
+#[test]
+fn a_grantor_starts_on_a_full_disk_and_rejoins() {
+    let cluster = Cluster::new();
+    let disk = Disk::mount(&cluster, "homes/small");
+    cluster.stop("grantor-1");
+    copy_folder(&cluster.path("homes/grantor-1/."), &disk.outside);
+    disk.leave(0);
+    let _grantor = Process::start(&mut disk.command("small", "grantor run"));
+    disk.empty();
+    eventually("the group is whole", || (cluster.admin().run("status").code == 0).then_some(()));
+    cluster.kill("grantor-2");
+    assert_eq!(cluster.admin().once_available("invite newcomer").code, 0);
+}
+
 /// Has `peer-1` mirror a shot of 20 MiB onto a small disk.
 fn small_mirror(cluster: &Cluster) -> (Disk<'_>, Process) {
     cluster.share(&[("shot", 20 * MIB)]);

@@ -8,8 +8,13 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 /// Durably gives `path` these contents, or leaves it as it was. Only its owner may read it.
+/// If it has them already, that takes no room on the disk.
 pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
-    staged(path, contents)?.persist(path)?;
+    if let Err(error) = staged(path, contents).and_then(|file| Ok(file.persist(path)?))
+        && !std::fs::read(path).is_ok_and(|present| present == contents)
+    {
+        return Err(error);
+    }
     File::open(folder_of(path))?.sync_all()
 }
 

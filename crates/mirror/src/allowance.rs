@@ -1,28 +1,31 @@
 //! Divides a mirror's disk and work among the owners that it copies for.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
+use countdown_client::{Client, FileEntry, partial_file_name};
 use countdown_model::consent::Sponsor;
 use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
-use countdown_model::{DeviceId, Name, Refusal};
+use countdown_model::{DeviceId, Hash, Name, Refusal, SharePath};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::store::Store;
-use crate::{blocking, local};
+use crate::{blocking, deep, local};
 
 /// Shares that are worked on side by side, beyond one for each owner. Each holds a capability, and
 /// some hundred descriptors.
 const SHARED_TURNS: usize = OPEN_COPIES / 4;
 /// A file takes whole blocks, so many tiny ones are not free.
 const BLOCK_BYTES: u64 = 4 << 10;
+/// What a folder stores with each name.
+const NAME_OVERHEAD: u64 = 16;
 /// Whom each share was last fetched for. It outlasts the appointment, as the copy does.
 const SPONSORS_FILE: &str = "sponsors.json";
 
@@ -58,22 +61,57 @@ impl Turns {
     }
 }
 
-/// Refuses to fetch files of these sizes if that would take the appointment's owner past its limit.
-pub async fn require_room(
-    home: &Home,
-    appointment: &Appointment,
-    sizes: impl Iterator<Item = u64>,
-) -> Result<(), Refusal> {
-    let blocks = sizes.map(|size| size.div_ceil(BLOCK_BYTES).max(1));
-    let wanted = blocks.fold(0, u64::saturating_add).saturating_mul(BLOCK_BYTES);
-    let Appointment { share, peer, sponsor: Sponsor { name, key, bytes }, .. } =
-        appointment.clone();
-    let home = home.clone();
-    blocking(move || {
-        let shares = record(&home, share, key).map_err(local)?;
-        let Some(limit) = bytes else { return Ok(()) };
-        let folders = shares.iter().map(|share| Store(&home).share(share));
-        let used = bytes_in(folders.collect()).map_err(local)?;
+/// The disk that an appointment's owner may take. All that adds to a store asks it first.
+pub(crate) struct Allowance {
+    home: Home,
+    share: Name,
+    peer: Name,
+    sponsor: Sponsor,
+}
+
+impl Allowance {
+    pub fn new(home: &Home, appointment: &Appointment) -> Self {
+        let Appointment { share, peer, sponsor, .. } = appointment;
+        Self {
+            home: home.clone(),
+            share: share.clone(),
+            peer: peer.clone(),
+            sponsor: sponsor.clone(),
+        }
+    }
+
+    /// Charges the share to its owner, and refuses unless `files` of the version `root` fit.
+    pub async fn require_to_fetch(
+        self,
+        client: &Client,
+        root: Hash,
+        files: &[(SharePath, FileEntry)],
+    ) -> Result<(), Refusal> {
+        let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
+        if !blocking(move || note(&home, own, None)).await.map_err(local)? {
+            let all = client.appointments().await?.into_iter();
+            let sponsors = all.map(|it| (it.share, it.sponsor.key)).collect();
+            let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
+            blocking(move || note(&home, own, Some(Record { sponsors }))).await.map_err(local)?;
+        }
+        if self.sponsor.bytes.is_none() {
+            return Ok(());
+        }
+        let (folder, files) = (Store(&self.home).version(&self.share, root)?, files.to_vec());
+        blocking(move || self.require(|| bytes_to_fetch(&folder, root, &files))).await
+    }
+
+    /// Refuses if `wanted` more bytes would pass the limit. It waits for the disk.
+    pub fn require(&self, wanted: impl FnOnce() -> u64) -> Result<(), Refusal> {
+        let Self { home, share, peer, sponsor: Sponsor { name, key, bytes } } = self;
+        let Some(limit) = *bytes else { return Ok(()) };
+        let wanted @ 1.. = wanted() else { return Ok(()) };
+        let mut sponsors = load(home).map_err(local)?.unwrap_or_default().sponsors;
+        sponsors.insert(share.clone(), *key);
+        let (mut seen, mut used) = (HashSet::new(), 0);
+        for (share, _) in sponsors.iter().filter(|(_, sponsor)| *sponsor == key) {
+            used += bytes_in(&Store(home).share(share), &mut seen).map_err(local)?;
+        }
         if used.saturating_add(wanted) <= limit {
             return Ok(());
         }
@@ -81,43 +119,61 @@ pub async fn require_room(
             "`{peer}` allows `{name}` {limit} bytes, {used} are used and this needs {wanted} more; \
              prune, or ask for a higher `countdown mirror allow {name} --bytes`"
         )))
-    })
-    .await
+    }
 }
 
-/// Notes whom `share` is fetched for, and returns all that were fetched for that owner.
-fn record(home: &Home, share: Name, sponsor: DeviceId) -> io::Result<Vec<Name>> {
+/// What a file of `size` takes.
+pub(crate) fn on_disk(size: u64) -> u64 {
+    size.div_ceil(BLOCK_BYTES).max(1).saturating_mul(BLOCK_BYTES)
+}
+
+/// About what a new name takes. A folder or a link has a block of its own.
+pub(crate) fn name_bytes(name: &str, is_file: bool) -> u64 {
+    name.len() as u64 + NAME_OVERHEAD + if is_file { 0 } else { BLOCK_BYTES }
+}
+
+/// What `files` will add to `folder`, where a download that was cut off has taken room for some.
+fn bytes_to_fetch(folder: &Path, root: Hash, files: &[(SharePath, FileEntry)]) -> u64 {
+    let above: HashSet<_> = files
+        .iter()
+        .flat_map(|(path, _)| path.lineage().filter(|it| *it != path.as_str()))
+        .collect();
+    let folders = above.iter().filter(|it| deep::look(&folder.join(it)).is_err()).count() as u64;
+    let lacking = files.iter().map(|(path, entry)| {
+        let partial = folder.join(path.as_str()).with_file_name(partial_file_name(root, path));
+        on_disk(entry.size).saturating_sub(deep::look(&partial).map_or(0, |it| it.blocks() * 512))
+    });
+    lacking.fold(folders * BLOCK_BYTES, u64::saturating_add)
+}
+
+/// Notes whom a share is fetched for. If the record is damaged it starts from `anew`, or else is false.
+fn note(home: &Home, (share, sponsor): (Name, DeviceId), anew: Option<Record>) -> io::Result<bool> {
     let _alone = RECORDING.lock();
-    let mut record: Record = home.load(SPONSORS_FILE)?.unwrap_or_default();
-    if record.sponsors.insert(share, sponsor) != Some(sponsor) {
+    let is_anew = anew.is_some();
+    let Some(mut record) = load(home)?.or(anew) else { return Ok(false) };
+    if record.sponsors.insert(share, sponsor) != Some(sponsor) || is_anew {
         home.save(SPONSORS_FILE, &record)?;
     }
-    Ok(record
-        .sponsors
-        .into_iter()
-        .filter(|(_, key)| *key == sponsor)
-        .map(|(share, _)| share)
-        .collect())
+    Ok(true)
 }
 
-/// The disk that the files under `folders` take. A file with several names counts once.
-fn bytes_in(mut folders: Vec<PathBuf>) -> io::Result<u64> {
-    let (mut seen, mut bytes) = (HashSet::new(), 0);
-    while let Some(folder) = folders.pop() {
-        let entries = match fs::read_dir(folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            entries => entries?,
-        };
-        for entry in entries {
-            let entry = entry?;
-            let found = entry.metadata()?;
-            if found.is_dir() {
-                folders.push(entry.path());
-            } else if found.nlink() == 1 || seen.insert(found.ino()) {
-                bytes += found.blocks() * 512;
-            }
-        }
+/// `None` if it is damaged.
+fn load(home: &Home) -> io::Result<Option<Record>> {
+    match home.load(SPONSORS_FILE) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+        record => Ok(Some(record?.unwrap_or_default())),
     }
+}
+
+/// The disk that all below `folder` takes. A file with several names counts unless it was `seen`.
+fn bytes_in(folder: &Path, seen: &mut HashSet<u64>) -> io::Result<u64> {
+    let mut bytes = 0;
+    deep::walk(folder, |_, found| {
+        if found.is_dir() || found.nlink() == 1 || seen.insert(found.ino()) {
+            bytes += (found.blocks() * 512).max(if found.is_file() { 0 } else { BLOCK_BYTES });
+        }
+        Ok(true)
+    })?;
     Ok(bytes)
 }
 

@@ -16,7 +16,7 @@ use countdown_wire::Home;
 
 use crate::later_work::set_later_work_aside;
 use crate::store::{Store, content_among};
-use crate::{local, tree};
+use crate::{deep, local, tree};
 
 /// What came of a deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,13 +109,13 @@ fn sweep(
     let sizes: HashSet<_> = needed.bytes.iter().filter(|_| spares).map(|(size, _)| *size).collect();
     let (mut freed, mut folders) = (Freed::default(), vec![folder]);
     while let Some(path) = waiting.pop() {
-        let found = path.symlink_metadata()?;
+        let found = deep::look(&path)?;
         if adopted.contains(&path) || needed.files.contains(&path) {
             continue;
         }
         if found.is_dir() {
-            for entry in fs::read_dir(&path)? {
-                waiting.push(entry?.path());
+            for entry in deep::list(&path)? {
+                waiting.push(entry?.0);
             }
             folders.push(path);
             continue;
@@ -128,24 +128,19 @@ fn sweep(
             freed.has_withheld = true;
             continue;
         }
-        fs::remove_file(&path)?;
+        deep::remove_file(&path)?;
         freed.bytes += if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
     }
     // Only those that are empty by now go.
-    folders.iter().rev().for_each(|folder| drop(fs::remove_dir(folder)));
+    folders.iter().rev().for_each(|folder| drop(deep::at(folder, |it| fs::remove_dir(it))));
     Ok(freed)
 }
 
 fn has_files(folder: &Path) -> io::Result<bool> {
-    let mut waiting = Vec::from_iter(folder.try_exists()?.then(|| folder.to_owned()));
-    while let Some(folder) = waiting.pop() {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            if !entry.file_type()?.is_dir() {
-                return Ok(true);
-            }
-            waiting.push(entry.path());
-        }
-    }
-    Ok(false)
+    let mut has_files = false;
+    deep::walk(folder, |_, found| {
+        has_files |= !found.is_dir();
+        Ok(!has_files)
+    })?;
+    Ok(has_files)
 }

@@ -1,7 +1,6 @@
 //! Brings into a version's folder the bytes that are on this device already, but do not count there.
 
 use std::collections::{HashMap, HashSet};
-use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,6 +8,7 @@ use std::path::{Path, PathBuf};
 use countdown_content::{FileEntry, Library};
 use countdown_model::{Hash, ShareId, SharePath};
 
+use crate::deep;
 use crate::store::content_among;
 use crate::tree::{self, Wanted};
 
@@ -31,17 +31,14 @@ impl Gathering {
     pub fn link_orphans(mut self, library: &Library, share: ShareId) -> io::Result<bool> {
         let own = self.folder.canonicalize()?;
         let store = own.parent().unwrap_or(&own).to_owned();
-        let (mut waiting, mut files) = (vec![store], Vec::new());
-        while let Some(folder) = waiting.pop() {
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-                let Ok(found) = entry.metadata() else { continue };
-                if found.is_dir() && entry.path() != own {
-                    waiting.push(entry.path());
-                } else if found.is_file() && self.sizes.contains(&found.len()) {
-                    files.push((entry.path(), found.ino(), found.len()));
-                }
+        let mut files = Vec::new();
+        deep::walk(&store, |path, found| {
+            if found.is_file() && self.sizes.contains(&found.len()) {
+                files.push((path.to_owned(), found.ino(), found.len()));
             }
-        }
+            // What cannot be read is fetched.
+            Ok(found.is_dir() && path != own && deep::list(path).is_ok())
+        })?;
         if files.is_empty() {
             return Ok(false);
         }
@@ -52,9 +49,9 @@ impl Gathering {
         for (path, _, size) in files.into_iter().filter(|(_, inode, _)| known.insert(*inode)) {
             let Some(Wanted { source, place, .. }) = self.claim(path, size) else { continue };
             // Whatever has the name lacks these bytes.
-            fs::remove_file(&place).ok();
+            deep::remove_file(&place).ok();
             has_linked |=
-                fs::hard_link(&source, &place).or_else(|_| fs::rename(source, place)).is_ok();
+                deep::link(&source, &place).or_else(|_| deep::rename(&source, &place)).is_ok();
         }
         Ok(has_linked)
     }
@@ -67,7 +64,7 @@ impl Gathering {
     ) -> io::Result<()> {
         let claim = |(path, entry): (PathBuf, FileEntry)| {
             progress(entry.size.max(1));
-            let is_there = path.symlink_metadata().is_ok_and(|found| found.is_file());
+            let is_there = deep::look(&path).is_ok_and(|found| found.is_file());
             (is_there && self.lacking.contains_key(&entry.content()))
                 .then(|| self.claim(path, entry.size))?
         };
@@ -81,7 +78,7 @@ impl Gathering {
         let content = content_among(&source, size, &self.sizes, is_lacking).ok()??;
         let (path, entry) = self.lacking.remove(&content)?;
         let place = self.folder.join(path.as_str());
-        fs::create_dir_all(place.parent()?).ok()?;
+        deep::make_folders(place.parent()?).ok()?;
         Some(Wanted { source, place, entry })
     }
 }

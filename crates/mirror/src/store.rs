@@ -11,7 +11,7 @@ use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::local;
+use crate::{deep, local};
 
 const COPIES_FILE: &str = "copies.json";
 
@@ -47,7 +47,7 @@ pub(crate) fn content_among(
     if !sizes.contains(&size) {
         return Ok(None);
     }
-    let hash = blake3::Hasher::new().update_reader(fs::File::open(file)?)?.finalize();
+    let hash = blake3::Hasher::new().update_reader(deep::open(file)?)?.finalize();
     Ok(Some((size, Hash(*hash.as_bytes()))).filter(is_wanted))
 }
 
@@ -105,21 +105,21 @@ impl Store<'_> {
         fs::create_dir_all(self.share(share))?;
         let mut waiting = vec![(self.share(share), aside.clone())];
         while let Some((from, to)) = waiting.pop() {
-            fs::create_dir_all(&to)?;
-            for entry in fs::read_dir(from)? {
-                let entry = entry?;
-                let (from, to) = (entry.path(), to.join(entry.file_name()));
+            deep::make_folders(&to)?;
+            for entry in deep::list(&from)? {
+                let (from, entry) = entry?;
+                let to = to.join(entry.file_name());
                 if entry.file_type()?.is_dir() {
                     waiting.push((from, to));
-                } else if to.symlink_metadata().is_err() && fs::hard_link(&from, &to).is_err() {
+                } else if deep::look(&to).is_err() && deep::link(&from, &to).is_err() {
                     // A file system may allow a file no further name, or no hard link at all.
                     let draft = aside.join("draft");
-                    fs::copy(from, &draft)?;
+                    deep::at(&from, |from| fs::copy(from, &draft))?;
                     durable::sync_path(&draft)?;
-                    fs::rename(draft, to)?;
+                    deep::rename(&draft, &to)?;
                 }
             }
-            durable::sync_path(&to)?;
+            durable::sync_folder(&deep::open(&to)?)?;
         }
         durable::sync_path(&self.top()).map(|()| aside)
     }

@@ -24,6 +24,8 @@ use countdown_host::durable;
 use countdown_model::{Refusal, Scope, SharePath};
 use rustix::fs::{AtFlags, CWD, utimensat};
 
+use crate::allowance::{Allowance, name_bytes, on_disk};
+use crate::deep::{self, at, look};
 use crate::local;
 
 const TREE: &str = "newest";
@@ -53,6 +55,7 @@ pub(crate) fn update(
     folder: &Path,
     manifest: &Manifest,
     scope: &Scope,
+    allowance: &Allowance,
     catalog: impl Fn() -> Result<Catalog, LibraryError>,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<bool, Refusal> {
@@ -70,15 +73,8 @@ pub(crate) fn update(
         current.place_of(path)
     };
     let (changed, to_copy) = Default::default();
-    let tree = Tree { folder, changed, to_copy, has_touched: false, progress };
-    match tree.update(manifest, scope, source_of) {
-        // A share's longest paths do not fit below the home. They are served all the same.
-        Err(error) if error.kind() == ErrorKind::InvalidFilename => {
-            tracing::warn!("the tree in {} is not complete: {error}", top.display());
-            Ok(true)
-        }
-        updated => updated.map_err(local),
-    }
+    let tree = Tree { folder, allowance, changed, to_copy, has_touched: false, progress };
+    tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
 }
 
 /// Deletes the tree in `folder`. False if there was none.
@@ -90,6 +86,7 @@ pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
 
 struct Tree<'a> {
     folder: PathBuf,
+    allowance: &'a Allowance,
     /// The folders whose names have changed.
     changed: HashSet<PathBuf>,
     /// The files that cannot be links to their sources.
@@ -123,7 +120,9 @@ impl Tree<'_> {
                 match entry.kind {
                     Kind::Folder(modified) => drop(folders.insert(path, (place, modified))),
                     Kind::Link(ref link) => {
-                        if !fs::read_link(&place).is_ok_and(|it| it.as_os_str() == link.target()) {
+                        if !at(&place, Path::read_link)
+                            .is_ok_and(|it| it.as_os_str() == link.target())
+                        {
                             self.put(&place, |draft| symlink(link.target(), draft))?;
                         }
                         entry.kind.modified().map_or(Ok(()), |time| set_time(&place, time))?;
@@ -131,8 +130,7 @@ impl Tree<'_> {
                     Kind::File(entry) => {
                         let source = source_of(&path).map_err(io::Error::other)?;
                         let source = source.ok_or(ErrorKind::NotFound)?;
-                        let (found, file) =
-                            (source.symlink_metadata()?, Wanted { source, place, entry });
+                        let (found, file) = (look(&source)?, Wanted { source, place, entry });
                         if has_attributes(&found, entry.attributes) {
                             self.link(file, &found)?;
                         } else {
@@ -148,13 +146,14 @@ impl Tree<'_> {
         }
         self.drop_unused_twins()?;
         for folder in &self.changed {
-            durable::sync_folder(&File::open(folder)?)?;
+            durable::sync_folder(&deep::open(folder)?)?;
             (self.progress)(1);
         }
         Ok(self.has_touched)
     }
 
-    /// Makes every twin that [`Self::place_unlike`] may want. False if a file lies outside the store.
+    /// Makes every twin that [`Self::place_unlike`] may want, if the owner's limit has room for
+    /// those and for the new names. False if a file lies outside the store.
     fn make_twins(
         &mut self,
         manifest: &Manifest,
@@ -170,7 +169,7 @@ impl Tree<'_> {
                 return Ok(false);
             };
             (self.progress)(1);
-            if !has_attributes(&source.symlink_metadata()?, entry.attributes) {
+            if !has_attributes(&look(&source)?, entry.attributes) {
                 unlike.entry(source).or_default().push((path, entry));
             }
         }
@@ -183,22 +182,32 @@ impl Tree<'_> {
         }
         let (top, mut twins) = (self.folder.join(TREE), HashMap::new());
         for (source, files) in unlike {
-            let (found, first) = (source.symlink_metadata()?, files[0].1);
+            let (found, first) = (look(&source)?, files[0].1);
             let is_it = |(path, _): &&(SharePath, FileEntry)| {
-                top.join(path.as_str()).symlink_metadata().is_ok_and(|it| it.ino() == found.ino())
+                look(&top.join(path.as_str())).is_ok_and(|it| it.ino() == found.ino())
             };
             let will_be_redated = names.get(&source) == Some(&files.len())
                 && found.nlink() <= 1 + files.iter().filter(is_it).count() as u64;
             for &(_, entry) in files.iter().filter(|it| !(will_be_redated && it.1 == first)) {
                 let place = self.twin(entry);
-                if !place.symlink_metadata().is_ok_and(|found| looks_like(&found, entry)) {
+                if !look(&place).is_ok_and(|found| looks_like(&found, entry)) {
                     twins.insert(place.clone(), Wanted { source: source.clone(), place, entry });
                 }
             }
         }
+        let twins = Vec::from_iter(twins.into_values());
+        self.allowance
+            .require(|| {
+                let new = manifest
+                    .entries(scope)
+                    .filter(|(path, _)| look(&top.join(path.as_str())).is_err());
+                let names = new.map(|(_, it)| name_bytes(it.spelled(), it.kind.file().is_some()));
+                names.fold(bytes_of(&twins), u64::saturating_add)
+            })
+            .map_err(io::Error::other)?;
         if !twins.is_empty() {
             fs::create_dir_all(self.folder.join(TWINS))?;
-            self.copy_all(twins.into_values().collect())?;
+            self.copy_all(twins)?;
         }
         Ok(true)
     }
@@ -216,17 +225,17 @@ impl Tree<'_> {
     /// Also removes all that is not among `entries`. A folder is made real before anything goes into
     /// it, so nothing is written through a link.
     fn make_folder(&mut self, folder: &Path, entries: &[(SharePath, Entry)]) -> io::Result<()> {
-        if !folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
+        if !look(folder).is_ok_and(|found| found.is_dir()) {
             remove(folder)?;
-            fs::create_dir(folder)?;
+            at(folder, |folder| fs::create_dir(folder))?;
             self.changed.extend(folder.parent().map(Path::to_owned));
         }
         let wanted: HashSet<_> =
             entries.iter().map(|(_, it)| (OsStr::new(it.spelled()), it.kind.is_folder())).collect();
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
+        for entry in deep::list(folder)? {
+            let (path, entry) = entry?;
             if !wanted.contains(&(&entry.file_name(), entry.file_type()?.is_dir())) {
-                remove(&entry.path())?;
+                remove(&path)?;
                 self.changed.insert(folder.to_owned());
             }
         }
@@ -239,16 +248,14 @@ impl Tree<'_> {
         files.sort_by(|one, other| one.source.as_os_str().cmp(other.source.as_os_str()));
         let mut twins = HashMap::new();
         for names in files.chunk_by_mut(|one, other| one.source == other.source) {
-            let (found, first) = (names[0].source.symlink_metadata()?, names[0].entry);
-            let is_it = |file: &&Wanted| {
-                file.place.symlink_metadata().is_ok_and(|it| it.ino() == found.ino())
-            };
+            let (found, first) = (look(&names[0].source)?, names[0].entry);
+            let is_it = |file: &&Wanted| look(&file.place).is_ok_and(|it| it.ino() == found.ino());
             let is_redated = found.nlink() <= 1 + names.iter().filter(is_it).count() as u64;
             if is_redated {
-                set_attributes(&File::open(&names[0].source)?, first.attributes)?;
+                set_attributes(&deep::open(&names[0].source)?, first.attributes)?;
                 self.has_touched = true;
             }
-            let found = names[0].source.symlink_metadata()?;
+            let found = look(&names[0].source)?;
             // The file system may have rounded the time.
             let is_own = |entry: FileEntry| {
                 has_attributes(&found, entry.attributes) || (is_redated && entry == first)
@@ -256,7 +263,7 @@ impl Tree<'_> {
             for Wanted { source, entry, .. } in names.iter_mut().filter(|it| !is_own(it.entry)) {
                 let twin = self.twin(*entry);
                 let source = std::mem::replace(source, twin.clone());
-                if !twin.symlink_metadata().is_ok_and(|found| looks_like(&found, *entry)) {
+                if !look(&twin).is_ok_and(|found| looks_like(&found, *entry)) {
                     twins.insert(twin.clone(), Wanted { source, place: twin, entry: *entry });
                 }
             }
@@ -266,7 +273,7 @@ impl Tree<'_> {
             self.copy_all(twins.into_values().collect())?;
         }
         for file in files {
-            let found = file.source.symlink_metadata()?;
+            let found = look(&file.source)?;
             self.link(file, &found)?;
         }
         let to_copy = std::mem::take(&mut self.to_copy);
@@ -276,14 +283,14 @@ impl Tree<'_> {
     /// `found` describes the file's source.
     fn link(&mut self, file: Wanted, found: &Metadata) -> io::Result<()> {
         (self.progress)(1);
-        let there = file.place.symlink_metadata().ok();
+        let there = look(&file.place).ok();
         if there.as_ref().is_some_and(|there| there.ino() == found.ino()) {
             return Ok(());
         }
         // Files that were fetched before release 0.3 count as touched by a new link.
         self.has_touched |= file.entry.attributes.modified.is_none();
         // A file system may allow a file no further name, or no hard link at all.
-        if self.put(&file.place, |draft| fs::hard_link(&file.source, draft)).is_err()
+        if self.put(&file.place, |draft| deep::link(&file.source, draft)).is_err()
             && !there.is_some_and(|there| looks_like(&there, file.entry))
         {
             self.to_copy.push(file);
@@ -299,6 +306,7 @@ impl Tree<'_> {
     }
 
     fn copy_all(&mut self, files: Vec<Wanted>) -> io::Result<()> {
+        self.allowance.require(|| bytes_of(&files)).map_err(io::Error::other)?;
         self.changed.extend(files.iter().filter_map(|it| it.place.parent().map(Path::to_owned)));
         copy_all(&self.folder, &files, self.progress)
     }
@@ -333,7 +341,11 @@ pub(crate) fn copy_all(
 fn put(draft: &Path, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
     remove(draft)?;
     // Half a copy would keep a disk full.
-    make(draft).and_then(|()| fs::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
+    make(draft).and_then(|()| deep::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
+}
+
+fn bytes_of(copies: &[Wanted]) -> u64 {
+    copies.iter().map(|file| on_disk(file.entry.size)).fold(0, u64::saturating_add)
 }
 
 fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
@@ -346,7 +358,7 @@ fn copy(
     to: &Path,
     progress: impl Fn(u64),
 ) -> io::Result<()> {
-    let (source, mut to) = (File::open(source)?, File::create_new(to)?);
+    let (source, mut to) = (deep::open(source)?, File::create_new(to)?);
     for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
         let length = (entry.size - offset).min(COPY_BYTES);
         if entry.attributes.holes == 0 {
@@ -365,17 +377,20 @@ fn copy(
 }
 
 fn set_time(place: &Path, modified: Modified) -> io::Result<()> {
-    let found = place.symlink_metadata()?;
+    let found = look(place)?;
     if Modified::new(found.mtime(), found.mtime_nsec() as u32) != modified {
-        utimensat(CWD, place, &timestamps(modified), AtFlags::SYMLINK_NOFOLLOW)?;
+        let times = timestamps(modified);
+        at(place, |place| Ok(utimensat(CWD, place, &times, AtFlags::SYMLINK_NOFOLLOW)?))?;
     }
     Ok(())
 }
 
 fn remove(place: &Path) -> io::Result<()> {
-    match fs::remove_file(place) {
+    match deep::remove_file(place) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Err(error) if error.kind() == ErrorKind::IsADirectory => fs::remove_dir_all(place),
+        Err(error) if error.kind() == ErrorKind::IsADirectory => {
+            at(place, |it| fs::remove_dir_all(it))
+        }
         removed => removed,
     }
 }

@@ -1,5 +1,7 @@
 //! What a mirror does to keep its copies whole, and what it says of them.
 
+mod carrying_on;
+mod limits;
 mod own_stores;
 
 use std::fs;

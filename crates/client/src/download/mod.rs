@@ -44,6 +44,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
+pub use self::destination::partial_file_name;
 use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
 use self::hard_links::HardLinks;

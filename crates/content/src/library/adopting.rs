@@ -107,7 +107,8 @@ impl Library {
             let bound = self.layout.bound(share, root).ok()?;
             bound.filter(|share_dir| share_dir.name == *name).and_then(|_| run.version(root))
         };
-        let newest = self.layout.newest(share)?.filter(|newest| *newest != manifest.root());
+        // A pointer that is damaged is written anew below.
+        let newest = self.layout.newest(share).ok().flatten().filter(|it| *it != manifest.root());
         let store_dir = run.share_dir.store();
         let counts = |copy: &FileCopy| adopted.is_none_or(|it| copy.is_within(&store_dir, it));
         // After a publication of its own, the files that count are those of an earlier version.

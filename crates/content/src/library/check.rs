@@ -283,7 +283,7 @@ impl Library {
         copy.open(path).and_then(|file| durable::settle(&file)).ok();
         // Whoever holds the lock is about to clear the notes that it started with, and any others.
         let _alone = version.share_dir.lock()?;
-        let newest = self.layout.newest(share)?.unwrap_or(version.root);
+        let newest = self.layout.newest(share).ok().flatten().unwrap_or(version.root);
         if self
             .bound_version(share, newest)?
             .copy_of(path)

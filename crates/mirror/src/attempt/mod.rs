@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::caps::HeldCap;
+use crate::allowance::Allowance;
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
@@ -75,6 +76,11 @@ impl<'a> Attempt<'a> {
     /// the ledger has a later target, for which work on earlier versions makes way.
     pub async fn run(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
         let result = self.with_reports(self.copy_all(moved_on)).await;
+        // The ledger takes a failure that says nothing of missing files for a loss.
+        let is_unknown = result.is_err() && self.missing.lock().is_none();
+        if is_unknown && self.replicator.holds_newest(self.appointment).await {
+            *self.missing.lock() = Some(Missing::default());
+        }
         let state = match &result {
             Ok(()) => CopyState::Complete,
             Err(refusal) => CopyState::Failed(refusal.to_string()),
@@ -113,13 +119,7 @@ impl<'a> Attempt<'a> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
-        if let Err(refusal) = self.require_not_ahead().await {
-            // The ledger takes a failure that says nothing of missing files for a loss.
-            if self.replicator.holds_newest(self.appointment).await {
-                self.set_missing(newest.root, Missing { files: 0, bytes: 0 });
-            }
-            return Err(refusal);
-        }
+        self.require_not_ahead().await?;
         // First, since a full disk may be why it was asked for.
         let freed = self.prune().await?;
         if self.appointment.ended {
@@ -234,11 +234,12 @@ impl<'a> Attempt<'a> {
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
         let bytes_done = self.bytes_done.clone();
+        let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {
             let manifest = library.manifest_for(share_id, newest.root, &scope, since)?;
             let catalog = || library.catalog(share_id, newest.root);
             let progress = |bytes| _ = bytes_done.fetch_add(bytes, Ordering::Relaxed);
-            tree::update(&folder, &manifest, &scope, catalog, &progress)
+            tree::update(&folder, &manifest, &scope, &allowance, catalog, &progress)
                 .map(|touched| touched.then_some(manifest))
         };
         let Some(manifest) = blocking(update).await? else { return Ok(()) };
@@ -291,8 +292,8 @@ impl<'a> Attempt<'a> {
         if files.is_empty() {
             return Ok(());
         }
-        let sizes = files.iter().map(|(_, entry)| entry.size);
-        crate::allowance::require_room(&self.replicator.home, self.appointment, sizes).await?;
+        let allowance = Allowance::new(&self.replicator.home, self.appointment);
+        allowance.require_to_fetch(&self.replicator.client, root, &files).await?;
         if !found.strays.is_empty() {
             let (gathering, done) = (Gathering::new(&folder, &files), self.bytes_done.clone());
             let progress = move |bytes| _ = done.fetch_add(bytes, Ordering::Relaxed);
