@@ -17,6 +17,7 @@ pub mod issuers;
 pub mod lookalikes;
 pub mod mirrors;
 pub mod on_demand;
+pub mod origins;
 pub mod pages;
 pub mod pruning;
 pub mod publications;

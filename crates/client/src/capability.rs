@@ -10,7 +10,7 @@ use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Hash, Refusal, SharePath};
+use countdown_model::{CapId, Hash, Origin, Refusal, ShareId, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -381,6 +381,12 @@ impl Capability {
     /// Like [`Self::status`], for another capability of this device.
     pub(crate) async fn status_of(&self, id: CapId) -> Result<CapView, Refusal> {
         queries::show(&self.shared.group, id).await
+    }
+
+    /// The number of its share, and where that is from.
+    pub(crate) async fn share(&self) -> Result<(ShareId, Origin), Refusal> {
+        let share = self.terms().await?.share;
+        Ok((share, queries::origin(&self.shared.group, share).await?))
     }
 
     pub(crate) fn cache_dir(&self) -> Option<&Path> {

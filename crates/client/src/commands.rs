@@ -6,7 +6,7 @@ use std::time::Duration;
 use countdown_model::command::{Command, Done, Issue, Receipt, Version};
 use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::following::NEWEST;
-use countdown_model::mirror::CopyReport;
+use countdown_model::mirror::{CopyReport, Finding};
 use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
@@ -125,6 +125,15 @@ impl Client {
     /// Tells the group how this device's copy of a share that it mirrors stands.
     pub async fn report_copy(&self, share: Name, report: CopyReport) -> Result<(), Refusal> {
         self.plain(Command::ReportCopy { share, report }).await
+    }
+
+    /// Tells the group what this mirror has found of up to a page of its [`Self::claims`].
+    pub async fn report_claims(
+        &self,
+        share: Name,
+        findings: Vec<(Hash, Finding)>,
+    ) -> Result<(), Refusal> {
+        self.plain(Command::ReportClaims { share, findings }).await
     }
 
     /// Asks a mirror to hash its whole copy, and repair it, before it next reports it complete.

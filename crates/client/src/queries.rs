@@ -5,15 +5,16 @@ use std::collections::BTreeSet;
 use countdown_model::command::Receipt;
 use countdown_model::excludes::Basis;
 use countdown_model::fetching::{Fetchable, OnDemandMirror};
+use countdown_model::group::Endpoint;
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::mirror::Appointment;
+use countdown_model::mirror::{Appointment, Claims};
 use countdown_model::query::{
     Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
     ShareView, UnheldShare, VersionView,
 };
 use countdown_model::relay::RelayView;
 use countdown_model::upkeep::Authority;
-use countdown_model::{CapId, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{CapId, Name, Origin, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Group;
 
 use crate::{Client, unexpected};
@@ -121,6 +122,28 @@ impl Client {
         ask!(self.group(), Query::Share(name), Share)
     }
 
+    /// Where the share with this number has it from.
+    pub async fn origin(&self, share: ShareId) -> Result<Origin, Refusal> {
+        origin(self.group(), share).await
+    }
+
+    /// The earlier versions of a share that this mirror is said to have held.
+    pub async fn claims(&self, share: Name) -> Result<Vec<Claims>, Refusal> {
+        let mut all: Vec<Claims> = Vec::new();
+        loop {
+            let after = all.last().and_then(|it| Some(it.versions.last()?.version.root));
+            match ask!(self.group(), Query::Claims { share: share.clone(), after }, Claims)? {
+                Some(page) => all.push(page),
+                None => return Ok(all),
+            }
+        }
+    }
+
+    /// A few other mirrors that have the manifest of a share's newest version. For its mirrors.
+    pub async fn manifest_holders(&self, share: Name) -> Result<Vec<Endpoint>, Refusal> {
+        ask!(self.group(), Query::ManifestHolders(share), Endpoints)
+    }
+
     /// What the share's next version must build on. For owners.
     pub async fn basis(&self, share: Name) -> Result<Basis, Refusal> {
         ask!(self.group(), Query::Basis(share), Basis)
@@ -209,6 +232,10 @@ impl Client {
         records.sort_by_key(|record| record.number);
         Ok(records)
     }
+}
+
+pub(crate) async fn origin(group: &Group, share: ShareId) -> Result<Origin, Refusal> {
+    ask!(group, Query::Origin(share), Origin)
 }
 
 pub(crate) async fn show(group: &Group, cap: CapId) -> Result<CapView, Refusal> {

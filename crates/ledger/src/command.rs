@@ -115,6 +115,7 @@ impl Ledger {
                 self.grant_copy(call, share, *root, *reads)
             }
             Command::ReportCopy { share, report } => self.report_copy(call, share, report),
+            Command::ReportClaims { share, findings } => self.report_claims(call, share, findings),
             Command::VerifyCopy { share, peer } => self.verify_copy(call, share, peer),
             Command::CheckCopies { share } => self.check_copies(call, share),
             Command::Prune { share, keep } => self.prune(call, share, *keep),

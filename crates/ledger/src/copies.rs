@@ -3,6 +3,7 @@
 use countdown_catalogue::copies::History;
 use countdown_catalogue::pages::page;
 use countdown_model::command::{Done, Version};
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
 use countdown_model::{Name, Refusal, ShareId, escape};
@@ -13,6 +14,8 @@ use crate::state::Ledger;
 
 /// The reason in a report is cut to this length.
 const MAX_REASON_CHARS: usize = 400;
+/// How many mirrors are named to one that lacks a manifest.
+const MANIFEST_HOLDERS: usize = 8;
 
 impl Ledger {
     /// A report about an earlier target is ignored, so only one made after this can end the request.
@@ -62,12 +65,14 @@ impl Ledger {
         if revision > target.revision || version_number > target.version_number {
             return Err(Refusal::BadInput("the report is ahead of its share".into()));
         }
-        let may_go_back = self.replays_format3();
+        let (may_go_back, believes_all) = (self.replays_format3(), self.replays_format5());
         let progress = self.copies.progress.entry((share_id, call.by)).or_default();
         let latest = progress.report.as_ref().map_or(0, |report| report.target.revision);
         if revision < latest.max(progress.appointed) {
             return Ok(Done::Ok);
         }
+        // What it has held it may copy again, so it gains no version that it could not copy now.
+        let is_open = version_number >= progress.next_version.min(target.version_number);
         let mut report = report.clone();
         match &mut report.state {
             CopyState::Complete => {
@@ -85,7 +90,9 @@ impl Ledger {
             self.added.pruning.due.remove(&(share_id, call.by));
         }
         progress.report = Some(report.clone());
-        self.note_held(share_id, call.by, &report);
+        if is_open || believes_all || report.state != CopyState::Complete {
+            self.note_held(share_id, call.by, &report);
+        }
         if report.state == CopyState::Complete && self.is_ended(share_id) {
             self.end_appointment(call, share_id, call.by);
         }
@@ -141,6 +148,25 @@ impl Ledger {
     pub(crate) fn appointments_page(&self, peer: DeviceRef, first: ShareId) -> Page<Appointment> {
         let shares = self.shares.served_by(peer, first);
         page(shares.filter_map(|share| Some((share.into(), self.appointment(share, peer)?))))
+    }
+
+    /// A mirror says what it lacks only once it has the manifest, whichever paths it holds.
+    pub(crate) fn manifest_holders(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+    ) -> Result<Vec<Endpoint>, Refusal> {
+        let Appointment { share_id: share, target, .. } = self.own_appointment(by, name)?;
+        let (all, relays) = (&self.copies.progress, self.relays());
+        // From the caller on, so that mirrors turn to different ones.
+        let others = all.range((share, by + 1)..(share + 1, 0));
+        let others = others.chain(all.range((share, 0)..(share, by)));
+        let has_manifest = |it: &CopyReport| {
+            it.target.version_number == target.version_number && it.missing.is_some()
+        };
+        let holders = others.filter(|(_, it)| it.report.as_ref().is_some_and(has_manifest));
+        let running = holders.filter_map(|((_, peer), _)| self.devices[*peer].endpoint(&relays));
+        Ok(running.take(MANIFEST_HOLDERS).collect())
     }
 
     pub(crate) fn own_appointment(

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use countdown_catalogue::origins::Origins;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_model::Position;
 use countdown_model::refill::Epoch;
@@ -56,6 +57,7 @@ impl Ledger {
         }
         self.format6 = Format6::default();
         self.format6.in_force = true;
+        self.format6.origins = Origins::inheriting(self.shares.count());
         self.index_renewals();
         self.index_roles();
         self.index_tied_grants();

@@ -67,7 +67,8 @@ impl Ledger {
         Ok(done)
     }
 
-    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one.
+    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one,
+    /// or for repairing what it has held and reported damaged.
     pub(crate) fn grant_copy(
         &mut self,
         call: &Call,
@@ -77,7 +78,11 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let Appointment { share_id, peer, scope, newest, missed, .. } =
             self.own_appointment(call.by, share)?;
-        let Some(&version) = missed.iter().chain([&newest]).find(|it| it.root == root) else {
+        let due = missed.iter().chain([&newest]).find(|it| it.root == root);
+        let held = self.claim(share_id, call.by, root);
+        let held = held.filter(|_| self.is_damaged(share_id, call.by, root));
+        let held = || held.map(|(version, scope)| (version, scope.clone()));
+        let Some((version, scope)) = due.map(|version| (*version, scope)).or_else(held) else {
             return Err(Refusal::Denied(format!(
                 "a mirror of `{share}` may copy only the newest version, and those that it missed"
             )));

@@ -37,6 +37,7 @@ impl Ledger {
         }
         copy.versions.add(it);
         copy.versions.drop_oldest(|edition| edition.number <= expired);
+        self.format6.damaged.remove(&(share, peer, it.version.root));
     }
 
     /// Refuses unless peers hold all of `scope` in this version, and then names one that they do.
@@ -94,7 +95,7 @@ impl Ledger {
     }
 
     pub(crate) fn mirrors_holding(&self, share: ShareId, root: Hash) -> u64 {
-        self.copies_of(share).filter(|copy| copy.has(root)).count() as u64
+        self.whole_copies(share, root).count() as u64
     }
 
     /// The versions that mirrors hold, in the order of their roots, from past `after`.
@@ -144,8 +145,7 @@ impl Ledger {
         {
             return Ok(true);
         }
-        let held = self.copies_of(share).filter(|copy| copy.has(root));
-        let held = Vec::from_iter(held.map(|copy| &copy.scope));
+        let held = Vec::from_iter(self.whole_copies(share, root).map(|copy| &copy.scope));
         for copy in &held {
             if copy.includes_within(scope, effort)? {
                 return Ok(true);
@@ -157,9 +157,18 @@ impl Ledger {
         together(&held, effort)?.map_or(Ok(false), |all| all.includes_within(scope, effort))
     }
 
+    fn whole_copies(&self, share: ShareId, root: Hash) -> impl Iterator<Item = &MirrorCopy> {
+        let holding = self.copies_by_peer(share).filter(move |(_, copy)| copy.has(root));
+        holding.filter(move |(peer, _)| !self.is_damaged(share, *peer, root)).map(|(_, copy)| copy)
+    }
+
     fn copies_of(&self, share: ShareId) -> impl Iterator<Item = &MirrorCopy> {
+        self.copies_by_peer(share).map(|(_, copy)| copy)
+    }
+
+    fn copies_by_peer(&self, share: ShareId) -> impl Iterator<Item = (DeviceRef, &MirrorCopy)> {
         let all = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
-        all.filter(move |((_, peer), _)| self.serves(share, *peer)).map(|(_, copy)| copy)
+        all.map(|((_, peer), copy)| (*peer, copy)).filter(move |it| self.serves(share, it.0))
     }
 
     fn serves(&self, share: ShareId, peer: DeviceRef) -> bool {

@@ -25,6 +25,7 @@ mod bulk;
 mod call;
 mod cap_views;
 mod check;
+mod claims;
 mod command;
 mod consent;
 mod copies;

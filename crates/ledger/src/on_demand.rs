@@ -66,6 +66,7 @@ impl Ledger {
             let fetchable = Fetchable {
                 share: self.shares[share].name.clone(),
                 share_id: share,
+                origin: self.origin(share),
                 on_demand: self.on_demand_scope(share, peer).cloned(),
                 copied: self.shares.appointment(share, peer).cloned(),
                 prunings: on_demand.prunings.get(&share).copied().unwrap_or(0),

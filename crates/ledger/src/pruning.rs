@@ -32,6 +32,7 @@ impl Ledger {
         self.added.held.retain(share, |edition| {
             edition.number + keep > newest || caps.live_grants(share, edition.version.root) > 0
         });
+        self.trim_damaged(share);
         self.copies.keep_replaced(share, keep as usize - 1);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Pruned) });
@@ -73,6 +74,7 @@ impl Ledger {
         if self.added.pruning.ended.remove(&share).is_some() {
             self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
             self.added.held.retain(share, |_| false);
+            self.trim_damaged(share);
             self.copies.keep_replaced(share, 0);
         }
     }

@@ -1,8 +1,9 @@
 //! Founding a group, afresh or from a backup.
 
 use countdown_catalogue::devices::Device;
+use countdown_catalogue::origins::Origins;
 use countdown_model::query::{AuditAction, Confirmer};
-use countdown_model::{DeviceId, GroupId, Name, Refusal};
+use countdown_model::{DeviceId, GroupId, Name, Origin, Refusal, ShareId};
 use serde::Serialize;
 
 use crate::call::{Call, Effects};
@@ -61,6 +62,13 @@ impl Ledger {
         ledger.leave_earlier_formats();
         ledger.format5 = self.format5.restored();
         ledger.format6 = self.format6.restored();
+        if self.replays_format5() {
+            ledger.format6.origins = Origins::inheriting(self.shares.count());
+        }
+        // A backup is made this way too, and stays the same group's.
+        if group != self.group {
+            ledger.format6.origins.leave(self.group, self.shares.count());
+        }
         ledger.format5.past_usage = self.all_usage();
         if self.replays_format4() {
             ledger.presume_consent();
@@ -87,6 +95,10 @@ impl Ledger {
             }
         }
         ledger
+    }
+
+    pub(crate) fn origin(&self, share: ShareId) -> Origin {
+        self.format6.origins.of(share, self.group)
     }
 
     /// Every device that was not removed, in the order of joining.

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "6619dddab1a66f21245d211ff0cefe430239e0478e4ccf53a0e2a9f1bd30d01a",
+        "19c1fd16e0a3d8cbb832520953bc57ed1466f73459e77b149ea5acf035b192b4",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -14,7 +14,7 @@ use countdown_content::Library;
 use countdown_host::{durable, files};
 use countdown_model::command::Version;
 use countdown_model::query::{Confirmer, ShareView};
-use countdown_model::{GroupId, Hash, Name, Refusal, ShareId};
+use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +35,20 @@ struct Record {
     group: GroupId,
     /// Absent once nothing is served under it.
     id: Option<ShareId>,
+    /// The group that gave `id` out. Releases before 0.5 did not record it.
+    #[serde(default)]
+    origin: Option<GroupId>,
     /// The versions in this device's store that a restored group does not know, the newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unknown: Vec<Hash>,
+}
+
+impl Record {
+    fn is_of(&self, share: &ShareView, origin: Origin) -> bool {
+        self.id == Some(share.id)
+            && self.owner == share.creator
+            && self.origin.map_or(origin.is_inherited, |it| it == origin.group)
+    }
 }
 
 impl<'a> ShareRecords<'a> {
@@ -68,9 +79,16 @@ impl<'a> ShareRecords<'a> {
         let _alone = self.lock().await?;
         self.review_alone(client).await?;
         let group = client.group().roster().group;
-        let record = Record { owner: owner.clone(), group, id: Some(id), unknown: Vec::new() };
-        match self.load(name)? {
-            Some(earlier) if earlier.owner != *owner => {
+        let earlier = self.load(name)?;
+        let origin = match earlier.as_ref().filter(|it| it.id == Some(id)).and_then(|it| it.origin)
+        {
+            None => Some(client.origin(id).await?.group),
+            known => known,
+        };
+        let (owner, id) = (owner.clone(), Some(id));
+        let record = Record { owner, group, id, origin, unknown: Vec::new() };
+        match earlier {
+            Some(earlier) if earlier.owner != record.owner => {
                 Store(self.0).set_aside(name)?;
                 self.save(name, &record)?;
             }
@@ -123,7 +141,7 @@ impl<'a> ShareRecords<'a> {
             };
             let Some(id) = record.id else { continue };
             let share = match client.share(name.clone()).await {
-                Ok(share) if share.id == id && share.creator == record.owner => Some(share),
+                Ok(share) if record.is_of(&share, client.origin(share.id).await?) => Some(share),
                 Ok(_) | Err(Refusal::NoSuchName(_)) => None,
                 Err(refusal) => return Err(refusal),
             };

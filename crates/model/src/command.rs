@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
-use crate::mirror::CopyReport;
+use crate::mirror::{CopyReport, Finding};
 pub use crate::version::Version;
 use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
 
@@ -112,6 +112,8 @@ pub enum Command {
     SetLimits { device: Name, capabilities: Option<u64>, connections: Option<u64> },
     /// Like `ChangeOwners`, but all that a former owner granted to others stays.
     ChangeOwnersKeepingGrants { share: Name, add: Vec<Name>, remove: Vec<Name> },
+    /// `Ok`. A mirror says what it has found of up to a page of the earlier versions that it has held.
+    ReportClaims { share: Name, findings: Vec<(Hash, Finding)> },
 }
 
 impl Command {

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::group::Endpoint;
-use crate::{Hash, Name, Scope, ShareId};
+use crate::{Hash, Name, Origin, Scope, ShareId};
 
 /// Stands for the root in the record and terms of a leaf for fetching. No version may have it.
 pub const ANY_LIVE: Hash = Hash(*b"any root a live capability names");
@@ -18,6 +18,7 @@ pub const ANY_LIVE: Hash = Hash(*b"any root a live capability names");
 pub struct Fetchable {
     pub share: Name,
     pub share_id: ShareId,
+    pub origin: Origin,
     /// The paths that it serves on demand.
     pub on_demand: Option<Scope>,
     /// The paths that it keeps a full copy of.

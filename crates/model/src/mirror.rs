@@ -79,6 +79,33 @@ pub struct Missing {
     pub bytes: u64,
 }
 
+/// Some of the versions before the newest that the ledger says a mirror has held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The paths that it has held in each.
+    pub scope: Scope,
+    pub versions: Vec<Claim>,
+}
+
+/// One of those versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub number: u64,
+    pub version: Version,
+    /// Whether the mirror has since reported it [`Finding::Damaged`].
+    pub is_damaged: bool,
+}
+
+/// What a mirror has found of a version that it is said to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    Whole,
+    /// It lacks a part. The version stays kept, and the mirror may copy it again.
+    Damaged,
+    /// It has deleted the version, as in a `prune` that a restored group has not heard of.
+    Gone,
+}
+
 impl Appointment {
     /// The mirror's report, if it is about the present target.
     pub fn current_report(&self) -> Option<&CopyReport> {

@@ -7,12 +7,12 @@ use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::following::Named;
 use crate::group::Endpoint;
-use crate::mirror::Appointment;
+use crate::mirror::{Appointment, Claims};
 use crate::oversight::{Access, Limits, Listing, Meter, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 use crate::upkeep::Authority;
-use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId, SharePath};
+use crate::{CapId, DeviceId, Hash, Name, Origin, Position, RunId, Scope, ShareId, SharePath};
 
 /// A question from a device. The comment on each names its [`Answer`]. A paged question starts at
 /// cursor 0.
@@ -100,6 +100,12 @@ pub enum Query {
     CopyHoldings { share: ShareId, cursor: u64 },
     /// `Usage`, for administrators. Each page [reads every record](Query::reads_every_record).
     Usage { cursor: u64 },
+    /// `Origin`: where the share with this number has it from.
+    Origin(ShareId),
+    /// `Claims`: the next of the earlier versions that the caller has held, by root. For its mirrors.
+    Claims { share: Name, after: Option<Hash> },
+    /// `Endpoints`: a few running mirrors that have reported the newest version's manifest. For its mirrors.
+    ManifestHolders(Name),
 }
 
 impl Query {
@@ -141,6 +147,9 @@ pub enum Answer {
     Limits(Limits),
     Quotas(Vec<u32>),
     Usage(Page<Usage>),
+    Origin(Origin),
+    Claims(Option<Claims>),
+    Endpoints(Vec<Endpoint>),
 }
 
 /// Part of a long answer. Always fits one frame.

@@ -121,6 +121,9 @@ impl Appointments {
     pub async fn refresh(&self, fetches: &Arc<Fetches>) -> Result<bool, Refusal> {
         let mut tidied_for = self.tidied_for.lock().await;
         let all = self.client.fetchable().await?;
+        if !self.are_known() && fetches.cache.has_disk() {
+            self.dedicate(fetches.clone(), &all).await;
+        }
         self.take(&all);
         self.first_read.set(()).ok();
         if !self.is_untidy.swap(false, Relaxed) && tidied_for.as_ref() == Some(&all) {
@@ -136,6 +139,17 @@ impl Appointments {
     pub async fn end_all(&self, fetches: &Arc<Fetches>) {
         self.take(&[]);
         self.tidy(fetches).await.expect("with no share it asks nothing");
+    }
+
+    /// Leaves the cache only what it has of this group's shares.
+    async fn dedicate(&self, fetches: Arc<Fetches>, all: &[Fetchable]) {
+        let inherited = all.iter().filter(|it| it.origin.is_inherited).map(|it| it.share_id);
+        let (group, inherited) = (self.client.group().roster().group, Vec::from_iter(inherited));
+        let work = tokio::task::spawn_blocking(move || fetches.cache.dedicate(group, &inherited));
+        // It then serves nothing of another group's, and the next start tries again.
+        if let Ok(Err(error)) = work.await {
+            tracing::warn!(%error, "cannot note the cache's group");
+        }
     }
 
     /// A share whose paths have changed gets new leaves, as the group has revoked the old ones.

@@ -64,10 +64,6 @@ pub struct CacheStats {
 impl OnDemand {
     /// It fetches nothing until [`Self::run`] has read the device's appointments.
     pub fn new(own: Arc<dyn Source>, cache: PieceCache, client: Client) -> Self {
-        // It then serves nothing of another group's, and the next start tries again.
-        if let Err(error) = cache.dedicate(client.group().roster().group) {
-            tracing::warn!(%error, "cannot note the cache's group");
-        }
         let fetches = Arc::new(Fetches::new(cache));
         Self(Arc::new(Inner {
             own,

@@ -42,7 +42,11 @@ fn a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted() {
     let (agent, out) = (cluster.agent(1), cluster.path("out").canonicalize().unwrap());
     let (out, record) = (out.to_str().unwrap(), include_bytes!("record-of-0.4"));
     let rows = &record[record.iter().position(|byte| *byte == 0).unwrap()..];
-    let place = agent.home.join(format!("cache/copies/{}-0", blake3::hash(out.as_bytes())));
+    // This share is not from 0.4, so the name says whose record it is.
+    let roster: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(agent.home.join("group.json")).unwrap()).unwrap();
+    let (folder, group) = (blake3::hash(out.as_bytes()), roster["group"].as_str().unwrap());
+    let place = agent.home.join(format!("cache/copies/{folder}-0-{group}"));
     write(place, [b"countdown copy 1\n", out.as_bytes(), rows].concat());
 
     publish(&cluster, "rm -r render sh1/cut sh1/edited sh2; echo retake > sh1/redone");

@@ -4,12 +4,75 @@ use countdown_client::Client;
 use countdown_model::command::Version;
 
 use super::Group;
-use crate::common::{Sandbox, eventually, noise, write};
+use crate::common::{Device, Sandbox, eventually, noise, write};
+
+#[test]
+fn a_copy_keeps_a_lost_shares_files_and_still_knows_those_of_a_restored_share() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 161);
+    let admin = sandbox.device("admin");
+    let share = |name: &str, file: &str| {
+        write(sandbox.path(file).join(file), file);
+        admin.ok(&format!("share {file} --name {name} --allow-revert --allow-shrink"));
+    };
+    let get = |name: &str| {
+        let cap = admin.ok(&format!("grant {name} --to admin --reads 99"));
+        admin.ok(&format!("get {cap} job --delete"));
+    };
+    share("kept", "first");
+    group.back_up();
+    share("lost", "plate");
+    let serving = admin.start("serve");
+    ["kept", "lost"].into_iter().for_each(get);
+    drop(serving);
+
+    group.restore("", &[]);
+    let _serving = admin.start("serve");
+    share("kept", "second");
+    share("new", "texture");
+    ["kept", "new"].into_iter().for_each(get);
+    let is_there = |file| sandbox.path("job").join(file).exists();
+    assert_eq!(["first", "plate", "second", "texture"].map(is_there), [false, true, true, true]);
+}
+
+#[test]
+fn a_mirror_does_not_serve_a_lost_share_to_a_device_that_gets_its_creators_name() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 181);
+    let peer = group.admit("peer");
+    group.back_up();
+    let vendor = group.admit("vendor");
+    let serving = [vendor.start("serve"), peer.start("serve")];
+    write(sandbox.path("folder/f"), noise("f", 100));
+    let root = vendor.json("share folder --name reel")["version"].as_str().unwrap().to_owned();
+    peer.ok("mirror allow --everyone");
+    vendor.ok("mirror add reel --to peer");
+    drop(serving);
+
+    group.restore("", &[&peer]);
+    std::fs::remove_dir_all(&vendor.home).unwrap();
+    let namesake = group.admit("vendor");
+    peer.ok("mirror allow --everyone");
+    publish_root(&namesake, &root);
+    namesake.ok("mirror add reel --to peer --no-wait");
+    let _serving = peer.start("serve");
+    let cap = namesake.ok("grant reel --to vendor --reads 10");
+    namesake.refused(6, &format!("cat {cap} f"));
+}
 
 #[test]
 fn a_cache_does_not_serve_a_lost_shares_bytes_to_the_share_that_gets_its_number() {
+    a_lost_share_is_cached(141, |_| {});
+}
+
+#[test]
+fn nor_does_a_cache_that_an_earlier_release_filled() {
+    a_lost_share_is_cached(171, |home| std::fs::remove_file(home.join("fetched.group")).unwrap());
+}
+
+fn a_lost_share_is_cached(first_host: u8, before_the_restore: impl Fn(&std::path::Path)) {
     let sandbox = Sandbox::new();
-    let mut group = Group::found(&sandbox, 141);
+    let mut group = Group::found(&sandbox, first_host);
     let admin = sandbox.device("admin");
     let (cache, vendor) = (group.admit("cache"), group.admit("vendor"));
     let mut serving = [admin.start("serve"), cache.start("serve")];
@@ -25,14 +88,20 @@ fn a_cache_does_not_serve_a_lost_shares_bytes_to_the_share_that_gets_its_number(
     });
     assert!(serving.iter_mut().all(|it| it.stop()));
 
+    before_the_restore(&cache.home);
     group.restore("", &[&cache, &vendor]);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::open(&vendor.home).unwrap();
-        let version = Version { root: root.parse().unwrap(), files: 1, bytes: 100 };
-        assert_eq!(client.publish("reel".parse().unwrap(), version).await.unwrap(), 0);
-    });
+    publish_root(&vendor, &root);
     vendor.run("mirror add reel --on-demand --to cache");
     let _serving = cache.start("serve");
     let cap = vendor.ok("grant reel --to vendor --reads 10");
     vendor.refused(6, &format!("cat {cap} f"));
+}
+
+/// Makes the group's first share from a root alone, with none of its files.
+fn publish_root(device: &Device, root: &str) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::open(&device.home).unwrap();
+        let version = Version { root: root.parse().unwrap(), files: 1, bytes: 100 };
+        assert_eq!(client.publish("reel".parse().unwrap(), version).await.unwrap(), 0);
+    });
 }

@@ -333,17 +333,20 @@ impl KeptCopy {
 
     /// The destination must exist.
     async fn record(&self, version: &Capability) -> Result<Arc<Mutex<Record>>, Refusal> {
-        let (top, share) = (self.destination.clone(), version.terms().await?.share);
-        let (cache_dir, last) = (version.cache_dir().map(PathBuf::from), self.record.clone());
+        let (top, last) = (self.destination.clone(), self.record.clone());
+        let Some(cache_dir) = version.cache_dir().map(PathBuf::from) else {
+            return Ok(last.unwrap_or_default());
+        };
+        let share = version.share().await?;
         blocking(move || {
             let failed = |error| disk_refusal(&top, &error);
             let identity =
                 File::open(&top).and_then(|it| Identity::of_copy(&it)).map_err(failed)?;
-            if let Some(last) = last.filter(|it| cache_dir.is_none() || it.lock().is_of(identity)) {
+            if let Some(last) = last.filter(|it| it.lock().is_of(identity)) {
                 return Ok(last);
             }
             let top = top.canonicalize().map_err(failed)?;
-            Ok(Arc::new(Mutex::new(Record::open(cache_dir.as_deref(), &top, identity, share))))
+            Ok(Arc::new(Mutex::new(Record::open(&cache_dir, &top, identity, share))))
         })
         .await
     }

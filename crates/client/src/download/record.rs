@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use countdown_host::files;
-use countdown_model::{Hash, Refusal, ShareId, SharePath, escape};
+use countdown_model::{Hash, Origin, Refusal, ShareId, SharePath, escape};
 
 use super::folding::fold;
 use super::marks::{Claim, Identity, Key, Mark};
@@ -87,22 +87,22 @@ impl Place {
 }
 
 impl Record {
-    /// The record of `share` in the canonical `folder`. With no `cache_dir` it is only in memory.
+    /// The record of `share` in the canonical `folder`. The default one is only in memory.
     pub fn open(
-        cache_dir: Option<&Path>,
+        cache_dir: &Path,
         folder: &Path,
         identity: Identity,
-        share: ShareId,
+        (share, origin): (ShareId, Origin),
     ) -> Self {
         let mut record = Self { identity, ..Self::default() };
-        let Some(cache_dir) = cache_dir else { return record };
-        let bytes = folder.as_os_str().as_bytes();
+        let (records, bytes) = (cache_dir.join("copies"), folder.as_os_str().as_bytes());
         let name = format!("{}-{share}", blake3::hash(bytes));
-        let path = cache_dir.join("copies").join(name).with_extension(identity.to_hex());
+        let path = records.join(format!("{name}-{}.{}", origin.group, identity.to_hex()));
+        let of_release_0_4 = origin.is_inherited.then(|| records.join(name));
         let log = |path| Log { path, header: [MAGIC, bytes, b"\0"].concat(), read: None };
         if !path.exists()
             && folder.read_dir().is_ok_and(|mut names| names.next().is_some())
-            && let Some(last) = turns(&path).pop()
+            && let Some(last) = turns(&path).pop().or(of_release_0_4)
         {
             log(last).read_on(&mut record.marks, false).ok();
         }
@@ -312,7 +312,8 @@ mod tests {
     use super::*;
 
     fn open(cache: &Path) -> Record {
-        Record::open(Some(cache), "/copy".as_ref(), Identity::default(), 7)
+        let origin = Origin { group: countdown_model::GroupId([1; 16]), is_inherited: false };
+        Record::open(cache, "/copy".as_ref(), Identity::default(), (7, origin))
     }
 
     fn place(path: &str) -> Place {
@@ -345,6 +346,22 @@ mod tests {
         assert!((0..10).all(|round| later.has(notes, take(round))));
         assert!(later.has(frame, take(4999)) && later.marks.all.len() == 11);
         assert!(log(&later).metadata().unwrap().len() < (3 * SPARE_ROWS * ROW_BYTES) as u64);
+    }
+
+    #[test]
+    fn a_record_of_release_0_4_counts_only_for_a_share_that_is_as_old() {
+        let (cache, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (folder, frame) = (copy.path().as_os_str().as_bytes(), place("frame"));
+        let rows = encode([(ADD, frame.key(), take(1).0)].into_iter());
+        let record = cache.path().join(format!("copies/{}-7", blake3::hash(folder)));
+        fs::create_dir(record.parent().unwrap()).unwrap();
+        fs::write(record, [MAGIC, folder, b"\0", &rows].concat()).unwrap();
+        fs::write(copy.path().join("frame"), "").unwrap();
+        for is_inherited in [false, true] {
+            let share = (7, Origin { group: countdown_model::GroupId([1; 16]), is_inherited });
+            let record = Record::open(cache.path(), copy.path(), Identity::default(), share);
+            assert_eq!(record.has(frame, take(1)), is_inherited);
+        }
     }
 
     #[test]

@@ -215,6 +215,10 @@ impl World {
                 complete: left_out.is_empty(),
             });
         }
+        if let Query::Origin(_) = query {
+            let group = countdown_model::GroupId([1; 16]);
+            return Answer::Origin(countdown_model::Origin { group, is_inherited: false });
+        }
         if let Query::StoppedPeers { .. } = query {
             return Answer::Names(state.hidden.iter().copied().map(name).collect());
         }

@@ -135,10 +135,15 @@ impl PieceCache {
     }
 
     /// Empties the cache if it was filled for another group, in which a share's number may have meant
-    /// another share. Call it before any other use. It waits for the disk.
-    pub fn dedicate(&self, group: countdown_model::GroupId) -> std::io::Result<()> {
+    /// another share. Of one that a release before 0.5 filled, it keeps the `inherited` shares. Call
+    /// it before any other use. It waits for the disk.
+    pub fn dedicate(
+        &self,
+        group: countdown_model::GroupId,
+        inherited: &[ShareId],
+    ) -> std::io::Result<()> {
         let Some((segments, _)) = &self.disk else { return Ok(()) };
-        segments.lock().dedicate(&group.to_string(), &self.index)
+        segments.lock().dedicate(&group.to_string(), inherited, &self.index)
     }
 
     /// A cache of the latest `max_bytes`, with no disk and no thread.

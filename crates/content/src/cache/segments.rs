@@ -10,6 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use countdown_model::ShareId;
 use countdown_model::limits::FRAME_BYTES;
 
 use super::index::{BATCH_BYTES, Index, weight};
@@ -87,22 +88,28 @@ impl Segments {
     }
 
     /// Deletes every file unless they were stored for `group`, and notes that group beside the folder.
-    /// A folder with no note is from a release before 0.5, and stays.
-    pub fn dedicate(&mut self, group: &str, index: &Index) -> io::Result<()> {
+    /// A folder with no note is from a release before 0.5, and keeps the `inherited` shares.
+    pub fn dedicate(
+        &mut self,
+        group: &str,
+        inherited: &[ShareId],
+        index: &Index,
+    ) -> io::Result<()> {
         let note = self.folder.with_extension("group");
-        match fs::read(&note) {
+        let kept = match fs::read(&note) {
             Ok(noted) if noted == group.as_bytes() => return Ok(()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            _ => {
-                let files = Vec::from_iter((self.all.iter()).map(|it| it.path.clone()));
-                self.erase_unless(|_| false, index);
-                if files.iter().any(|file| file.exists()) {
-                    return Err(io::Error::other("it cannot be emptied"));
-                }
-                if self.folder.exists() {
-                    countdown_host::durable::sync_path(&self.folder)?;
-                }
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => inherited,
+            _ => &[],
+        };
+        let keep = |key: &Key| kept.contains(&key.share);
+        let tainted = self.all.iter().filter(|it| !it.records.iter().all(|it| keep(&it.key)));
+        let files = Vec::from_iter(tainted.map(|it| it.path.clone()));
+        self.erase_unless(keep, index);
+        if files.iter().any(|file| file.exists()) {
+            return Err(io::Error::other("it cannot be emptied"));
+        }
+        if !files.is_empty() {
+            countdown_host::durable::sync_path(&self.folder)?;
         }
         countdown_host::files::replace(&note, group.as_bytes())
     }

@@ -7,6 +7,7 @@ use countdown_catalogue::following::Following;
 use countdown_catalogue::held::HeldVersions;
 use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::on_demand::OnDemand;
+use countdown_catalogue::origins::Origins;
 use countdown_catalogue::pruning::Pruning;
 use countdown_catalogue::publications::Publications;
 use countdown_catalogue::quotas::Quotas;
@@ -17,7 +18,7 @@ use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
 use countdown_catalogue::watches::Watches;
-use countdown_model::ShareId;
+use countdown_model::{Hash, ShareId};
 use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
@@ -83,11 +84,15 @@ pub struct Format6 {
     pub renewals: Renewals,
     pub roles: Roles,
     pub tied_grants: TiedGrants,
+    pub origins: Origins,
+    /// Those of the [`HeldVersions`] of which a mirror lacks a part.
+    pub damaged: imbl::OrdSet<(ShareId, DeviceRef, Hash)>,
 }
 
 impl Format6 {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
-        Self { in_force: true, ..Self::default() }
+        let (origins, damaged) = (self.origins.clone(), self.damaged.clone());
+        Self { in_force: true, origins, damaged, ..Self::default() }
     }
 }

@@ -116,6 +116,37 @@ fn no_report_opens_a_version_that_the_mirror_could_not_read_before() {
 }
 
 #[test]
+fn a_damaged_version_is_no_copy_but_may_be_repaired_by_the_mirror_that_held_it() {
+    use countdown_model::mirror::Finding;
+    let mut world = World::new();
+    let found = |root, finding| Command::ReportClaims {
+        share: name("reel"),
+        findings: vec![(version(root).root, finding)],
+    };
+    let holders = |world: &World| {
+        let query = Query::KeptVersions { share: name("reel"), after: None };
+        let Ok(Answer::KeptVersions(kept)) = world.query("owner", query) else { panic!() };
+        kept.iter().find(|it| it.root == version(2).root).unwrap().mirrors
+    };
+    world.ok("owner", publish(2));
+    world.ok("owner", appoint(scope(&["a"])));
+    let target = p0(&world).target;
+    for version_number in [1, 0] {
+        world.ok("p0", report(Target { version_number, ..target }, CopyState::Complete));
+    }
+    world.ok("owner", publish(3));
+    [1, 2].into_iter().for_each(|root| drop(world.ok("p0", found(root, Finding::Damaged))));
+    assert_eq!(world.ask("p0", grant_copy(1)).unwrap_err().outcome(), Outcome::Denied);
+    world.issued("p0", grant_copy(2));
+    assert_eq!(holders(&world), 0);
+    world.ok("p0", found(2, Finding::Whole));
+    assert_eq!(holders(&world), 1);
+    world.ok("p0", found(2, Finding::Gone));
+    world.ok("p0", found(2, Finding::Whole));
+    assert_eq!(holders(&world), 0);
+}
+
+#[test]
 fn only_what_a_peer_holds_is_granted() {
     let mut world = World::new();
     world.ok("owner", appoint(scope(&["a"])));

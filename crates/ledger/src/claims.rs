@@ -1,0 +1,87 @@
+//! The earlier versions that a mirror is said to hold, and what it finds when it checks them.
+//!
+//! A damaged version counts as no copy, but is still kept, so that the mirror may repair it and
+//! loses no more of it. See [`crate::held`].
+
+use std::iter::successors;
+
+use countdown_catalogue::held::MirrorCopy;
+use countdown_model::command::{Done, Version};
+use countdown_model::limits::PAGE_ROWS;
+use countdown_model::mirror::{Appointment, Claim, Claims, Finding};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+impl Ledger {
+    /// The next of the caller's, in the order of their roots.
+    pub(crate) fn claims(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        after: Option<Hash>,
+    ) -> Result<Option<Claims>, Refusal> {
+        let Appointment { share_id: share, newest, .. } = self.own_appointment(by, name)?;
+        let Some(copy) = self.added.held.0.get(&(share, by)) else { return Ok(None) };
+        let roots =
+            successors(copy.versions.next_root(after), |it| copy.versions.next_root(Some(*it)));
+        let claim = |root| {
+            let edition = copy.versions.get(root).filter(|_| root != newest.root)?;
+            let is_damaged = self.is_damaged(share, by, root);
+            Some(Claim { number: edition.number, version: edition.version, is_damaged })
+        };
+        let versions = Vec::from_iter(roots.filter_map(claim).take(PAGE_ROWS));
+        Ok((!versions.is_empty()).then(|| Claims { scope: copy.scope.clone(), versions }))
+    }
+
+    /// Ignores a version that the mirror is not said to hold. Safe to repeat.
+    pub(crate) fn report_claims(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        findings: &[(Hash, Finding)],
+    ) -> Result<Done, Refusal> {
+        let (share, peer) = (self.own_appointment(call.by, name)?.share_id, call.by);
+        if findings.len() > PAGE_ROWS {
+            return Err(Refusal::over_limit("versions in a report", PAGE_ROWS));
+        }
+        for &(root, finding) in findings {
+            self.format6.damaged.remove(&(share, peer, root));
+            match finding {
+                Finding::Damaged if self.claim(share, peer, root).is_some() => {
+                    self.format6.damaged.insert((share, peer, root));
+                }
+                Finding::Gone => self.added.held.remove(share, peer, root),
+                Finding::Whole | Finding::Damaged => {}
+            }
+        }
+        Ok(Done::Ok)
+    }
+
+    /// The version `root` and the paths of it that `peer` has held, whatever has become of them.
+    pub(crate) fn claim(
+        &self,
+        share: ShareId,
+        peer: DeviceRef,
+        root: Hash,
+    ) -> Option<(Version, &Scope)> {
+        let MirrorCopy { scope, versions } = self.added.held.0.get(&(share, peer))?;
+        Some((versions.get(root)?.version, scope))
+    }
+
+    pub(crate) fn is_damaged(&self, share: ShareId, peer: DeviceRef, root: Hash) -> bool {
+        self.format6.damaged.contains(&(share, peer, root))
+    }
+
+    /// Drops the marks of the versions that the share's mirrors are no longer said to hold.
+    pub(crate) fn trim_damaged(&mut self, share: ShareId) {
+        let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());
+        for mark in Vec::from_iter(self.format6.damaged.range(all).copied()) {
+            if self.claim(share, mark.1, mark.2).is_none() {
+                self.format6.damaged.remove(&mark);
+            }
+        }
+    }
+}
