@@ -38,14 +38,20 @@ pub struct Candidate {
     pub standing: Standing,
     /// It has refused this read, and has served nothing since.
     pub has_refused: bool,
+    /// It has told the read to ask again.
+    pub is_repeat: bool,
     /// `None` if it is not known, or does not matter.
     distance: Option<Duration>,
 }
 
 impl Candidate {
+    fn new(peer: Arc<Peer>, standing: Standing) -> Self {
+        Self { peer, standing, has_refused: false, is_repeat: false, distance: None }
+    }
+
     /// A peer that has told the read to ask again.
     pub fn again(peer: Arc<Peer>, standing: Standing) -> Self {
-        Self { peer, standing, has_refused: false, distance: None }
+        Self { is_repeat: true, ..Self::new(peer, standing) }
     }
 
     pub fn is_promising(&self) -> bool {
@@ -75,8 +81,10 @@ impl Failover<'_> {
     /// The best candidate. Among equals the route's order decides.
     pub(super) fn choose(&self, now: Instant) -> Option<Candidate> {
         let (mut all, mut ideal) = (Vec::new(), None);
+        let is_canvassing = self.is_canvassing();
+        let is_unheard = |it: &Candidate| is_canvassing && it.peer.says_able(now).is_none();
         self.for_each_candidate(now, |candidate| {
-            if candidate.is_ideal() {
+            if candidate.is_ideal() && !is_unheard(&candidate) {
                 ideal = Some(candidate);
             } else {
                 all.push(candidate);
@@ -88,6 +96,7 @@ impl Failover<'_> {
             return ideal;
         }
         all.extend(ideal);
+        all.sort_by_cached_key(is_unheard);
         rank(&mut all);
         if all[0].distance > Some(TOLERATED_DISTANCE) {
             // A handshake tells whether later reads have a nearer mirror.
@@ -123,7 +132,7 @@ impl Failover<'_> {
             |peer: &&Arc<Peer>| self.capability.pool().standing(peer, now) == Standing::Ready;
         let mut copies = self.route.copies().take(FIRST_CANDIDATES).filter(is_ready);
         let peer = copies.find(|peer| expected(peer).is_some_and(|it| it < limit))?.clone();
-        Some(Candidate { peer, standing: Standing::Ready, has_refused: false, distance: None })
+        Some(Candidate::new(peer, Standing::Ready))
     }
 
     /// The best candidate that has answered a message which was sent after `since`, when the
@@ -167,17 +176,6 @@ impl Failover<'_> {
         });
     }
 
-    /// Considers one more peer for each sign that the fault is with these peers and not with the
-    /// grantors: the client was served another read, or the group answered.
-    pub(super) fn widen_if_grantors_work(&mut self, now: Instant) {
-        let doubted = self.refusals.iter().any(|refused| refused.refusal.is_undecided());
-        let seen_at = doubted.then(|| self.capability.status_cache().majority_seen_at(now));
-        let signs = (self.capability.pool().served(), seen_at.flatten());
-        if self.signs_of_life.replace(signs).is_some_and(|before| before != signs) {
-            self.max_candidates += 1;
-        }
-    }
-
     /// Offers candidates in the route's order while `wants_more`. Refreshes the routes in the
     /// background if they are old, or if some peer does not answer and no other serves. A silent
     /// peer alone is no reason: all its readers would ask together, and hear nothing new.
@@ -210,7 +208,12 @@ impl Failover<'_> {
             any_serving |= standing.is_serving();
             answering += usize::from(!self.capability.pool().fails_alone(peer, standing));
             if answering > self.max_candidates {
-                break;
+                if !self.is_canvassing() {
+                    break;
+                }
+                if peer.says_able(now) != Some(true) {
+                    continue;
+                }
             }
             if retry == Retry::Later || self.is_asking(peer) || self.spares(index, now) {
                 continue;
@@ -222,7 +225,11 @@ impl Failover<'_> {
             let is_lane = matches!(self.capability.preference, Preference::Lane(_));
             let distance =
                 peer.distance().filter(|far| is_ordinary || (is_lane && *far >= RELAYED_DISTANCE));
-            if !wants_more(Candidate { peer: peer.clone(), standing, has_refused, distance }) {
+            if !wants_more(Candidate {
+                has_refused,
+                distance,
+                ..Candidate::new(peer.clone(), standing)
+            }) {
                 break;
             }
         }
@@ -255,7 +262,7 @@ impl Failover<'_> {
     }
 
     /// Whether `peer` has the request on a connection that works.
-    fn is_asking(&self, peer: &Arc<Peer>) -> bool {
+    pub(super) fn is_asking(&self, peer: &Arc<Peer>) -> bool {
         self.current.iter().chain(&self.earlier).any(|attempt| {
             Arc::ptr_eq(&attempt.peer, peer)
                 && !matches!(attempt.ticket.phase(), Phase::Silent { .. })

@@ -6,6 +6,7 @@
 
 mod choice;
 mod refusals;
+mod search;
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -52,6 +53,10 @@ pub(crate) struct Failover<'a> {
     /// Until then it does not turn to a slow publisher. Set anew when its peer falls into trouble.
     spares_until: Option<Instant>,
     losses: usize,
+    /// How often it has gone to another peer.
+    tries: usize,
+    /// When a peer's word first put the grantors in doubt.
+    doubted_since: Option<Instant>,
     /// How many of the route's peers that answer are considered.
     max_candidates: usize,
     /// The client's count of served reads, and the group's last answer, at the last review.
@@ -74,6 +79,8 @@ struct Attempt {
     /// How long the read had left when it came to this peer.
     time_left: Duration,
     sent_at: Instant,
+    /// It must leave time for another peer.
+    shares_time: bool,
     late: Option<Lateness>,
     /// Its connection was silent or slow to open at some time, which may be this machine's fault.
     stalled: bool,
@@ -103,6 +110,8 @@ impl<'a> Failover<'a> {
             fetching_since: None,
             spares_until: None,
             losses: 0,
+            tries: 0,
+            doubted_since: None,
             max_candidates: FIRST_CANDIDATES,
             signs_of_life: None,
             stuck_since: None,
@@ -143,7 +152,11 @@ impl<'a> Failover<'a> {
                     Box::pin(self.next_event_until(changed, review_at)).await
                 }
                 // Reviews of a backlog that only waits its turn would leave no time to work it off.
-                _ => Box::pin(self.next_event_until(pending::<()>(), self.deadline)).await,
+                _ => {
+                    let turn_ends_at = self.current.as_ref().and_then(Attempt::turn_ends_at);
+                    let until = turn_ends_at.unwrap_or(self.deadline).min(self.deadline);
+                    Box::pin(self.next_event_until(pending::<()>(), until)).await
+                }
             };
             match event {
                 Some((attempt, _, Event::Answered(Ok(body)))) => {
@@ -183,12 +196,17 @@ impl<'a> Failover<'a> {
     /// Whether the request is on a connection that works, which will tell of any trouble.
     fn is_in_order(&self) -> bool {
         let works = |it: &Attempt| matches!(it.ticket.phase(), Phase::Up | Phase::Dialing);
-        self.current.as_ref().is_some_and(|it| it.late.is_none() && works(it))
+        self.current
+            .as_ref()
+            .is_some_and(|it| it.late.is_none() && works(it) && !it.has_had_its_turn())
     }
 
     /// Sends, moves or withdraws the request if that is due. Fails if no peer will serve it.
     fn review(&mut self, now: Instant) -> Result<(), Refusal> {
         self.spares_until.get_or_insert_with(|| now + MAX_STALL.min((self.deadline - now) / 2));
+        if !self.is_in_order() {
+            self.canvass(now);
+        }
         let next = match self.current.as_ref().map(|it| (it.ticket.phase(), it.late)) {
             // A peer that is cut off from the grantors cannot tell of that.
             None if !self.refusals.is_empty() && self.capability.status_cache().is_revoked() => {
@@ -209,6 +227,9 @@ impl<'a> Failover<'a> {
             Some((_, Some(Lateness::CutOff))) => {
                 self.withdraw_if_a_mirror_serves(now);
                 None
+            }
+            Some(_) if self.current.as_ref().is_some_and(Attempt::has_had_its_turn) => {
+                self.choose(now).filter(Candidate::is_promising)
             }
             // The connection is in order, or has ended and is about to say so.
             Some(_) => {
@@ -233,6 +254,7 @@ impl<'a> Failover<'a> {
             self.spares_until.filter(|_| !self.refusals.is_empty() || self.losses > 0);
         let (peer, chosen_as) = (to.peer.clone(), to.standing);
         let time_left = self.deadline - now;
+        self.tries += usize::from(!to.is_repeat);
         let attempt = Attempt {
             ticket,
             _owed: to.peer.owe(self.bytes),
@@ -240,6 +262,7 @@ impl<'a> Failover<'a> {
             chosen_as,
             time_left,
             sent_at: now,
+            shares_time: !to.is_repeat && self.patience.is_zero(),
             late: None,
             stalled: false,
             withdrawn: false,
@@ -272,6 +295,8 @@ impl<'a> Failover<'a> {
             self.deadline = self.deadline.max(now + OVERDUE.min(*time_left));
         }
         if !is_patient || self.has_unasked_copy(peer, now) {
+            // That copy may be the source that hangs, so the mirror's time is not held against the read.
+            self.deadline = self.deadline.max(now + *time_left);
             return self.on_refusal(peer, Refusal::NotHere);
         }
         self.send(&Candidate::again(peer.clone(), *chosen_as), now)
@@ -286,8 +311,11 @@ impl<'a> Failover<'a> {
     /// The request moves only once its peer confirms that it spent no unit. That peer is then
     /// avoided, so when the grantors themselves are away the moving soon stops.
     fn withdraw_if_a_mirror_serves(&mut self, now: Instant) {
-        if !self.choose(now).is_some_and(|next| next.is_promising()) {
+        if !self.choose(now).is_some_and(|next| self.is_worth_leaving_for(&next, now)) {
             self.probe_unable(now);
+            self.doubted_since.get_or_insert(now);
+            self.widen_if_grantors_work(now);
+            self.canvass(now);
         } else if let Some(attempt) = &mut self.current {
             attempt.withdrawn = true;
             attempt.ticket.cancel();
@@ -307,7 +335,7 @@ impl<'a> Failover<'a> {
             Event::Stalled => self.current = Some(Attempt { stalled: true, ..attempt }),
             Event::Late(lateness) => {
                 if lateness == Lateness::Overdue && !attempt.stalled {
-                    attempt.peer.avoid(Fault::Broken, Instant::now());
+                    self.capability.pool().on_fault(&attempt.peer, Fault::Broken, Instant::now());
                 }
                 attempt.late = Some(lateness);
                 self.current = Some(attempt);

@@ -50,7 +50,7 @@ impl Failover<'_> {
     pub(super) fn on_bad_proof(&mut self, peer: &Arc<Peer>) {
         tracing::warn!(peer = %peer.endpoint, path = %self.path, "a reply did not verify");
         let now = Instant::now();
-        peer.avoid(Fault::Broken, now);
+        self.capability.pool().on_fault(peer, Fault::Broken, now);
         self.record(peer, Refusal::Corrupt(self.path.clone()), now);
     }
 
@@ -190,7 +190,7 @@ impl Failover<'_> {
             || self.unheard().any(|peer| pool.standing(peer, now) != Standing::Down)
     }
 
-    fn refusal_by(&self, peer: &Arc<Peer>) -> Option<&Refused> {
+    pub(super) fn refusal_by(&self, peer: &Arc<Peer>) -> Option<&Refused> {
         self.refusals.iter().find(|refused| Arc::ptr_eq(&refused.peer, peer))
     }
 

@@ -266,6 +266,7 @@ impl Driver<'_> {
         (self.cut_off, self.check_at) = (cut_off, now);
         let Some((sent_at, queue)) = self.liveness.on_pong(now) else { return Ok(()) };
         self.note_distance();
+        self.blamed.upgrade().inspect(|peer| peer.on_word(!cut_off, now));
         let is_back = !cut_off && self.blamed.upgrade().is_some_and(|peer| peer.on_able());
         if self.link.on_answer(sent_at) || is_back {
             self.context.changes.on_peer(self.peer);

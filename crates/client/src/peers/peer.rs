@@ -70,8 +70,10 @@ pub(super) struct State {
     avoid_for: Backoff,
     /// The shortest round trip of its latest main connection.
     pub distance: Option<Duration>,
-    /// How many reads all peers had served when it was found unable.
-    pub unable_after: u64,
+    /// How many reads all peers had served when it failed one.
+    pub failed_after: u64,
+    /// When its last pong came, and whether that said that it reaches the grantors.
+    word: Option<(Instant, bool)>,
     /// When a waiting read last checked whether it can serve again.
     checked_at: Option<Instant>,
     figures: Option<Figures>,
@@ -90,7 +92,8 @@ impl Peer {
             avoid_until: None,
             avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
             distance: None,
-            unable_after: 0,
+            failed_after: 0,
+            word: None,
             checked_at: None,
             figures: None,
             pace: Pace::default(),
@@ -154,7 +157,18 @@ impl Peer {
 
     /// The peer has shown, or says, that it can get units. Returns whether that is news.
     pub(super) fn on_able(&self) -> bool {
-        self.state.lock().avoid_until.take_if(|(fault, _)| *fault == Fault::Unable).is_some()
+        let mut state = self.state.lock();
+        state.word.take_if(|(_, is_able)| !*is_able);
+        state.avoid_until.take_if(|(fault, _)| *fault == Fault::Unable).is_some()
+    }
+
+    pub(super) fn on_word(&self, is_able: bool, now: Instant) {
+        self.state.lock().word = Some((now, is_able));
+    }
+
+    /// Whether it reaches the grantors, if it has said lately.
+    pub fn says_able(&self, now: Instant) -> Option<bool> {
+        self.state.lock().word.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, is_able)| is_able)
     }
 
     /// Whether a waiting read may check on the peer now. One does it for all, by a request or a

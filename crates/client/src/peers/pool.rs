@@ -140,19 +140,25 @@ impl Pool {
 
     /// Records that `peer` could not serve a read.
     pub fn on_unable(&self, peer: &Peer, now: Instant) {
-        let mut state = peer.state.lock();
-        if state.standing(now).is_serving() {
-            state.unable_after = self.served();
-        }
-        drop(state);
-        peer.avoid(Fault::Unable, now);
+        self.on_fault(peer, Fault::Unable, now);
     }
 
-    /// Whether other peers have served since `peer` was found unable, so that the fault is its own.
+    /// Records a fault that may be the peer's own, or that of all.
+    pub fn on_fault(&self, peer: &Peer, fault: Fault, now: Instant) {
+        let mut state = peer.state.lock();
+        if state.standing(now).is_serving() {
+            state.failed_after = self.served();
+        }
+        drop(state);
+        peer.avoid(fault, now);
+    }
+
+    /// Whether other peers have served since `peer` failed, so that the fault is its own.
     pub fn fails_alone(&self, peer: &Peer, standing: Standing) -> bool {
         match standing {
-            Standing::Avoided(Fault::Unable, _) => self.served() > peer.state.lock().unable_after,
-            _ => matches!(standing, Standing::Avoided(Fault::Lacking, _)),
+            Standing::Avoided(Fault::Lacking, _) => true,
+            Standing::Avoided(..) => self.served() > peer.state.lock().failed_after,
+            _ => false,
         }
     }
 

@@ -97,15 +97,51 @@ async fn reads_stop_moving_when_every_peer_waits_for_the_grantors() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_reads_keeps_to_three_of_many_mirrors_while_the_grantors_are_slow() {
-    let world = World::new(12, &[("f", 10)]);
-    let capability = world.capability();
-    (0..12).for_each(|peer| world.set(peer, Mood::Dark));
-    for _ in 0..100 {
-        let capability = capability.clone();
-        tokio::spawn(async move { read(&capability).await });
-        sleep(ms(10)).await;
+    // While the group answers, the others are pinged, which costs the grantors nothing.
+    for (no_majority, dialed) in [(true, 3), (false, 12)] {
+        let world = World::new(12, &[("f", 10)]);
+        world.state().no_majority = no_majority;
+        let capability = world.capability();
+        (0..12).for_each(|peer| world.set(peer, Mood::Dark));
+        for _ in 0..100 {
+            let capability = capability.clone();
+            tokio::spawn(async move { read(&capability).await });
+            sleep(ms(10)).await;
+        }
+        let peers = &world.state().peers;
+        assert_eq!(peers.iter().filter(|peer| !peer.requests.is_empty()).count(), 3);
+        assert_eq!(peers.iter().filter(|peer| peer.open > 0).count(), dialed);
     }
-    assert_eq!(world.state().peers.iter().filter(|peer| peer.open > 0).count(), 3);
+}
+
+/// A client with nothing cached, all of whose peers but its last choice are in this mood.
+async fn with_one_good_peer(others: usize, mood: Mood) -> (World, Capability) {
+    let world = World::new(others + 1, &[("f", 10)]);
+    world.state().peers.iter_mut().for_each(|peer| peer.distance = ms(1));
+    world.ranking().await[..others].iter().for_each(|peer| world.set(*peer, mood.clone()));
+    let capability = world.capability();
+    (world, capability)
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_peers_that_are_cut_off_or_silent_cost_a_read_no_more_than_a_few() {
+    for (others, mood, limit) in
+        [(3, Mood::Dark, 200), (40, Mood::Dark, 250), (60, Mood::Paused, 500)]
+    {
+        let (world, capability) = with_one_good_peer(others, mood).await;
+        let wait = read(&capability).await.unwrap();
+        assert!(wait < ms(limit), "{wait:?} behind {others}");
+        assert!(read(&capability).await.unwrap() < ms(5));
+        assert_eq!(world.spent(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_whose_disks_hang_leave_time_for_the_next() {
+    for others in 2..=5 {
+        let (_world, capability) = with_one_good_peer(others, Mood::Slow(ms(99_000))).await;
+        read(&capability).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
