@@ -71,10 +71,6 @@ impl Ledger {
         Some((versions.get(root)?.version, scope))
     }
 
-    pub(crate) fn is_damaged(&self, share: ShareId, peer: DeviceRef, root: Hash) -> bool {
-        self.format6.damaged.contains(&(share, peer, root))
-    }
-
     /// Drops the marks of the versions that the share's mirrors are no longer said to hold.
     pub(crate) fn trim_damaged(&mut self, share: ShareId) {
         let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());

@@ -157,6 +157,10 @@ impl Ledger {
         together(&held, effort)?.map_or(Ok(false), |all| all.includes_within(scope, effort))
     }
 
+    pub(crate) fn is_damaged(&self, share: ShareId, peer: DeviceRef, root: Hash) -> bool {
+        self.format6.damaged.contains(&(share, peer, root))
+    }
+
     fn whole_copies(&self, share: ShareId, root: Hash) -> impl Iterator<Item = &MirrorCopy> {
         let holding = self.copies_by_peer(share).filter(move |(_, copy)| copy.has(root));
         holding.filter(move |(peer, _)| !self.is_damaged(share, *peer, root)).map(|(_, copy)| copy)
