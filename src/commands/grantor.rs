@@ -53,8 +53,8 @@ pub struct Run {
     /// The key of the administrator who may found a group with this grantor, or add it to one
     #[arg(long, value_name = "KEY")]
     founder: Option<DeviceId>,
-    /// State that the disk is exactly as this grantor last left it, so that it votes without proof.
-    /// If it is an older copy, a revocation may be undone
+    /// State that the disk is exactly as this grantor last left it, and that no other copy will
+    /// run again, so that it votes without proof. If that is untrue, a revocation may be undone
     #[arg(long)]
     vouch: bool,
     /// Serve Prometheus /metrics and /health here

@@ -105,8 +105,9 @@ impl Replica {
     /// Answers a beacon. Returns whether this replica knows of no later term.
     pub fn hear_beacon(&self, from: DeviceId, term: u64, has_majority: bool) -> bool {
         let is_current = self.term() <= term;
-        let round_trip = || self.members.link(from, Channel::Beacons)?.round_trip();
-        let is_reached = from == self.members.me() || round_trip().is_some();
+        // What answers at the leader's address may be another copy of its home.
+        let link = || self.members.link(from, Channel::Beacons);
+        let is_reached = from == self.members.me() || link().is_some_and(|it| it.reaches_replica());
         if has_majority && is_current && self.detector.lock().heeds(is_reached) {
             let mut detector = self.detector.lock();
             let due = detector.campaign_at();

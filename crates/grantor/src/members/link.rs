@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use countdown_model::group::Endpoint;
@@ -46,6 +47,7 @@ pub struct Link {
 #[derive(Default)]
 struct Shared {
     round_trip: Mutex<Option<Duration>>,
+    is_held_back: AtomicBool,
     lost: Notify,
 }
 
@@ -107,6 +109,11 @@ impl Link {
     /// count: each cut would slow the next election.
     pub fn round_trip(&self) -> Option<Duration> {
         *self.shared.round_trip.lock()
+    }
+
+    /// Whether a grantor that takes part in the group answers. One that is held back does not.
+    pub fn reaches_replica(&self) -> bool {
+        self.round_trip().is_some() && !self.shared.is_held_back.load(Ordering::Relaxed)
     }
 }
 
@@ -171,7 +178,9 @@ impl Driver {
                 flushed = writer.flush(), if unsent > 0 => flushed?,
                 message = reader.message::<(u64, Response)>() => {
                     match message? {
-                        (PING_ID, _) => {
+                        (PING_ID, response) => {
+                            let is_held_back = matches!(response, Response::Declined);
+                            self.shared.is_held_back.store(is_held_back, Ordering::Relaxed);
                             timed_ping.take().inspect(|sent| distance.sample(sent.elapsed()));
                             liveness.end_ping(Instant::now().into_std());
                         }

@@ -72,7 +72,7 @@ pub struct GroupInfo {
 /// The comment on each names its [`Response`].
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// `Done`.
+    /// `Done`, or `Declined` from a grantor that is held back.
     Ping,
     /// `Done`, unless the receiver knows of a later term. The sender leads in `term`.
     Beacon { term: u64, has_majority: bool },

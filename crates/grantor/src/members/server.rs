@@ -218,7 +218,8 @@ async fn answer(
     request: Request,
 ) -> Option<Response> {
     Some(match request {
-        Request::Ping | Request::Batches(_) | Request::Notices(_) => Response::Done,
+        Request::Ping => replica.map(|_| Response::Done)?,
+        Request::Batches(_) | Request::Notices(_) => Response::Done,
         Request::Beacon { term, has_majority } => {
             replica?.hear_beacon(from, term, has_majority).then_some(Response::Done)?
         }

@@ -145,8 +145,9 @@ fn advice(obstacle: &Obstacle, has_data: bool) -> String {
         Obstacle::NoLeader => "it waits for the others to elect a leader".into(),
         Obstacle::Silent(silent) => {
             let silent: Vec<_> = silent.iter().map(ToString::to_string).collect();
-            let vouch = ". If that cannot be done and this folder is surely as the grantor left \
-                         it, restart this grantor with `--vouch`";
+            let vouch = ". If that cannot be done, this folder is surely as the grantor left it, \
+                         and every other copy of its home is deleted, restart this grantor with \
+                         `--vouch`";
             format!(
                 "it does not vote until it has heard from {}, which may hold a newer log; start \
                  or reconnect them, or if other grantors have replaced them, name this one in \

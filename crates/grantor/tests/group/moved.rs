@@ -180,3 +180,28 @@ async fn a_second_copy_of_a_home_leaves_the_one_that_works_alone() {
     assert_eq!(cluster.grantor(original).stats().recoveries_total, 0);
     assert_eq!(cluster.grantor(original).status().trouble, None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_leads_from_elsewhere_yields_to_the_one_at_the_members_address() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    cluster.agree().await;
+    cluster.kill(2).await;
+    let cap = grant(&group).await;
+    cluster.kill(1).await;
+    cluster.kill(0).await;
+
+    // The home with the witness runs where nobody dials it, and only its log can win.
+    let stray = cluster.copy_of(0).await;
+    cluster.kill(stray).await;
+    cluster.members[stray].drive = cluster.members[0].drive.clone();
+    start_on(&mut cluster, 0, SimDrive::new(0)).await;
+    cluster.start(stray).await;
+    cluster.start(2).await;
+    let leads = || (cluster.grantor(stray).status().role == Role::Leader).then_some(());
+    eventually("the stray copy leads", leads).await;
+    cluster.start(1).await;
+
+    cluster.trouble(stray, "another copy of its home is at work").await;
+    assert!(is_live(&group, cap).await);
+    grant(&group).await;
+}
