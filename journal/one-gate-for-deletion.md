@@ -31,8 +31,8 @@ lived in the command, which guessed from the ledger who else had a copy. The dev
 
 ## The rule
 
-With no leave, a device keeps its latest whole version, and any file whose bytes a kept version has without a known copy in the store. That second part goes by size and
-hash, not by the records, so it also holds when the records are wrong. An ordinary prune needs no more, and so no publisher.
+With no leave, a device keeps the latest version that it sees whole and all since, or everything if it sees none. It also keeps any file whose bytes a kept version has without a known copy in the store. That second part goes by size and
+hash, not by the records, so it also holds when the records are wrong. A second copy of a kept file goes only once the first has been read. An ordinary prune needs no more, and so no publisher.
 
 A leave comes in one of three ways:
 
@@ -42,7 +42,7 @@ A leave comes in one of three ways:
 
 A mirror never counts on what another has fetched. The command may, for a prune, since a kept version stays; the mirror that is counted on is then given no leave.
 
-For `unshare` the proof is a copy outside every store of that device, synced and hashed from the disk. Sizes and times would miss rot that nobody has read yet. For `prune`
+For `unshare` the proof is a copy outside every device's store, synced and hashed from the disk. Sizes and times would miss rot that nobody has read yet. For `prune`
 they are enough, with no file withdrawn: it runs often, and leaves the mirrors a whole version anyway.
 
 ## Costs and limits

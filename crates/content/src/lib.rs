@@ -55,8 +55,8 @@ pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetching, Unserved};
 pub use library::{
     Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
-    LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, ShareOptions, Shared, Suspects,
-    Unshareable, Watched,
+    LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK, ShareOptions, Shared,
+    Suspects, Unshareable, Watched, has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -1,7 +1,8 @@
 //! The gate that every deletion of a version's content passes.
 //!
-//! Without a [`Leave`], a device deletes only what it can see that nothing needs. It keeps its latest
-//! whole version, and each file whose bytes a remaining version has and could not otherwise find.
+//! Without a [`Leave`], a device deletes only what it can see that nothing needs. It keeps the latest
+//! version that it sees whole and all since, and each file whose bytes a remaining version has and
+//! could not otherwise find.
 
 use std::collections::HashSet;
 use std::fs;
@@ -10,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use countdown_content::{Library, LibraryError, Needed};
+use countdown_host::durable;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
@@ -51,14 +53,12 @@ pub fn forget(
         // The files first: a repeat needs the records, to show again that another copy is whole.
         freed = sweep(&folder, &[], &Needed::default(), false, &adopted).map_err(local)?;
     } else if has_files && (leave == Leave::None || takes_all) {
-        let whole = versions.iter().find(|root| library.holds(share, **root, scope));
-        let staying = [whole, versions.first().filter(|_| takes_all)];
-        let count = roots.len();
-        roots.retain(|root| !staying.contains(&Some(root)));
-        freed.has_withheld = takes_all || roots.len() < count;
-        if versions.is_empty() {
-            return Ok(freed);
-        }
+        // One that is not whole just now may lack only a file, or a disk that is not mounted.
+        let whole = versions.iter().position(|root| library.holds(share, *root, scope));
+        let Some(whole) = whole else { return Ok(Freed { bytes: 0, has_withheld: true }) };
+        let (count, staying) = (roots.len(), HashSet::<_>::from_iter(&versions[..=whole]));
+        roots.retain(|root| !staying.contains(root));
+        freed.has_withheld = roots.len() < count;
     }
     let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
     let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
@@ -84,7 +84,7 @@ pub(crate) fn give_up_tree(folder: &Path, newest: Hash, leave: Leave) -> Result<
 }
 
 /// The folders of `kept` versions stay whole, as a download may be under way in them. With `spares`,
-/// so do the files that have needed bytes.
+/// so do the files that have needed bytes. None goes for a copy that has not been read.
 fn sweep(
     folder: &Path,
     kept: &[Hash],
@@ -106,11 +106,12 @@ fn sweep(
     }
     // Releases before 0.5 let another share adopt a folder in here.
     waiting.retain(|_| !adopted.contains(&folder));
-    let sizes: HashSet<_> = needed.bytes.iter().filter(|_| spares).map(|(size, _)| *size).collect();
+    let lacking = needed.bytes.iter().filter(|_| spares);
+    let sizes: HashSet<_> = lacking.chain(needed.stored.keys()).map(|(size, _)| *size).collect();
     let (mut freed, mut folders) = (Freed::default(), vec![folder]);
     while let Some(path) = waiting.pop() {
         let found = deep::look(&path)?;
-        if adopted.contains(&path) || needed.files.contains(&path) {
+        if adopted.contains(&path) || needed.files.contains(&*path) {
             continue;
         }
         if found.is_dir() {
@@ -120,11 +121,21 @@ fn sweep(
             folders.push(path);
             continue;
         }
-        let is_needed = |content: &_| needed.bytes.contains(content);
-        // One that cannot be read just now may have any bytes.
-        if found.is_file()
-            && !matches!(content_among(&path, found.len(), &sizes, is_needed), Ok(None))
-        {
+        let content = match found.is_file() && !needed.spent.contains(&path) {
+            true => content_among(&path, found.len(), &sizes, |content| needed.wants(content)),
+            false => Ok(None),
+        };
+        let is_spare = match content {
+            Ok(Some(content)) => match needed.stored.get(&content) {
+                Some(place) if adopted.iter().any(|it| place.starts_with(it)) => false,
+                Some(place) => mend(place, content, &path).is_ok(),
+                None => !spares,
+            },
+            Ok(None) => true,
+            // One that cannot be read just now may have any bytes.
+            Err(_) => !spares,
+        };
+        if !is_spare {
             freed.has_withheld = true;
             continue;
         }
@@ -134,6 +145,21 @@ fn sweep(
     // Only those that are empty by now go.
     folders.iter().rev().for_each(|folder| drop(deep::at(folder, |it| fs::remove_dir(it))));
     Ok(freed)
+}
+
+/// Sees to it that `place` has `content`, which the file `spare` has.
+fn mend(place: &Path, content: (u64, Hash), spare: &Path) -> io::Result<()> {
+    let (size, _) = content;
+    if let Ok(Some(_)) = content_among(place, size, &HashSet::from([size]), |it| *it == content) {
+        return Ok(());
+    }
+    let folder = place.parent().ok_or(ErrorKind::InvalidInput)?;
+    deep::make_folders(folder)?;
+    let draft = spare.with_file_name(format!(".mending-{}", content.1));
+    deep::remove_file(&draft).ok();
+    deep::link(spare, &draft)?;
+    deep::rename(&draft, place)?;
+    durable::sync_folder(&deep::open(folder)?)
 }
 
 fn has_files(folder: &Path) -> io::Result<bool> {

@@ -85,7 +85,7 @@ impl Replicator {
     ) -> Result<Option<Holdings>, Refusal> {
         if is_a_mirrors_own(&self.home, &folder) {
             return Err(Refusal::BadInput(format!(
-                "`{}` is among this device's copies as a mirror, which it changes and deletes; \
+                "`{}` is among a mirror's own copies, which it changes and deletes; \
                  adopt a copy made with `cp -al`, which takes no more disk",
                 folder.display()
             )));

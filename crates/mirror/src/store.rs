@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::STORES;
+use countdown_content::{STORES, STORES_MARK, has_stores};
 use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
@@ -26,10 +26,13 @@ struct Copies {
     earlier: BTreeSet<(Name, PathBuf)>,
 }
 
-/// Whether `folder` lies among the copies in `home`, where a mirror deletes what it does not know.
+/// Whether `folder` lies among the copies in `home` or in another, where a mirror deletes what it
+/// does not know.
 pub fn is_a_mirrors_own(home: &Home, folder: &Path) -> bool {
-    let (top, folder) = (Store(home).top().canonicalize(), folder.canonicalize());
-    top.is_ok_and(|top| folder.is_ok_and(|folder| folder.starts_with(top)))
+    let (top, Ok(folder)) = (Store(home).top().canonicalize(), folder.canonicalize()) else {
+        return false;
+    };
+    top.is_ok_and(|top| folder.starts_with(top)) || folder.ancestors().any(has_stores)
 }
 
 /// The folder with what the device has fetched of `share`, if it is or was a mirror of that.
@@ -60,7 +63,10 @@ impl Store<'_> {
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
         let folder = self.share(share).join(root.to_string());
-        fs::create_dir_all(&folder).map(|()| folder).map_err(local)
+        fs::create_dir_all(&folder).map_err(local)?;
+        // A full disk gets it later.
+        fs::File::create_new(self.top().join(STORES_MARK)).ok();
+        Ok(folder)
     }
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {

@@ -8,6 +8,7 @@ use countdown_model::command::Command;
 use serde_json::json;
 
 use crate::common::{Cluster, MIB, eventually, noise, write};
+use crate::true_copies::shell;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
 
@@ -171,4 +172,56 @@ fn prune_does_not_believe_a_report_of_a_copy_that_is_gone() {
     fs::write(fetched.join("one/cut"), "").unwrap();
     assert!(cluster.admin().refused(2, "prune reel --keep 1").contains("--last-copy"));
     assert!(has(&cluster, "homes/peer-1", "one/cut"));
+}
+
+#[test]
+fn prune_gives_a_kept_version_the_good_copy_of_a_file_that_has_rotted() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(100));
+    cluster.share(&[("notes", 10)]);
+    let root = admin.json("share reel --name reel --wait")["version"].take();
+    write(cluster.path("reel/one/cut"), "recut");
+    admin.ok("share reel --name reel --wait");
+    // What a repair of the second version alone leaves.
+    let rot = "f=$(ls homes/peer-1/mirrors/reel/[0-9a-f]*/one/cut -S | head -1); touch -r $f time; \
+               echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
+    shell(&cluster, rot);
+    let repair = format!("homes/peer-1/mirrors/reel/{}/one/cut", root.as_str().unwrap());
+    write(cluster.path(&repair), noise("one/cut", MIB));
+
+    admin.ok("prune reel --keep 1");
+    assert!(!cluster.path(repair).exists());
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} one/cut")) == noise("one/cut", MIB));
+}
+
+#[test]
+fn the_store_of_another_device_is_neither_shared_nor_counted_on() {
+    let cluster = show();
+    let admin = cluster.admin();
+    assert!(admin.refused(2, &format!("share {TREE} --name reel")).contains("a mirror's own"));
+    // The shared folder has come to lie in a store, on a disk that a home links to.
+    shell(&cluster, "mkdir -p disk/reel; cp -a reel disk/reel/newest");
+    admin.ok("share disk/reel/newest --name reel --wait");
+    shell(&cluster, "rm -r reel; cp homes/peer-1/mirrors/.countdown-mirror disk");
+    assert!(admin.refused(2, "unshare reel").contains("--last-copy"));
+    shell(&cluster, "rm disk/.countdown-mirror");
+    admin.ok("unshare reel");
+}
+
+#[test]
+fn a_late_prune_keeps_a_version_whose_adopted_folder_is_away() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("plate", 10), ("comp", MIB)]);
+    write(cluster.path("adopted/plate"), noise("plate", 10));
+    cluster.device("peer-1").ok("mirror adopt reel adopted");
+    admin.ok("mirror add reel --to peer-1");
+    cluster.stop("admin");
+    cluster.share(&[("comp", MIB + 1)]);
+    cluster.stop("peer-1");
+    admin.refused(6, "prune reel --keep 1");
+    shell(&cluster, "rm -r reel; mv adopted unmounted");
+    cluster.restart("peer-1");
+    assert!(admin.refused(6, "mirror verify reel").contains("keeps trying"));
+    assert!(has(&cluster, "homes/peer-1", "comp"));
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::ops::{ControlFlow, Range};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use countdown_host::durable;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::copy::FileCopy;
-use super::layout::TREES;
+use super::layout::{TREES, has_stores};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
@@ -164,13 +164,13 @@ impl Library {
     ) -> bool {
         let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
         let store = share_dir.store();
-        self.holds_within(share, root, scope, |copy| copy.is_within(&store, adopted))
+        self.holds_within(share, root, scope, |_, copy| copy.is_within(&store, adopted))
     }
 
     /// Whether every file in `scope` of the version has a copy that is not withdrawn, with the size
     /// and times that it had when it was hashed. Reads only what was withdrawn, and changes nothing.
     pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
-        self.holds_within(share, root, scope, |_| true)
+        self.holds_within(share, root, scope, |_, _| true)
     }
 
     fn holds_within(
@@ -178,7 +178,7 @@ impl Library {
         share: ShareId,
         root: Hash,
         scope: &Scope,
-        counts: impl Fn(&FileCopy) -> bool + Sync,
+        counts: impl Fn(&SharePath, &FileCopy) -> bool + Sync,
     ) -> bool {
         let Ok(version) = self.bound_version(share, root) else { return false };
         let share_dir = &version.share_dir;
@@ -193,7 +193,7 @@ impl Library {
             let is_intact = |copy: FileCopy| {
                 copy.has_tree(&packs)
                     && !suspects.include(&path, &copy)
-                    && counts(&copy)
+                    && counts(&path, &copy)
                     && copy.is_untouched(&path)
             };
             !scope.covers(&path) || copy.is_some_and(is_intact)
@@ -211,20 +211,30 @@ impl Library {
         progress: impl Fn() -> ControlFlow<()> + Sync,
     ) -> bool {
         let goes_on = || progress().is_continue();
-        let root = match check {
-            Check::Held { root, scope } => {
-                return self.holds_within(share, *root, scope, |_| goes_on());
-            }
-            Check::Outside { root } => *root,
-        };
+        let (Check::Held { root, .. } | Check::Outside { root }) = *check;
         let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
-        let (stores, folders) = ([self.layout.stores(), share_dir.store()], Mutex::new(Vec::new()));
-        let is_outside = |copy: &FileCopy| {
+        let (store, plain) = (share_dir.store(), Mutex::new(HashSet::new()));
+        // Another device's store may be in reach, and that device may be about to empty it.
+        let is_in_no_store = |path: &SharePath, copy: &FileCopy| {
+            let (place, mut plain) = (copy.place(path), plain.lock());
+            let new = place.ancestors().skip(1).take_while(|it| !plain.contains(*it));
+            let new = Vec::from_iter(new.map(Path::to_owned));
+            let is_plain = !place.starts_with(&store) && !new.iter().any(|it| has_stores(it));
+            plain.extend(new.into_iter().filter(|_| is_plain));
+            is_plain
+        };
+        if let Check::Held { scope, .. } = check {
+            return self.holds_within(share, root, scope, |path, copy| {
+                (copy.is_within(&store, &[]) || is_in_no_store(path, copy)) && goes_on()
+            });
+        }
+        let (stores, folders) = (self.layout.stores(), Mutex::new(Vec::new()));
+        let is_outside = |path: &SharePath, copy: &FileCopy| {
             let (folder, mut folders) = (&*copy.spot.site.folder, folders.lock());
             if !folders.iter().any(|it| it == folder) {
                 folders.push(folder.to_owned());
             }
-            !stores.iter().any(|store| folder.starts_with(store)) && goes_on()
+            !folder.starts_with(&stores) && is_in_no_store(path, copy) && goes_on()
         };
         // Nobody has synced a folder that was only shared.
         let is_synced = |folder: &PathBuf| {

@@ -4,15 +4,16 @@
 //! before the next begins, so a kill leaves every other version whole, and the next call carries on.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_host::durable;
-use countdown_model::{Hash, Name, ShareId};
+use countdown_model::{Hash, Name, ShareId, SharePath};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
@@ -35,9 +36,13 @@ type Used = BTreeMap<u32, Vec<Range<u64>>>;
 #[derive(Default)]
 pub struct Needed {
     /// The files that they use.
-    pub files: HashSet<PathBuf>,
+    pub files: HashSet<Arc<Path>>,
     /// The sizes and hashes of their files for which they know of no copy that surely stays.
     pub bytes: HashSet<(u64, Hash)>,
+    /// Where in the store their records have each size and hash. The file may have rotted since.
+    pub stored: HashMap<(u64, Hash), Arc<Path>>,
+    /// Files that only the deleted versions used, for bytes that no other version has.
+    pub spent: HashSet<PathBuf>,
 }
 
 impl Library {
@@ -86,33 +91,49 @@ impl Library {
         {
             problems::restore(&share_dir, &note.problem);
         }
-        for version in gone.into_iter().map(|root| share_dir.version(root)) {
-            fs::remove_file(&version).map_err(LibraryError::store(&version))?;
-        }
-        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
 
         let (mut marks, mut seen) = (Marks::default(), HashSet::new());
         let store = Some(share_dir.store()).filter(|store| store.exists());
         // First, since a folder that several versions have is read once.
         kept.sort_by_key(|root| Some(*root) != elsewhere);
         for root in kept {
-            let is_safe = |copy: Option<&FileCopy>| {
-                let is_stored =
-                    |store| copy.is_some_and(|it| it.spot.site.folder.starts_with(store));
-                Some(root) == elsewhere || store.as_ref().is_some_and(is_stored)
-            };
             let marked = StoredVersion::open(share_dir.clone(), root).and_then(|version| {
-                version
-                    .folders(0, |_, address| address.is_new(&mut seen))
-                    .try_for_each(|folder| marks.add(&folder?, store.is_some().then_some(is_safe)))
+                version.folders(0, |_, address| address.is_new(&mut seen)).try_for_each(|folder| {
+                    marks.add(&folder?, store.as_deref(), Some(root) == elsewhere)
+                })
             });
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
         }
+        for root in gone {
+            // It only spares the sweep some hashing.
+            if let Some(Ok(version)) =
+                store.as_ref().map(|_| StoredVersion::open(share_dir.clone(), root))
+            {
+                let files = version.files(0, |_, address| address.is_new(&mut seen)).flatten();
+                files.for_each(|(path, copy)| marks.needed.note_gone(&path, copy));
+            }
+            let version = share_dir.version(root);
+            fs::remove_file(&version).map_err(LibraryError::store(&version))?;
+        }
+        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
         marks.add_places(&Bases::load(&share_dir).places());
         trim(&share_dir, &FOLDERS, marks.folders)?;
         trim(&share_dir, &TREES, marks.trees)?;
-        marks.needed.bytes.retain(|content| !marks.safe.contains(content));
+        let Needed { bytes, stored, .. } = &mut marks.needed;
+        bytes.retain(|it| !marks.elsewhere.contains(it) && !stored.contains_key(it));
         Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
+    }
+}
+
+impl Needed {
+    /// Whether a remaining version has these bytes, and may have no other copy.
+    pub fn wants(&self, content: &(u64, Hash)) -> bool {
+        self.bytes.contains(content) || self.stored.contains_key(content)
+    }
+
+    fn note_gone(&mut self, path: &SharePath, copy: Option<FileCopy>) {
+        let spent = copy.filter(|copy| !self.wants(&copy.entry.content()));
+        self.spent.extend(spent.map(|copy| copy.place(path)));
     }
 }
 
@@ -121,7 +142,7 @@ struct Marks {
     folders: Used,
     trees: Used,
     needed: Needed,
-    safe: HashSet<(u64, Hash)>,
+    elsewhere: HashSet<(u64, Hash)>,
 }
 
 impl Marks {
@@ -132,24 +153,29 @@ impl Marks {
         }
     }
 
-    /// Without `is_safe` there is no store, and so no file to keep.
+    /// Without a `store` there is no file to keep.
     fn add(
         &mut self,
         folder: &StoredFolder,
-        is_safe: Option<impl Fn(Option<&FileCopy>) -> bool>,
+        store: Option<&Path>,
+        is_elsewhere: bool,
     ) -> Result<(), Fault> {
         self.add_places(&folder.places);
         for (position, row) in folder.folder.rows.iter().enumerate() {
             let (Target::File(entry), copy) = (&row.target, folder.copy(position)) else {
                 continue;
             };
-            match is_safe.as_ref().map(|is_safe| is_safe(copy.as_ref())) {
-                Some(true) => drop(self.safe.insert(entry.content())),
-                Some(false) => drop(self.needed.bytes.insert(entry.content())),
-                None => {}
+            if store.is_some() {
+                let contents =
+                    if is_elsewhere { &mut self.elsewhere } else { &mut self.needed.bytes };
+                contents.insert(entry.content());
             }
             let Some(copy) = copy else { continue };
-            self.needed.files.insert(copy.place(&folder.path.join(&row.name)?));
+            let place = Arc::<Path>::from(copy.place(&folder.path.join(&row.name)?));
+            if store.is_some_and(|store| place.starts_with(store)) {
+                self.needed.stored.entry(entry.content()).or_insert(place.clone());
+            }
+            self.needed.files.insert(place);
             let tree = copy.spot.tree_at..copy.spot.tree_at + copy.tree_bytes();
             if !tree.is_empty() {
                 self.trees.entry(copy.spot.pack).or_default().push(tree);

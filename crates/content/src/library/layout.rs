@@ -35,6 +35,8 @@ const POINTER: Format = Format { magic: *b"CNTDNPTR", version: 1 };
 const DRAFT_PREFIX: &str = ".draft-";
 /// The folder beside a library in which a mirror keeps what it fetches, by the share's name.
 pub const STORES: &str = "mirrors";
+/// An empty file in that folder. It tells other devices what the folder is, wherever they find it.
+pub const STORES_MARK: &str = ".countdown-mirror";
 
 /// The trees of files' hashes.
 pub(super) const TREES: Packs =
@@ -222,6 +224,12 @@ impl ShareDir {
     pub fn set_latest(&self, root: Hash) -> Result<(), LibraryError> {
         write(&self.dir.join("latest"), &POINTER, &root.0)
     }
+}
+
+/// Whether `folder` has the stores of some device. Those of releases before 0.5 have no mark.
+pub fn has_stores(folder: &Path) -> bool {
+    folder.join(STORES_MARK).exists()
+        || (folder.ends_with(STORES) && folder.with_file_name("library/bound").exists())
 }
 
 /// A private file beside `path` that starts with `format`, and vanishes unless it is given a name.
