@@ -35,7 +35,7 @@ rsync compares whole seconds, so a mount waits out the second in which the last 
 | One path was read with two contents | Misses the usual case: the old scene with the new texture |
 | **Neither the first nor the last version has all that was delivered** | Kept. It costs listings only at the check, and only if two versions were read |
 
-A job that fits only some version in between fails too. Keeping every version for that would hold their listings in memory.
+A job that fitted only some version in between failed too, until [that was mended](bugs/r43-check-fails-true-job.md).
 
 ## `curl -C -`
 
@@ -61,4 +61,4 @@ share one file for each share, and a call on a moving handle costs one `lseek`. 
 
 An `open` of a replaced inode gets ESTALE, so that the kernel walks the path again. A descriptor's path leads to the same inode, and failed twice.
 The mount now takes a thread's second try at the same inode as the sign of that, and opens the file that is already open.
-Threads outside the mount's process namespace have no number, so they still get ESTALE.
+Threads outside the mount's process namespace have no number, and needed [another way](bugs/r44-estale-outside-namespace.md).

@@ -120,7 +120,9 @@ impl Mount {
 impl Unmount {
     pub fn run(self, context: &Context) -> Result<()> {
         let mixed = self.check.then(|| countdown_mount::check_one_version(&self.dir).err());
-        let refused = countdown_mount::unmount(&self.dir).map_err(failed("unmount", &self.dir))?;
+        let records = context.home.path().join(RECORDS);
+        let refused =
+            countdown_mount::unmount(&self.dir, &records).map_err(failed("unmount", &self.dir))?;
         let calls = refused.as_ref().map(|refused| refused.calls);
         let text = format!("unmounted {}", shown(&self.dir));
         let trouble = match refused {

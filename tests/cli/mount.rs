@@ -1,5 +1,8 @@
 //! The mount, read by real oiiotool, ffmpeg, diff and mmap.
 
+mod dates;
+mod names;
+
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};

@@ -16,20 +16,20 @@ fn grant_following(cluster: &Cluster) -> String {
 }
 
 /// A mirror keeps the old bytes.
-fn mirrored(files: &[(&str, usize)]) -> Cluster {
+pub fn mirrored(files: &[(&str, usize)]) -> Cluster {
     let cluster = Cluster::with(1, 1);
     cluster.share(files);
     cluster.admin().ok("mirror add reel --to peer-1");
     cluster
 }
 
-fn publish(cluster: &Cluster, change: &str) {
+pub fn publish(cluster: &Cluster, change: &str) {
     shell(cluster, &format!("cd reel; {change}"));
     cluster.admin().ok("share reel --name reel --wait --allow-shrink");
 }
 
 #[track_caller]
-fn await_name(cluster: &Cluster, path: &str) {
+pub fn await_name(cluster: &Cluster, path: &str) {
     eventually(path, || cluster.path(path).exists().then_some(()));
 }
 

@@ -4,18 +4,23 @@
 //! old bytes meanwhile is newer than the owner's time, and `make` would keep it. So a name has its
 //! owner's time, unless it has changed since this device showed it and the device read an earlier
 //! version after that time. Such a change is *late*, and is dated when the mount first shows it.
+//!
+//! rsync compares only sizes and whole seconds. So other bytes never show both of a file that was opened.
 
 use std::collections::HashMap;
 
-use countdown_client::{Kind, Modified};
+use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
 
+pub const SECOND: i64 = 1_000_000_000;
 /// Past this many records all are forgotten, and every name counts as changed.
 const MAX_RECORDS: usize = 4 << 20;
-/// The key of the record whose `used` is when a file was last opened.
+/// The key of the record whose `used` is when the device last read.
 const LAST_READ: u64 = 0;
 /// The content of a name that did not exist.
 const ABSENT: u64 = 0;
+/// That of one that did, and was then sought in vain.
+const LEFT: u64 = 1;
 /// The scope under which a new folder's names are known: it had none.
 const EVERY_SCOPE: u64 = 0;
 
@@ -27,6 +32,8 @@ pub struct Dates {
     by_identity: HashMap<u64, i64>,
     /// The latest version that was shown. Answers from earlier ones are not recorded.
     number: u64,
+    /// The latest `used`, which only rises, whatever the clock does.
+    used: i64,
     /// What the caller has yet to store.
     pub unsaved: Vec<(u64, Record)>,
 }
@@ -45,6 +52,7 @@ pub struct Record {
 impl Dates {
     /// Takes a stored record.
     pub fn load(&mut self, key: u64, record: Record) {
+        self.used = self.used.max(record.used);
         if self.records.get(&key).is_none_or(|known| known.used <= record.used) {
             self.records.insert(key, record);
             self.by_identity.insert(record.identity(), record.date);
@@ -62,7 +70,7 @@ impl Dates {
         self.records.len()
     }
 
-    /// When this device last read a file of the share.
+    /// When this device last opened a file, listed a folder or followed a link of the share.
     pub fn last_read(&self) -> Modified {
         Modified(self.records.get(&LAST_READ).map_or(i64::MIN, |record| record.used))
     }
@@ -76,9 +84,16 @@ impl Dates {
     pub fn date(&mut self, path: &SharePath, kind: &Kind, stamp: Stamp, now: Modified) -> Modified {
         let is_current = self.is_current(stamp);
         let before = self.records.get(&name_key(path)).copied();
+        let has_left =
+            before.is_some_and(|it| it.content != ABSENT && self.has_left(path, it, stamp.scope));
         let before = before.or_else(|| self.was_absent(path, stamp.scope).then(Record::default));
         if is_current && kind.is_folder() && before.is_some_and(|it| it.content == ABSENT) {
             self.close(path, EVERY_SCOPE, now);
+        }
+        if is_current && kind.is_folder() && has_left {
+            // All that it holds was missing too.
+            let empty = Record { content: LEFT, ..Record::default() };
+            self.record_anew(folder_key(path, EVERY_SCOPE), empty, now);
         }
         if *kind == Kind::Folder(None) {
             return stamp.date;
@@ -87,54 +102,98 @@ impl Dates {
         let mut record = Record { content, modified, date: modified, used: now.0 };
         match before {
             None => {}
-            Some(same) if same.content == content => {
-                if same.modified == modified || kind.modified().is_none() {
-                    return Modified(same.date);
-                }
+            Some(same)
+                if same.content == content
+                    && !has_left
+                    && (same.modified == modified || kind.modified().is_none()) =>
+            {
+                record = same;
+            }
+            Some(same) if same.content == content && !has_left => {
                 // Only its time was changed, which must not hide that its bytes came late.
                 record.date = if same.is_late() { modified.max(same.date) } else { modified };
             }
             Some(other) => {
-                record.date = self.date_of_change(other, record, kind, stamp.read_before);
+                record.date = self.date_of_change(
+                    other,
+                    record,
+                    stamp.read_before,
+                    kind.is_folder() && !has_left,
+                );
                 if is_current && let Kind::Link(link) = kind {
                     link.resolved(path).parse().iter().for_each(|to| self.take_for_new(to, now));
                 }
             }
         }
-        if is_current {
-            self.record(name_key(path), record);
+        if kind.file().is_some_and(|file| self.looks_like_opened(path, &file, record.date)) {
+            record.date = (record.date.div_euclid(SECOND) + 1).saturating_mul(SECOND);
+        }
+        if is_current && before != Some(record) {
+            self.record_anew(name_key(path), record, now);
         }
         Modified(record.date)
     }
 
+    /// The dates of `names`, which are all that `folder` has in the version of `stamp`.
+    pub fn list(
+        &mut self,
+        folder: &SharePath,
+        names: &[(SharePath, Kind)],
+        stamp: Stamp,
+        now: Modified,
+    ) -> Vec<Modified> {
+        let dates = names.iter().map(|(path, kind)| self.date(path, kind, stamp, now)).collect();
+        let (key, keys) = (folder_key(folder, stamp.scope), names.iter().map(|it| name_key(&it.0)));
+        // Odd, since 0 stands for a listing whose names were not recorded with it.
+        let content = keys.clone().fold(0, u64::wrapping_add) | 1;
+        if self.is_current(stamp) && self.records.get(&key).is_none_or(|it| it.content != content) {
+            // Any record that is now older than the folder's is that of a name which has left.
+            self.record_anew(key, Record { content, ..Record::default() }, now);
+            keys.for_each(|key| self.renew(key, now));
+        }
+        dates
+    }
+
     /// The version of `stamp` has nothing at `path`.
     pub fn on_absent(&mut self, path: &SharePath, stamp: Stamp, now: Modified) {
-        if self.is_current(stamp) && !self.was_absent(path, stamp.scope) {
-            self.take_for_new(path, now);
+        if !self.is_current(stamp) {
+            return;
+        }
+        match self.records.get(&name_key(path)).map(|it| it.content) {
+            None if !self.was_absent(path, stamp.scope) => self.take_for_new(path, now),
+            None | Some(ABSENT | LEFT) => {}
+            Some(_) => {
+                self.record_anew(name_key(path), Record { content: LEFT, ..Record::default() }, now)
+            }
         }
     }
 
-    /// Every name that `folder` has in the version of `stamp` has been dated.
-    pub fn on_listed(&mut self, folder: &SharePath, stamp: Stamp, now: Modified) {
-        if self.is_current(stamp) {
-            self.close(folder, stamp.scope, now);
-        }
-    }
-
-    /// Something may be made from `path` now.
-    pub fn on_opened(&mut self, path: &SharePath, now: Modified) {
-        if let Some(record) = self.records.get(&name_key(path)) {
-            self.record(name_key(path), Record { used: now.0, ..*record });
+    /// Something may be made from `path` now, which is `file` and shows `date`.
+    pub fn on_opened(&mut self, path: &SharePath, file: &FileEntry, date: Modified, now: Modified) {
+        self.renew(name_key(path), now);
+        let (key, content) = (opened_key(path, file), content(&Kind::File(*file)));
+        let is_known =
+            self.records.get(&key).is_some_and(|it| (it.content, it.date) == (content, date.0));
+        if !is_known && !self.looks_like_opened(path, file, date.0) {
+            self.record_anew(key, Record { content, modified: date.0, date: date.0, used: 0 }, now);
         }
         self.on_read(now);
     }
 
     pub fn on_read(&mut self, now: Modified) {
-        self.record(LAST_READ, Record { used: now.0.max(self.last_read().0), ..Record::default() });
+        if now > self.last_read() {
+            self.record(LAST_READ, Record { used: now.0, ..Record::default() });
+        }
     }
 
-    fn date_of_change(&self, old: Record, new: Record, kind: &Kind, read_before: Modified) -> i64 {
-        let replaces_bytes = old.content != ABSENT && !kind.is_folder();
+    fn date_of_change(
+        &self,
+        old: Record,
+        new: Record,
+        read_before: Modified,
+        is_same_folder: bool,
+    ) -> i64 {
+        let replaces_bytes = old.content != ABSENT && !is_same_folder;
         match self.by_identity.get(&new.identity()) {
             Some(&date) if !replaces_bytes || date > read_before.0 => date,
             _ if new.modified > read_before.0 => new.modified,
@@ -154,6 +213,21 @@ impl Dates {
         path.parent().iter().any(|it| is_closed(it, scope) || is_closed(it, EVERY_SCOPE))
     }
 
+    /// Whether `path` was found missing after it had this `record`.
+    fn has_left(&self, path: &SharePath, record: Record, scope: u64) -> bool {
+        let listing = |scope| self.records.get(&folder_key(&path.parent()?, scope));
+        let mut listings = [scope, EVERY_SCOPE].into_iter().filter_map(listing);
+        record.content == LEFT || listings.any(|it| it.content != 0 && it.used > record.used)
+    }
+
+    /// Whether rsync would take `file` at `date` for other bytes that were opened at `path`.
+    fn looks_like_opened(&self, path: &SharePath, file: &FileEntry, date: i64) -> bool {
+        self.records.get(&opened_key(path, file)).is_some_and(|opened| {
+            opened.date.div_euclid(SECOND) == date.div_euclid(SECOND)
+                && opened.content != content(&Kind::File(*file))
+        })
+    }
+
     /// Whatever is first seen at `path` will count as a change.
     fn take_for_new(&mut self, path: &SharePath, now: Modified) {
         if !self.records.contains_key(&name_key(path)) {
@@ -166,6 +240,18 @@ impl Dates {
         if !self.records.contains_key(&folder_key(folder, scope)) {
             self.record(folder_key(folder, scope), Record { used: now.0, ..Record::default() });
         }
+    }
+
+    fn renew(&mut self, key: u64, now: Modified) {
+        if let Some(record) = self.records.get(&key) {
+            self.record_anew(key, *record, now);
+        }
+    }
+
+    /// Records it as later than any other.
+    fn record_anew(&mut self, key: u64, record: Record, now: Modified) {
+        self.used = now.0.max(self.used.saturating_add(1));
+        self.record(key, Record { used: self.used, ..record });
     }
 
     fn record(&mut self, key: u64, record: Record) {
@@ -209,6 +295,11 @@ fn name_key(path: &SharePath) -> u64 {
     digest(&[b"name", path.as_str().as_bytes()])
 }
 
+/// That of the file of this size that was last opened at `path`.
+fn opened_key(path: &SharePath, file: &FileEntry) -> u64 {
+    digest(&[b"open", &file.size.to_le_bytes(), path.as_str().as_bytes()])
+}
+
 fn folder_key(folder: &SharePath, scope: u64) -> u64 {
     digest(&[b"list", &scope.to_le_bytes(), folder.as_str().as_bytes()])
 }
@@ -228,7 +319,7 @@ pub struct Stamp {
     pub number: u64,
     /// Stands in for the owner's times where the version keeps none.
     pub date: Modified,
-    /// When this device last read a file, before the mount showed this version.
+    /// When this device last read, before the mount showed this version.
     pub read_before: Modified,
     /// Tells the capability's paths from another's.
     pub scope: u64,
@@ -236,7 +327,7 @@ pub struct Stamp {
 
 #[cfg(test)]
 mod tests {
-    use countdown_client::{FileEntry, Link};
+    use countdown_client::Link;
 
     use super::*;
 
@@ -287,7 +378,12 @@ mod tests {
     #[test]
     fn a_name_that_was_known_to_be_missing_is_a_change_but_a_renamed_file_keeps_its_date() {
         let mut device = Device::that_saw(&[("listed/a", file("a", 10))]);
-        device.0.on_listed(&path("listed"), stamp(1), Modified(100));
+        device.0.list(
+            &path("listed"),
+            &[(path("listed/a"), file("a", 10))],
+            stamp(1),
+            Modified(100),
+        );
         device.0.on_absent(&path("sought"), stamp(1), Modified(100));
         assert_eq!(device.sees(2, "sought", file("s", 50)), 200);
         assert_eq!(device.sees(2, "listed/new", Kind::Folder(Some(Modified(50)))), 200);
@@ -295,6 +391,28 @@ mod tests {
         assert_eq!(device.sees(2, "listed/renamed", file("a", 10)), 10);
         let wider = Stamp { scope: 2, ..stamp(2) };
         assert_eq!(device.0.date(&path("listed/b"), &file("b", 7), wider, Modified(200)).0, 7);
+    }
+
+    #[test]
+    fn a_name_that_was_missed_is_a_change_when_it_is_back() {
+        let names = ["in/stays", "in/unlisted", "sought"].map(|it| (path(it), file(it, 10)));
+        let mut device = Device(Dates::default());
+        device.sees(1, "sought", file("sought", 10));
+        device.0.list(&path("in"), &names[..2], stamp(1), Modified(100));
+        device.0.list(&path("in"), &names[..1], stamp(2), Modified(100));
+        device.0.on_absent(&path("sought"), stamp(2), Modified(100));
+        for number in [3, 4] {
+            let dates = names.clone().map(|(path, kind)| device.sees(number, path.as_str(), kind));
+            assert_eq!(dates, [10, 300, 300]);
+        }
+    }
+
+    #[test]
+    fn so_is_all_that_a_folder_brings_back() {
+        let names = [("shot", Kind::Folder(Some(Modified(10)))), ("shot/f", file("f", 10))];
+        let mut device = Device::that_saw(&names);
+        device.0.on_absent(&path("shot"), stamp(2), Modified(100));
+        assert_eq!(names.map(|(name, kind)| device.sees(3, name, kind)), [300, 300]);
     }
 
     #[test]

@@ -69,7 +69,9 @@ impl fuser::Filesystem for Filesystem {
         let thread = request.pid();
         self.answer(|state| async move {
             match state.look_up(parent, &name, thread).await {
-                Ok((attributes, ttl)) => reply.entry(&ttl, &attributes, Generation(0)),
+                Ok(((attributes, ttl), name_ttl)) => {
+                    reply.entry_with_ttls(&ttl, &name_ttl, &attributes, Generation(0))
+                }
                 Err(errno) => reply.error(errno),
             }
         });
@@ -147,7 +149,7 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EBADF);
         };
         self.answer(|state| async move {
-            match reader.read(offset, length).await {
+            match reader.read(offset, length, &state.outages).await {
                 Ok(bytes) => {
                     reply.data(&bytes);
                     if reader.completes(&bytes) {
@@ -174,11 +176,14 @@ impl fuser::Filesystem for Filesystem {
     }
 
     /// Lists nothing yet: programs also open a folder only to open a path below it.
-    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        match self.state.open_folder(request.pid()) {
-            Ok(handle) => reply.opened(handle, FopenFlags::empty()),
-            Err(errno) => reply.error(errno),
-        }
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let thread = request.pid();
+        self.answer(|state| async move {
+            match state.open_folder(inode, thread).await {
+                Ok(handle) => reply.opened(handle, FopenFlags::empty()),
+                Err(errno) => reply.error(errno),
+            }
+        });
     }
 
     fn releasedir(
@@ -189,7 +194,7 @@ impl fuser::Filesystem for Filesystem {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.state.listings.lock().remove(&handle);
+        self.state.folders.lock().remove(&handle);
         reply.ok();
     }
 
@@ -222,8 +227,9 @@ impl fuser::Filesystem for Filesystem {
         mut reply: ReplyDirectoryPlus,
     ) {
         self.answer(|state| async move {
-            let add = |Row { name, attributes, ttl, next }: Row| {
-                let full = reply.add(next, name, &ttl, &attributes, Generation(0));
+            let add = |Row { name, attributes, ttl, name_ttl, next }: Row| {
+                let full =
+                    reply.add_with_ttls(next, name, &ttl, &name_ttl, &attributes, Generation(0));
                 if full { Added::No } else { Added::Inode }
             };
             match state.list(at, handle, from, add).await {

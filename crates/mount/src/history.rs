@@ -1,10 +1,12 @@
 //! Keeps the [`Dates`] of a share on disk, so that a later mount knows what has changed.
 //!
 //! Each mount appends to a log of its own, which it keeps locked. A mount that starts merges all
-//! the share's logs into its own, and deletes those of mounts that have ended.
+//! the share's logs into its own, and deletes those of mounts that have ended. At each new version
+//! it takes in what the others have added.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -12,20 +14,23 @@ use countdown_client::Modified;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::dates::{Dates, Record};
+use crate::dates::{Dates, Record, SECOND};
 
 /// Names the format: each record is its key and four numbers, of 8 bytes each and little-endian.
 const SUFFIX: &str = ".dates1";
 const RECORD_BYTES: usize = 40;
 /// A log is written afresh when it has twice the records that count, and this many more.
 const SPARE_RECORDS: usize = 1 << 16;
-const SECOND: i64 = 1_000_000_000;
 
 /// A failure to write is logged, and costs this mount nothing.
 pub struct History {
     folder: PathBuf,
     inner: Mutex<(Dates, Option<Log>)>,
+    loaded: Mutex<Loaded>,
 }
+
+/// How many bytes of each log were taken in.
+type Loaded = HashMap<PathBuf, u64>;
 
 struct Log {
     file: File,
@@ -36,15 +41,28 @@ struct Log {
 impl History {
     /// Loads the logs in `folder`. It blocks, for up to a second more if a date was just given.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
-        let mut dates = Dates::default();
-        let ended = load_all(&folder, &mut dates)?;
+        let (mut dates, mut loaded) = (Dates::default(), Loaded::new());
+        let ended = load_all(&folder, &mut dates, &mut loaded)?;
         let log = Log::create(&folder, &mut dates).inspect_err(warn).ok();
         ended.iter().filter(|_| log.is_some()).for_each(|path| _ = fs::remove_file(path));
         // rsync compares whole seconds, so this mount's dates must not share one with the last's.
         while dates.last_given().is_some_and(|last| last.0 / SECOND == now().0 / SECOND) {
             std::thread::sleep(Duration::from_nanos((SECOND - now().0 % SECOND) as u64));
         }
-        Ok(Self { folder, inner: Mutex::new((dates, log)) })
+        Ok(Self { folder, inner: Mutex::new((dates, log)), loaded: Mutex::new(loaded) })
+    }
+
+    /// Learns what the device's other mounts have shown and read meanwhile.
+    pub fn take_in_others(&self) {
+        let ((dates, log), loaded) = (&mut *self.inner.lock(), &mut *self.loaded.lock());
+        loaded
+            .extend(log.iter().map(|own| (own.path.clone(), (own.records * RECORD_BYTES) as u64)));
+        if let Err(error) = load_all(&self.folder, dates, loaded) {
+            tracing::warn!(
+                "the other mounts' records cannot be read, so every change is late: {error}"
+            );
+            dates.on_read(now());
+        }
     }
 
     /// Runs `change` with the present time, and stores what it records.
@@ -96,15 +114,24 @@ pub fn now() -> Modified {
     Modified(time.tv_sec * SECOND + time.tv_nsec)
 }
 
+/// Waits out a date that was moved to the next second, so that what is made from its file is no
+/// older, and the dates of a file that keeps changing do not run ahead.
+pub async fn await_date(date: Modified, owners: Option<Modified>) {
+    while Some(date) != owners && (1..=SECOND).contains(&date.0.saturating_sub(now().0)) {
+        tokio::time::sleep(Duration::from_nanos(date.0.saturating_sub(now().0).max(0) as u64))
+            .await;
+    }
+}
+
 pub fn modified(time: SystemTime) -> Modified {
     let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Modified(since.as_nanos().try_into().unwrap_or(i64::MAX))
 }
 
 /// Gives the logs whose mounts have ended.
-fn load_all(folder: &Path, dates: &mut Dates) -> io::Result<Vec<PathBuf>> {
+fn load_all(folder: &Path, dates: &mut Dates, loaded: &mut Loaded) -> io::Result<Vec<PathBuf>> {
     'again: while folder.exists() {
-        let mut ended = Vec::new();
+        let (mut ended, mut present) = (Vec::new(), Loaded::new());
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
             if !path.to_string_lossy().ends_with(SUFFIX) {
@@ -117,22 +144,26 @@ fn load_all(folder: &Path, dates: &mut Dates) -> io::Result<Vec<PathBuf>> {
                 }
                 file => file?,
             };
-            ended.extend(file.try_lock_shared().is_ok().then_some(path));
-            load(file, dates)?;
+            ended.extend(file.try_lock_shared().is_ok().then(|| path.clone()));
+            let from = loaded.get(&path).copied().unwrap_or_default();
+            present.insert(path, load(file, from, dates)?);
         }
+        *loaded = present;
         return Ok(ended);
     }
     Ok(Vec::new())
 }
 
-/// A record that was cut short by a crash is left out.
-fn load(file: File, dates: &mut Dates) -> io::Result<()> {
+/// Loads the records from `offset` on, and gives their end. One that is cut short is left out.
+fn load(mut file: File, mut offset: u64, dates: &mut Dates) -> io::Result<u64> {
+    file.seek(SeekFrom::Start(offset))?;
     let (mut file, mut bytes) = (BufReader::new(file), [0; RECORD_BYTES]);
     loop {
         match file.read_exact(&mut bytes) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(offset),
             read => read?,
         }
+        offset += RECORD_BYTES as u64;
         let [key, content, modified, date, used] =
             std::array::from_fn(|index| i64::from_le_bytes(bytes.as_chunks().0[index]));
         dates.load(key as u64, Record { content: content as u64, modified, date, used });

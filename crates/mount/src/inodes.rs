@@ -19,8 +19,8 @@ const BUFFER_BYTES: u32 = 128 << 10;
 /// entry alone. A node lives only as long as the kernel refers to it.
 pub struct Inodes {
     nodes: HashMap<INodeNo, Node>,
-    /// The node that each path had in the latest version in which it was seen.
-    by_path: HashMap<SharePath, INodeNo>,
+    /// The node that each path had in the latest version in which it was seen, and that version.
+    by_path: HashMap<SharePath, (INodeNo, u64)>,
     owner: (u32, u32),
 }
 
@@ -37,9 +37,13 @@ pub struct Seen {
 struct Node {
     /// In the latest version that it was seen in.
     seen: Seen,
+    /// The paths that have led to it. Only a hard-linked file has several.
+    paths: Vec<SharePath>,
     references: u64,
     /// The page cache may hold its bytes.
     opened: bool,
+    /// The kernel was allowed to keep a name for it, and so may reach it without asking.
+    is_name_kept: bool,
 }
 
 impl Inodes {
@@ -53,36 +57,40 @@ impl Inodes {
     }
 
     pub fn seen_at(&self, path: &SharePath) -> Option<Seen> {
-        self.seen(*self.by_path.get(path)?)
+        let &(inode, number) = self.by_path.get(path)?;
+        Some(Seen { path: path.clone(), number, ..self.seen(inode)? })
     }
 
     /// Counts one reference by the kernel. `inode` must come from [`Self::attributes`].
-    pub fn refer(&mut self, inode: INodeNo, seen: Seen) {
-        let new = || Node { seen: seen.clone(), references: 0, opened: false };
-        self.nodes.entry(inode).or_insert_with(new).references += 1;
-        self.update(inode, &seen);
+    pub fn refer(&mut self, inode: INodeNo, seen: &Seen, is_name_kept: bool) {
+        let node = self.nodes.entry(inode).or_insert_with(|| Node {
+            seen: seen.clone(),
+            paths: Vec::new(),
+            references: 0,
+            opened: false,
+            is_name_kept,
+        });
+        node.references += 1;
+        node.is_name_kept |= is_name_kept;
+        self.update(inode, seen);
+    }
+
+    pub fn is_name_kept(&self, inode: INodeNo) -> bool {
+        self.nodes.get(&inode).is_none_or(|node| node.is_name_kept)
     }
 
     /// Notes what a version has at a path. False if that is not what `inode` stands for.
     pub fn update(&mut self, inode: INodeNo, seen: &Seen) -> bool {
-        let Seen { path, kind, date, number } = seen;
-        let is_latest = self.seen_at(path).is_none_or(|other| other.number <= *number);
+        let Seen { path, number, .. } = seen;
         let Some(node) = self.nodes.get_mut(&inode).filter(|node| node.is(seen)) else {
             return false;
         };
         if *number >= node.seen.number {
-            (node.seen.kind, node.seen.date) = (kind.clone(), *date);
+            node.seen = seen.clone();
         }
-        if *number > node.seen.number {
-            node.seen.number = *number;
-            // A hard-linked file may have lost the name that it was first seen under.
-            let before = std::mem::replace(&mut node.seen.path, path.clone());
-            if before != *path && self.by_path.get(&before) == Some(&inode) {
-                self.by_path.remove(&before);
-            }
-        }
-        if is_latest && node.seen.path == *path {
-            self.by_path.insert(node.seen.path.clone(), inode);
+        if self.by_path.get(path).is_none_or(|(_, latest)| latest <= number) {
+            let before = self.by_path.insert(path.clone(), (inode, *number));
+            node.paths.extend(before.is_none_or(|(it, _)| it != inode).then(|| path.clone()));
         }
         true
     }
@@ -91,8 +99,10 @@ impl Inodes {
         let Some(node) = self.nodes.get_mut(&inode) else { return };
         node.references = node.references.saturating_sub(references);
         if node.references == 0 && inode != INodeNo::ROOT {
-            if self.by_path.get(&node.seen.path) == Some(&inode) {
-                self.by_path.remove(&node.seen.path);
+            for path in &node.paths {
+                if self.by_path.get(path).is_some_and(|(it, _)| *it == inode) {
+                    self.by_path.remove(path);
+                }
             }
             self.nodes.remove(&inode);
         }
@@ -185,7 +195,7 @@ impl Node {
     }
 }
 
-fn hard_linked(kind: &Kind) -> Option<FileEntry> {
+pub fn hard_linked(kind: &Kind) -> Option<FileEntry> {
     kind.file().filter(|file| file.attributes.hard_linked)
 }
 
@@ -202,7 +212,7 @@ mod tests {
     fn look_up(inodes: &mut Inodes, path: &str, kind: Kind, number: u64) -> FileAttr {
         let seen = seen(path, kind, number);
         let attributes = inodes.attributes(&seen);
-        inodes.refer(attributes.ino, seen);
+        inodes.refer(attributes.ino, &seen, true);
         attributes
     }
 
@@ -221,7 +231,7 @@ mod tests {
     fn a_number_that_is_taken_is_not_given_to_another_path() {
         let (mut inodes, name) = (Inodes::new(), seen("a", FOLDER, 1));
         let taken = inodes.number(&name);
-        inodes.refer(taken, seen("b", FOLDER, 1));
+        inodes.refer(taken, &seen("b", FOLDER, 1), true);
         assert_ne!(inodes.number(&name), taken);
     }
 

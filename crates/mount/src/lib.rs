@@ -20,6 +20,8 @@ mod inodes;
 mod kernel;
 mod mixing;
 mod names;
+mod opening;
+mod outages;
 mod point;
 mod probes;
 mod process;
@@ -74,6 +76,7 @@ pub enum Readers {
 impl Mount {
     /// Mounts at `point`. It shows each new version, unless `blocks` is fixed to one. The device's
     /// mounts keep what they have shown in the folder `records`, to tell what has changed.
+    /// One that is killed leaves a note there for [`unmount`].
     pub async fn new(
         blocks: BlockReader,
         point: &MountPoint,
@@ -90,11 +93,11 @@ impl Mount {
             MountOption::Subtype(point::SUBTYPE.into()),
         ];
         let terms = blocks.capability().terms().await.map_err(io::Error::other)?;
-        let records = records.join(terms.share.to_string());
-        let history = Arc::new(spawn_blocking(|| History::open(records)).await??);
+        let logs = records.join(terms.share.to_string());
+        let history = Arc::new(spawn_blocking(|| History::open(logs)).await??);
         let views = Views::start(blocks.clone(), history.clone(), &terms.scope).await;
         let state = Arc::new(State::new(blocks, views.map_err(io::Error::other)?, history));
-        let unmounter = Unmounter::spawn(point)?;
+        let unmounter = Unmounter::spawn(point, records)?;
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
         let (point, device) = (point.clone(), mounted_at(point.path())?);
         Ok(Self { session, state, unmounter, point, device })
@@ -107,7 +110,7 @@ impl Mount {
         let kind = timeout(TOP_TIME_WAIT, view.names.look_up(&top, false)).await;
         let kind = kind.ok().and_then(Result::ok).unwrap_or(Kind::Folder(None));
         let dated = state.date(top, kind, &view);
-        state.inodes.lock().refer(INodeNo::ROOT, dated);
+        state.inodes.lock().refer(INodeNo::ROOT, &dated, true);
         let mut detacher = session.unmount_callable();
         // An open file keeps it running after `unmount`, when the folder may be another's.
         let detach = move || {

@@ -42,8 +42,7 @@ impl Names {
         self.blocks.check()?;
         let folder = path.parent().unwrap_or_default();
         if self.unopened.lock().get(&folder).map_or(0, Vec::len) >= UNOPENED_BEFORE_LISTING {
-            let listed = self.blocks.capability().list(&folder).await?;
-            return listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()));
+            return self.find_in(&folder, path).await;
         }
         match self.blocks.open(path).await {
             Ok(file) => {
@@ -51,11 +50,9 @@ impl Names {
                 Ok(Kind::File(file.entry()))
             }
             Err(Refusal::IsFolder(_, modified)) => Ok(Kind::Folder(modified.map(Modified))),
-            // Links come in runs, as held frames do, and one listing proves them all.
-            Err(Refusal::IsLink(_)) => {
-                self.note_unopened(folder, path);
-                self.blocks.capability().stat(path).await
-            }
+            // A pass allows nothing for a link but its folder's listing, which proves them all.
+            Err(Refusal::IsLink(link)) if link == *path => self.find_in(&folder, path).await,
+            Err(Refusal::IsLink(_)) => self.blocks.capability().stat(path).await,
             Err(refusal) => Err(refusal),
         }
     }
@@ -65,6 +62,11 @@ impl Names {
         if let Some(unopened) = self.unopened.lock().get_mut(&path.parent().unwrap_or_default()) {
             unopened.retain(|other| other != path);
         }
+    }
+
+    async fn find_in(&self, folder: &SharePath, path: &SharePath) -> Result<Kind, Refusal> {
+        let listed = self.blocks.capability().list(folder).await?;
+        listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
     }
 
     /// A read of a folder is refused with its time, and costs nothing.

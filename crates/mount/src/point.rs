@@ -11,6 +11,7 @@ use std::time::Duration;
 use countdown_model::Refusal;
 use rustix::io::Errno;
 
+use crate::dates::digest;
 use crate::{Refused, mixing, refusals};
 
 /// The mount table shows the type `fuse.countdown`.
@@ -18,8 +19,10 @@ pub const SUBTYPE: &str = "countdown";
 /// A killed mount's unmounter gets this many polls to clear it before its successor does.
 const UNMOUNTER_POLLS: u32 = 50;
 const UNMOUNTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Unless it is sent a line, unmounts a folder that no longer answers once stdin is closed.
-const UNMOUNTER_SCRIPT: &str = r#"read -r _ || stat -f "$FOLDER" || exec "$@" "$FOLDER""#;
+/// Unless it is sent a line, unmounts a folder that no longer answers once stdin is closed, and
+/// leaves a note of that.
+const UNMOUNTER_SCRIPT: &str =
+    r#"read -r _ || stat -f "$FOLDER" || { true > "$NOTE"; exec "$@" "$FOLDER"; }"#;
 
 /// An empty folder, by its real path.
 #[derive(Clone, Debug)]
@@ -58,13 +61,17 @@ impl MountPoint {
 /// Detaches the capability at `folder`, whether or not its process lives. Files that are open stay
 /// readable until they are closed. Any other folder is refused with `InvalidInput`.
 ///
-/// Gives what the mount had refused, or `None` if its process does not say.
-pub fn unmount(folder: &Path) -> io::Result<Option<Refused>> {
+/// Gives what the mount had refused, or `None` if its process does not say. That includes one
+/// that died and was cleared, if it had these `records`.
+pub fn unmount(folder: &Path, records: &Path) -> io::Result<Option<Refused>> {
     match real_path(folder) {
         Ok(folder) if is_mounted(&folder)? => {
             let refused = Refused::by(&folder);
-            detach(&folder).map(|()| refused)
+            detach(&folder)?;
+            fs::remove_file(death_note(&folder, records)).ok();
+            Ok(refused)
         }
+        Ok(folder) if fs::remove_file(death_note(&folder, records)).is_ok() => Ok(None),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => Err(invalid("no capability is mounted there; `findmnt -t fuse.countdown` lists them")),
     }
@@ -79,11 +86,14 @@ pub fn check_one_version(folder: &Path) -> Result<(), Refusal> {
 }
 
 impl Unmounter {
-    pub fn spawn(point: &MountPoint) -> io::Result<Self> {
+    pub fn spawn(point: &MountPoint, records: &Path) -> io::Result<Self> {
+        let note = std::path::absolute(death_note(point.path(), records))?;
+        // It was about an earlier mount.
+        fs::remove_file(&note).ok();
         let mut shell = Command::new("sh");
         shell.args(["-c", UNMOUNTER_SCRIPT, "unmounter"]).args(detach_words());
         // In a group of its own, so that a signal to the mount's group spares it.
-        shell.env("FOLDER", point.path()).current_dir("/").process_group(0);
+        shell.env("FOLDER", point.path()).env("NOTE", note).current_dir("/").process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 
@@ -95,6 +105,11 @@ impl Unmounter {
         }
         self.0.wait().map(drop)
     }
+}
+
+/// The file that says that the last mount at `folder` died.
+fn death_note(folder: &Path, records: &Path) -> PathBuf {
+    records.join(format!("died-{:016x}", digest(&[folder.as_os_str().as_bytes()])))
 }
 
 /// Leaves the work to the dead mount's unmounter if there is one, or it might unmount the next.

@@ -15,7 +15,11 @@ use crate::process::Process;
 const MAX_TRACKED: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 
 /// What each process has done with each sequence. It does no I/O.
-pub struct Probes(LruCache<(Process, String), Seen>);
+pub struct Probes {
+    seen: LruCache<(Process, String), Seen>,
+    /// The frames that a process was misled about.
+    refused: LruCache<SharePath, ()>,
+}
 
 /// A file with a number in its name.
 pub struct Frame<'a> {
@@ -51,41 +55,47 @@ impl<'a> Frame<'a> {
 
 impl Probes {
     pub fn new() -> Self {
-        Self(LruCache::new(MAX_TRACKED))
+        Self { seen: LruCache::new(MAX_TRACKED), refused: LruCache::new(MAX_TRACKED) }
+    }
+
+    /// Whether every look-up of `path` must be noted, as it may end a process's refusal.
+    pub fn awaits(&self, path: &SharePath) -> bool {
+        self.refused.contains(path)
     }
 
     /// Notes a look-up, and its refusal if it failed.
     pub fn on_look_up(&mut self, process: Process, frame: Frame, refusal: Option<&Refusal>) {
         let refusal = refusal.filter(|refusal| refusal.outcome() != Outcome::NotFound);
         let (key, path) = ((process, frame.sequence), frame.path);
-        match (self.0.get_mut(&key), refusal) {
-            (Some(Seen::Misled { frame, .. }), None) if frame == path => drop(self.0.pop(&key)),
+        match (self.seen.get_mut(&key), refusal) {
+            (Some(Seen::Misled { frame, .. }), None) if frame == path => drop(self.seen.pop(&key)),
             (Some(Seen::Misled { latest, .. }), _) => *latest = path.clone(),
             (None, Some(refusal)) => {
                 let (frame, latest, refusal) = (path.clone(), path.clone(), refusal.clone());
-                self.0.put(key, Seen::Misled { frame, refusal, latest });
+                self.refused.put(path.clone(), ());
+                self.seen.put(key, Seen::Misled { frame, refusal, latest });
             }
             (Some(Seen::Reading), _) | (None, None) => {}
         }
     }
 
-    /// Notes an answered look-up that only a new version made necessary. It is no step of measuring.
+    /// Notes an answered look-up of a name that was known. It is no step of measuring.
     pub fn on_repeat(&mut self, process: Process, Frame { path, sequence }: Frame) {
         let key = (process, sequence);
-        if matches!(self.0.get(&key), Some(Seen::Misled { frame, .. }) if frame == path) {
-            self.0.pop(&key);
+        if matches!(self.seen.get(&key), Some(Seen::Misled { frame, .. }) if frame == path) {
+            self.seen.pop(&key);
         }
     }
 
     /// Fails if the process comes back to this frame from measuring, with a wrong result.
     pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
         let key = (process, frame.sequence.clone());
-        if let Some(Seen::Misled { refusal, latest, .. }) = self.0.get(&key)
+        if let Some(Seen::Misled { refusal, latest, .. }) = self.seen.get(&key)
             && frame.is_before(latest)
         {
             return Err(refusal.clone());
         }
-        self.0.put(key, Seen::Reading);
+        self.seen.put(key, Seen::Reading);
         Ok(())
     }
 }

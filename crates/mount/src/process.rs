@@ -5,6 +5,9 @@ use std::fs;
 /// The place of `starttime` in `/proc/PID/stat`, counted from the field after the program's name.
 const START_FIELD: usize = 19;
 
+/// The number that all threads outside the mount's process namespace have.
+pub const OUTSIDER: u32 = 0;
+
 /// Unlike a process id, it is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Process {

@@ -11,11 +11,13 @@ use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
 use crate::cached_names::{CachedNames, ttl};
-use crate::history::History;
-use crate::inodes::{Inodes, Seen};
+use crate::history::{self, History};
+use crate::inodes::{Inodes, Seen, hard_linked};
 use crate::mixing::Delivered;
+use crate::opening::Opening;
+use crate::outages::Outages;
 use crate::probes::{Frame, Probes};
-use crate::process::Process;
+use crate::process::{OUTSIDER, Process};
 use crate::reader::Reader;
 use crate::refusals::Refusals;
 use crate::sequences::Sequences;
@@ -29,21 +31,32 @@ pub struct State {
     pub inodes: Mutex<Inodes>,
     pub cached_names: CachedNames,
     pub readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
-    /// What each open folder is reading, so that it never mixes two versions.
-    pub listings: Mutex<HashMap<FileHandle, Listing>>,
+    pub folders: Mutex<HashMap<FileHandle, OpenFolder>>,
+    pub outages: Outages,
     pub refusals: Refusals,
     pub delivered: Delivered,
     /// The cache, in no version.
     pub blocks: BlockReader,
     history: Arc<History>,
-    has_opened: AtomicBool,
+    has_read: AtomicBool,
+    /// A process outside the mount's namespace has used it.
+    has_outsiders: AtomicBool,
+    opening: Opening,
     probes: Mutex<Probes>,
     sequences: Mutex<Sequences>,
     next_handle: AtomicU64,
 }
 
+#[derive(Clone)]
+pub struct OpenFolder {
+    /// The latest version in which it was opened or listed.
+    view: Arc<View>,
+    /// What it is reading of that version, so that it never mixes two.
+    listing: Option<Listing>,
+}
+
 /// A folder's entries, and their dates.
-type Listing = (Arc<View>, Arc<[Entry]>, Arc<[Modified]>);
+type Listing = (Arc<[Entry]>, Arc<[Modified]>);
 
 /// Attributes, and how long the kernel may keep them.
 pub type Answer = (FileAttr, Duration);
@@ -53,6 +66,7 @@ pub struct Row<'a> {
     pub name: &'a str,
     pub attributes: FileAttr,
     pub ttl: Duration,
+    pub name_ttl: Duration,
     /// Where the listing goes on after this entry.
     pub next: u64,
 }
@@ -70,12 +84,15 @@ impl State {
         Self {
             views,
             history,
-            has_opened: AtomicBool::default(),
+            has_read: AtomicBool::default(),
+            has_outsiders: AtomicBool::default(),
+            opening: Opening::new(),
+            outages: Outages::new(),
             delivered: Delivered::default(),
             inodes: Mutex::new(Inodes::new()),
             cached_names: CachedNames::default(),
             readers: Mutex::default(),
-            listings: Mutex::default(),
+            folders: Mutex::default(),
             refusals: Refusals::default(),
             probes: Mutex::new(Probes::new()),
             sequences: Mutex::new(Sequences::new(blocks.most_bytes())),
@@ -84,16 +101,32 @@ impl State {
         }
     }
 
-    pub async fn look_up(&self, parent: INodeNo, name: &str, thread: u32) -> Result<Answer, Errno> {
+    /// Also tells how long the kernel may keep the name.
+    pub async fn look_up(
+        &self,
+        parent: INodeNo,
+        name: &str,
+        thread: u32,
+    ) -> Result<(Answer, Duration), Errno> {
+        self.note_caller(thread);
         let folder = self.seen(parent)?.path;
         // Parsing finds either Unicode spelling.
         let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
         let (mut view, known) = (self.views.of(thread), self.inodes.lock().seen_at(&path));
         let kind = match known {
-            Some(seen) if seen.number == view.stamp.number => Ok(seen.kind),
+            Some(seen) if seen.number == view.stamp.number => {
+                if self.probes.lock().awaits(&path)
+                    && let Some(frame) = Frame::of(&path)
+                {
+                    let process = Process::of(thread);
+                    self.probes.lock().on_repeat(process, frame);
+                }
+                Ok(seen.kind)
+            }
             known => {
                 let was_file = known.as_ref().is_some_and(|seen| !seen.kind.is_folder());
-                let kind = self.views.look_up(&mut view, &path, was_file).await;
+                let look_up = self.views.look_up(&mut view, &path, was_file);
+                let kind = self.outages.ask((path.clone(), None), look_up).await;
                 if let Some(frame) = Frame::of(&path) {
                     let (process, refusal) = (Process::of(thread), kind.as_ref().err());
                     match known {
@@ -111,10 +144,21 @@ impl State {
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let ttl = self.cached_names.give(parent, name, &view, &self.views.newest());
         let seen = self.date(path, kind, &view);
-        let mut inodes = self.inodes.lock();
-        let attributes = inodes.attributes(&seen);
-        inodes.refer(attributes.ino, seen);
-        Ok((attributes, ttl))
+        let may_keep = self.may_keep_name(&seen, &view);
+        let attributes = {
+            let mut inodes = self.inodes.lock();
+            let attributes = inodes.attributes(&seen);
+            inodes.refer(attributes.ino, &seen, may_keep);
+            attributes
+        };
+        if hard_linked(&seen.kind).is_some() {
+            // Outsiders cannot be told apart, so any name that one looks up may be the one it opens.
+            if thread == OUTSIDER {
+                self.note_delivered(&view, &seen.path, &seen.kind);
+            }
+            self.opening.on_look_up(thread, attributes.ino, seen);
+        }
+        Ok(((attributes, ttl), if may_keep { ttl } else { Duration::ZERO }))
     }
 
     /// Gives `path`, which is `kind` in `view`, the date that it shows.
@@ -126,8 +170,9 @@ impl State {
     /// Those of a file stay as they are. A folder that cannot be looked at keeps its last.
     pub async fn attributes(&self, inode: INodeNo) -> Result<Answer, Errno> {
         let mut view = self.views.newest();
-        if self.seen(inode)?.kind.is_folder() {
-            self.confirm(inode, &mut view).await.ok();
+        let seen = self.seen(inode)?;
+        if seen.kind.is_folder() {
+            self.confirm(inode, seen, &mut view).await.ok();
         }
         let attributes = self.inodes.lock().attributes_of(inode).ok_or(Errno::ESTALE)?;
         Ok((attributes, ttl(&view, &self.views.newest())))
@@ -135,9 +180,10 @@ impl State {
 
     pub async fn link(&self, inode: INodeNo, thread: u32) -> Result<Link, Errno> {
         let mut view = self.views.of(thread);
-        match self.confirm(inode, &mut view).await.map_err(|r| self.refuse(r))? {
-            Some((path, Kind::Link(link))) => {
+        match self.confirm(inode, self.seen(inode)?, &mut view).await.map_err(|r| self.refuse(r))? {
+            Some(Seen { path, kind: Kind::Link(link), .. }) => {
                 self.note_delivered(&view, &path, &Kind::Link(link.clone()));
+                self.note_read();
                 Ok(link)
             }
             Some(_) => Err(Errno::EINVAL),
@@ -147,18 +193,24 @@ impl State {
 
     /// Opens only what the newest version has. For anything else the kernel gets ESTALE, at which it
     /// looks the whole path up again. If that leads to the same inode, the path names a descriptor,
-    /// as `/dev/stdin` does, and so the file that is open.
+    /// as `/dev/stdin` does, and so the file that is open. With no name kept, the kernel has asked
+    /// for the path during this very call, or has a descriptor, and either may have the open file.
     pub async fn open(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
         let (mut view, is_repeat) = (self.views.of(thread), self.views.is_repeat(thread, inode));
         self.views.end_retry(thread);
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
         self.check()?;
-        let (path, entry) =
-            match self.confirm(inode, &mut view).await.map_err(|r| self.refuse(r))? {
-                Some((path, Kind::File(entry))) => (path, entry),
+        let any = self.seen(inode)?;
+        let seen = self.opening.name(thread, inode).filter(|it| it.kind == any.kind).unwrap_or(any);
+        let (path, entry, date) =
+            match self.confirm(inode, seen, &mut view).await.map_err(|r| self.refuse(r))? {
+                Some(Seen { path, kind: Kind::File(entry), date, .. }) => (path, entry, date),
                 Some(_) => return Err(Errno::EISDIR),
                 None if is_repeat => return self.reopen(inode),
+                None if thread == OUTSIDER && !self.inodes.lock().is_name_kept(inode) => {
+                    return self.reopen(inode);
+                }
                 None => {
                     self.views.begin_retry(thread, view, inode);
                     return Err(Errno::ESTALE);
@@ -170,21 +222,35 @@ impl State {
         }
         view.names.note_opened(&path);
         self.note_delivered(&view, &path, &Kind::File(entry));
-        self.history.with(|dates, now| dates.on_opened(&path, now));
-        self.has_opened.store(true, Ordering::Relaxed);
+        history::await_date(date, entry.attributes.modified).await;
+        self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
+        self.has_read.store(true, Ordering::Relaxed);
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
     }
 
     /// A job goes on making things from what it has read for as long as it keeps its mount.
     pub fn on_end(&self) {
-        if self.has_opened.load(Ordering::Relaxed) {
+        if self.has_read.load(Ordering::Relaxed) {
             self.history.with(|dates, now| dates.on_read(now));
         }
     }
 
-    pub fn open_folder(&self, thread: u32) -> Result<FileHandle, Errno> {
+    /// Like [`Self::open`], it opens only what the newest version has. A refusal is left to the listing.
+    pub async fn open_folder(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
+        let (mut view, is_repeat) = (self.views.of(thread), self.views.is_repeat(thread, inode));
         self.views.end_retry(thread);
-        self.check().map(|()| self.new_handle())
+        self.note_caller(thread);
+        self.check()?;
+        if let Ok(None) = self.confirm(inode, self.seen(inode)?, &mut view).await {
+            if is_repeat {
+                return Err(Errno::ENOENT);
+            }
+            self.views.begin_retry(thread, view, inode);
+            return Err(Errno::ESTALE);
+        }
+        let handle = self.new_handle();
+        self.folders.lock().insert(handle, OpenFolder { view, listing: None });
+        Ok(handle)
     }
 
     pub fn read_on_from(&self, file: &OpenFile) {
@@ -204,10 +270,10 @@ impl State {
     ) -> Result<(), Errno> {
         self.check()?;
         let folder = self.seen(inode)?.path;
-        let begun = self.listings.lock().get(&handle).filter(|_| from > 0).cloned();
-        let (view, entries, dates) = match begun {
-            Some(listing) => listing,
-            None => self.begin_listing(handle, &folder).await?,
+        let open = self.folders.lock().get(&handle).cloned().ok_or(Errno::EBADF)?;
+        let (view, (entries, dates)) = match open.listing.filter(|_| from > 0) {
+            Some(listing) => (open.view, listing),
+            None => self.begin_listing(handle, &folder, open.view).await?,
         };
         let (newest, mut inodes) = (self.views.newest(), self.inodes.lock());
         for position in from as usize..DOTS.len() + entries.len() {
@@ -223,11 +289,13 @@ impl State {
             let date = index.map_or(view.stamp.date, |index| dates[index]);
             let seen = Seen { path, kind, date, number: view.stamp.number };
             let (attributes, ttl) = (inodes.attributes(&seen), ttl(&view, &newest));
-            match add(Row { name, attributes, ttl, next: position as u64 + 1 }) {
+            let may_keep = self.may_keep_name(&seen, &view);
+            let name_ttl = if may_keep { ttl } else { Duration::ZERO };
+            match add(Row { name, attributes, ttl, name_ttl, next: position as u64 + 1 }) {
                 Added::No => break,
                 Added::Inode if index.is_some() => {
                     self.cached_names.give(inode, name, &view, &newest);
-                    inodes.refer(attributes.ino, seen);
+                    inodes.refer(attributes.ino, &seen, may_keep);
                 }
                 Added::Inode | Added::Name => {}
             }
@@ -244,7 +312,13 @@ impl State {
         self.refusals.report(refusal)
     }
 
-    async fn begin_listing(&self, handle: FileHandle, path: &SharePath) -> Result<Listing, Errno> {
+    /// Lists the newest version, or `earlier` if that has no such folder.
+    async fn begin_listing(
+        &self,
+        handle: FileHandle,
+        path: &SharePath,
+        earlier: Arc<View>,
+    ) -> Result<(Arc<View>, Listing), Errno> {
         let mut view = self.views.catch_up();
         let mut listed = view.blocks.capability().list(path).await;
         if let Err(refusal) = &listed
@@ -252,18 +326,46 @@ impl State {
         {
             (listed, view) = (later.blocks.capability().list(path).await, later.clone());
         }
-        let Listed::Folder { entries, .. } = listed.map_err(|r| self.refuse(r))? else {
-            return Err(Errno::ENOTDIR);
+        if let Ok(Listed::File(_) | Listed::Link(_))
+        | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) = listed
+        {
+            (listed, view) = (earlier.blocks.capability().list(path).await, earlier);
+        }
+        let entries = match listed {
+            Ok(Listed::Folder { entries, .. }) => entries,
+            // The C library takes ENOENT for the end of an empty folder.
+            Ok(_) | Err(Refusal::NoSuchPath(_)) => return Err(Errno::ESTALE),
+            Err(refusal) => return Err(self.refuse(refusal)),
         };
-        let dates = self.history.with(|dates, now| {
-            let date =
-                |it: &Entry| Ok(dates.date(&path.join(&it.name)?, &it.kind, view.stamp, now));
-            let all = entries.iter().map(date).collect::<Result<_, Refusal>>();
-            all.inspect(|_| dates.on_listed(path, view.stamp, now))
-        });
-        let listing = (view, entries, dates.map_err(|refusal| self.refuse(refusal))?);
-        self.listings.lock().insert(handle, Listing::clone(&listing));
-        Ok(listing)
+        let name = |it: &Entry| Ok((path.join(&it.name)?, it.kind.clone()));
+        let names = entries.iter().map(name).collect::<Result<Vec<_>, _>>();
+        let names = names.map_err(|refusal| self.refuse(refusal))?;
+        let dates = self.history.with(|dates, now| dates.list(path, &names, view.stamp, now));
+        self.note_read();
+        let listing = (entries, dates.into());
+        let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };
+        self.folders.lock().insert(handle, open);
+        Ok((view, listing))
+    }
+
+    /// False if each use of the name must come here.
+    fn may_keep_name(&self, Seen { path, kind, .. }: &Seen, view: &View) -> bool {
+        // Only so can an outsider's second try at an `open` be told from another's first.
+        let may_be_reopened = view.follows && self.has_outsiders.load(Ordering::Relaxed);
+        kind.file().is_none()
+            || !(may_be_reopened || hard_linked(kind).is_some() || self.probes.lock().awaits(path))
+    }
+
+    fn note_caller(&self, thread: u32) {
+        if thread == OUTSIDER {
+            self.has_outsiders.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Something may be made from what the mount gives now.
+    fn note_read(&self) {
+        self.history.with(|dates, now| dates.on_read(now));
+        self.has_read.store(true, Ordering::Relaxed);
     }
 
     fn reopen(&self, inode: INodeNo) -> Result<FileHandle, Errno> {
@@ -283,26 +385,28 @@ impl State {
         }
     }
 
-    /// What `inode` stands for in `view`, which may move on. `None` if that is another inode by now.
+    /// What `view`, which may move on, has where `inode` was `seen`. `None` if that is another by now.
     async fn confirm(
         &self,
         inode: INodeNo,
+        seen: Seen,
         view: &mut Arc<View>,
-    ) -> Result<Option<(SharePath, Kind)>, Refusal> {
-        let Ok(Seen { path, kind, number, .. }) = self.seen(inode) else { return Ok(None) };
-        if number > view.stamp.number {
+    ) -> Result<Option<Seen>, Refusal> {
+        if seen.number > view.stamp.number {
             *view = self.views.newest();
         }
-        if number == view.stamp.number {
-            return Ok(Some((path, kind)));
+        if seen.number == view.stamp.number {
+            return Ok(Some(seen));
         }
-        let kind = match self.views.look_up(view, &path, !kind.is_folder()).await {
+        let Seen { path, kind, .. } = seen;
+        let look_up = self.views.look_up(view, &path, !kind.is_folder());
+        let kind = match self.outages.ask((path.clone(), None), look_up).await {
             Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => return Ok(None),
             kind => kind?,
         };
         let seen = self.date(path, kind, view);
         let is_it = self.inodes.lock().update(inode, &seen);
-        Ok(is_it.then_some((seen.path, seen.kind)))
+        Ok(is_it.then_some(seen))
     }
 
     fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::dates::{Stamp, scope_tag};
 use crate::history::{self, History};
 use crate::names::Names;
+use crate::process::OUTSIDER;
 
 /// An owner serves in place, so a file that it rewrites cannot be read until it is published.
 const SUCCESSOR_WAIT: Duration = Duration::from_secs(1);
@@ -84,6 +85,7 @@ impl Views {
         self.newest.send_if_modified(|view| {
             let is_newer = number > view.stamp.number;
             if is_newer {
+                self.history.take_in_others();
                 let (read_before, date) = self.history.with(|dates, now| (dates.last_read(), now));
                 let stamp = Stamp { number, date, read_before, ..view.stamp };
                 *view = View::new(view.blocks.over(version.into_owned()), stamp, true);
@@ -106,8 +108,7 @@ impl Views {
 
     /// `thread` is told that `refused` is not in `view`, and will look its path up again.
     pub fn begin_retry(&self, thread: u32, view: Arc<View>, refused: INodeNo) {
-        // All threads outside the mount's namespace have this number.
-        if thread != 0 {
+        if thread != OUTSIDER {
             self.retrying.lock().insert(thread, Retry { since: Instant::now(), view, refused });
         }
     }
