@@ -31,6 +31,14 @@ pub struct History {
     pub replaced: Vec<Version>,
 }
 
+/// The recent versions that a prune has left only because holders read them, with their
+/// `version_number`s, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SparedVersions(
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub  imbl::OrdMap<ShareId, Vec<(u64, Version)>>,
+);
+
 /// One peer's copy of one share.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Progress {

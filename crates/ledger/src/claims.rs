@@ -3,7 +3,7 @@
 //! A damaged version counts as no copy, but is still kept, so that the mirror may repair it and
 //! loses no more of it. See [`crate::held`].
 
-use std::iter::successors;
+use std::iter::{repeat, successors};
 
 use countdown_catalogue::held::MirrorCopy;
 use countdown_model::command::{Done, Version};
@@ -16,7 +16,7 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// The next of the caller's, in the order of their roots.
+    /// The next of the caller's, copy by copy, and within each in the order of their roots.
     pub(crate) fn claims(
         &self,
         by: DeviceRef,
@@ -24,16 +24,21 @@ impl Ledger {
         after: Option<Hash>,
     ) -> Result<Option<Claims>, Refusal> {
         let Appointment { share_id: share, newest, .. } = self.own_appointment(by, name)?;
-        let Some(copy) = self.added.held.0.get(&(share, by)) else { return Ok(None) };
-        let roots =
-            successors(copy.versions.next_root(after), |it| copy.versions.next_root(Some(*it)));
-        let claim = |root| {
-            let edition = copy.versions.get(root).filter(|_| root != newest.root)?;
-            let is_damaged = self.is_damaged(share, by, root);
-            Some(Claim { number: edition.number, version: edition.version, is_damaged })
+        let page = |(copy, after): (&MirrorCopy, Option<Hash>)| {
+            let roots =
+                successors(copy.versions.next_root(after), |it| copy.versions.next_root(Some(*it)));
+            let claim = |root| {
+                let edition = copy.versions.get(root).filter(|_| root != newest.root)?;
+                let is_damaged = self.is_damaged(share, by, root);
+                Some(Claim { number: edition.number, version: edition.version, is_damaged })
+            };
+            let versions = Vec::from_iter(roots.filter_map(claim).take(PAGE_ROWS));
+            (!versions.is_empty()).then(|| Claims { scope: copy.scope.clone(), versions })
         };
-        let versions = Vec::from_iter(roots.filter_map(claim).take(PAGE_ROWS));
-        Ok((!versions.is_empty()).then(|| Claims { scope: copy.scope.clone(), versions }))
+        // If that version has gone meanwhile, some may come twice.
+        let done = after.and_then(|root| self.own_copies(share, by).position(|it| it.has(root)));
+        let rest = self.own_copies(share, by).skip(done.unwrap_or(0));
+        Ok(rest.zip([after].into_iter().chain(repeat(None))).find_map(page))
     }
 
     /// Ignores a version that the mirror is not said to hold. Safe to repeat.
@@ -53,7 +58,7 @@ impl Ledger {
                 Finding::Damaged if self.claim(share, peer, root).is_some() => {
                     self.format6.damaged.insert((share, peer, root));
                 }
-                Finding::Gone => self.added.held.remove(share, peer, root),
+                Finding::Gone => self.unhold(share, peer, root),
                 Finding::Whole | Finding::Damaged => {}
             }
         }
@@ -67,8 +72,8 @@ impl Ledger {
         peer: DeviceRef,
         root: Hash,
     ) -> Option<(Version, &Scope)> {
-        let MirrorCopy { scope, versions } = self.added.held.0.get(&(share, peer))?;
-        Some((versions.get(root)?.version, scope))
+        self.own_copies(share, peer)
+            .find_map(|it| Some((it.versions.get(root)?.version, &it.scope)))
     }
 
     /// Drops the marks of the versions that the share's mirrors are no longer said to hold.

@@ -4,6 +4,7 @@ use countdown_catalogue::copies::History;
 use countdown_catalogue::pages::page;
 use countdown_model::command::{Done, Version};
 use countdown_model::group::Endpoint;
+use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
 use countdown_model::{Name, Refusal, ShareId, escape};
@@ -124,7 +125,7 @@ impl Ledger {
         match (&report.state, report.missing) {
             (CopyState::Complete, _) => self.hold(share, peer, &scope.clone(), edition),
             (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
-                self.added.held.remove(share, peer, edition.version.root);
+                self.unhold(share, peer, edition.version.root);
             }
             // It is looking, and has found nothing missing.
             _ => {}
@@ -181,6 +182,22 @@ impl Ledger {
         })
     }
 
+    /// The replaced versions that mirrors may still copy, from the `version_number` `first` on, with
+    /// those numbers. Oldest first.
+    pub(crate) fn replaced_since(&self, share: ShareId, first: u64) -> Vec<(u64, Version)> {
+        let Some(History { newest, replaced }) = self.copies.histories.get(&share) else {
+            return Vec::new();
+        };
+        let spared =
+            self.format6.spared.0.get(&share).into_iter().flatten().filter(|(number, it)| {
+                number + MISSED_VERSIONS as u64 >= newest.version_number
+                    && self.caps.is_granted_to_holders(share, it.root)
+            });
+        let numbers = newest.version_number.saturating_sub(replaced.len() as u64)..;
+        let all = spared.copied().chain(numbers.zip(replaced.iter().copied()));
+        all.filter(|(number, _)| *number >= first).collect()
+    }
+
     /// `None` unless `peer` is a mirror. The publisher is none: it serves its own files in place.
     fn appointment(&self, id: ShareId, peer: DeviceRef) -> Option<Appointment> {
         let (share, device) = (&self.shares[id], &self.devices[peer]);
@@ -188,11 +205,11 @@ impl Ledger {
         if share.publisher == peer || device.removed {
             return None;
         }
-        let History { newest, replaced } =
-            self.copies.histories.get(&id).cloned().unwrap_or_default();
+        let newest = self.copies.histories.get(&id).map(|it| it.newest).unwrap_or_default();
         let progress = self.copies.progress.get(&(id, peer)).cloned().unwrap_or_default();
         let missed = newest.version_number.saturating_sub(progress.next_version);
-        let missed_versions = &replaced[replaced.len().saturating_sub(missed as usize)..];
+        let replaced = self.replaced_since(id, progress.next_version).into_iter();
+        let missed_versions = Vec::from_iter(replaced.map(|(_, version)| version));
         let is_in_use = |version: &&Version| self.caps.is_granted_to_holders(id, version.root);
         Some(Appointment {
             share: share.name.clone(),
@@ -204,8 +221,8 @@ impl Ledger {
             sponsor: self.format5.consents.sponsor_view(&self.devices, peer, id),
             newest: share.newest,
             newest_in_use: is_in_use(&&share.newest) || self.caps.followed_since(id).is_some(),
-            missed: missed_versions.to_vec(),
             missed_in_use: missed_versions.iter().filter(is_in_use).copied().collect(),
+            missed: missed_versions,
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
             asked: progress.appointed,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use countdown_catalogue::editions::{Edition, Editions};
+use countdown_catalogue::editions::Edition;
 use countdown_catalogue::held::MirrorCopy;
 use countdown_catalogue::pages::page;
 use countdown_model::following::NEWEST;
@@ -22,24 +22,6 @@ const STEPS_TO_GATHER: usize = 8;
 const STEPS_TO_MERGE: usize = 64;
 
 impl Ledger {
-    /// `peer` has all of `scope` in this version.
-    pub(crate) fn hold(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, it: Edition) {
-        // Earlier formats kept only the latest few.
-        let expired = if self.replays_format4() {
-            u64::MAX
-        } else {
-            self.format5.publications.expired(share)
-        };
-        let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
-        let copy = self.added.held.0.entry((share, peer)).or_insert_with(empty);
-        if copy.scope != *scope {
-            *copy = empty();
-        }
-        copy.versions.add(it);
-        copy.versions.drop_oldest(|edition| edition.number <= expired);
-        self.format6.damaged.remove(&(share, peer, it.version.root));
-    }
-
     /// Refuses unless peers hold all of `scope` in this version, and then names one that they do.
     pub(crate) fn require_held(
         &self,
@@ -171,8 +153,7 @@ impl Ledger {
     }
 
     fn copies_by_peer(&self, share: ShareId) -> impl Iterator<Item = (DeviceRef, &MirrorCopy)> {
-        let all = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
-        all.map(|((_, peer), copy)| (*peer, copy)).filter(move |it| self.serves(share, it.0))
+        self.all_copies(share).filter(move |(peer, _)| self.serves(share, *peer))
     }
 
     fn serves(&self, share: ShareId, peer: DeviceRef) -> bool {

@@ -22,13 +22,14 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.shares.named(name)?;
         let effort = &self.effort();
-        if for_mirror && self.is_own_repair(call.by, share, issue, effort)? {
+        let is_copy = for_mirror && self.is_own_repair(call.by, share, issue, effort)?;
+        if is_copy {
             self.require_room_for_repair(share, call.by)?;
         } else {
             self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
         }
         self.require_shared(share)?;
-        let holders = self.holders(call.by, share, issue)?;
+        let holders = self.holders(call.by, share, issue, is_copy)?;
         let everything = Scope::everything();
         let scope = issue.scope.as_ref().unwrap_or(&everything);
         // A grant that was sent while an appointment was being narrowed must not widen it again.
@@ -63,7 +64,7 @@ impl Ledger {
         pin: bool,
     ) -> Result<Done, Refusal> {
         let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
-        let holders = self.holders(call.by, self.caps[slot].share, issue)?;
+        let holders = self.holders(call.by, self.caps[slot].share, issue, false)?;
         let parent = &self.caps[slot];
         if parent.fetches() {
             return Err(Refusal::Denied("a mirror's right to fetch cannot be delegated".into()));
@@ -210,6 +211,7 @@ impl Ledger {
         by: DeviceRef,
         share: ShareId,
         issue: &Issue,
+        is_copy: bool,
     ) -> Result<Vec<DeviceRef>, Refusal> {
         check_count(issue.reads)?;
         if issue.leaves == Some(0) {
@@ -221,7 +223,9 @@ impl Ledger {
         if issue.to.len() > HOLDERS_PER_CALL {
             return Err(Refusal::over_limit("holders in one call", HOLDERS_PER_CALL));
         }
-        self.require_room_for_capabilities(share, issue.to.len())?;
+        if !(is_copy && self.has_room_for_copy(share, by)) {
+            self.require_room_for_capabilities(share, issue.to.len())?;
+        }
         issue.scope.iter().try_for_each(|scope| self.scopes.require_room(by, scope))?;
         issue.to.iter().map(|name| self.devices.member(name)).collect()
     }

@@ -39,6 +39,7 @@ mod fates;
 mod following;
 mod grants;
 mod held;
+mod holdings;
 mod invitations;
 mod issue;
 mod issuers;

@@ -30,8 +30,7 @@ impl Ledger {
         self.format5.consents.sponsors.insert((peer, share), call.by);
         self.format6.roles.give((Role::Mirror(share), peer), call.by);
         self.on_reappointed(peer, share, call.effects);
-        let effort = &self.effort();
-        self.added.held.appointed(share, peer, scope, effort);
+        self.fit_held(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::Appointed);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

@@ -28,11 +28,18 @@ impl Ledger {
         if !(1..=MISSED_VERSIONS as u64).contains(&keep) {
             return Err(Refusal::BadInput(format!("keep from 1 to {MISSED_VERSIONS} versions")));
         }
-        let (newest, caps) = (self.newest_edition(share).number, &self.caps);
-        self.added.held.retain(share, |edition| {
-            edition.number + keep > newest || caps.live_grants(share, edition.version.root) > 0
+        let newest = self.newest_edition(share).number;
+        self.retain_held(share, |ledger, it| {
+            it.number + keep > newest || ledger.caps.live_grants(share, it.version.root) > 0
         });
-        self.trim_damaged(share);
+        if !self.replays_format5() {
+            let mut spared = self.replaced_since(share, 0);
+            spared.retain(|(number, it)| {
+                number + keep < newest && self.caps.is_granted_to_holders(share, it.root)
+            });
+            self.format6.spared.0.remove(&share);
+            self.format6.spared.0.extend((!spared.is_empty()).then_some((share, spared)));
+        }
         self.copies.keep_replaced(share, keep as usize - 1);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Pruned) });
@@ -73,8 +80,8 @@ impl Ledger {
     pub(crate) fn resume_if_ended(&mut self, call: &mut Call, share: ShareId) {
         if self.added.pruning.ended.remove(&share).is_some() {
             self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
-            self.added.held.retain(share, |_| false);
-            self.trim_damaged(share);
+            self.retain_held(share, |_, _| false);
+            self.format6.spared.0.remove(&share);
             self.copies.keep_replaced(share, 0);
         }
     }

@@ -6,7 +6,10 @@
 
 use countdown_catalogue::devices::Owned;
 use countdown_catalogue::scopes::weight;
-use countdown_model::limits::{APPOINTED_BYTES, CAPABILITIES_OWNED, OPEN_COPIES, SHARES_OWNED};
+use countdown_model::limits::{
+    APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, MEMBER_CAPABILITIES, OPEN_COPIES,
+    SHARES_OWNED,
+};
 use countdown_model::{Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
@@ -124,11 +127,27 @@ impl Ledger {
         if self.shares[share].is_owner(peer) {
             return Ok(());
         }
-        let open = self.held_for_mirroring(share, peer).map(|cap| &self.caps[cap]);
-        let open = open.filter(|cap| cap.in_force() && !cap.fetches());
-        within(open.count() as u64 + 1, OPEN_COPIES, || {
+        within(self.open_copies(share, peer) as u64 + 1, OPEN_COPIES, || {
             format!("this mirror has {OPEN_COPIES} copies under way, the limit; let them finish")
         })
+    }
+
+    /// Whether `peer` may grant itself a copy, however full the publisher's quota is.
+    pub(crate) fn has_room_for_copy(&self, share: ShareId, peer: DeviceRef) -> bool {
+        let publisher = self.shares[share].publisher;
+        let most = self
+            .capability_quota(publisher)
+            .max(MEMBER_CAPABILITIES)
+            .saturating_add(COPIES_PAST_QUOTA);
+        !self.replays_format5()
+            && self.caps.has_room(1)
+            && self.open_copies(share, peer) < OPEN_COPIES
+            && self.devices.owned[publisher].capabilities < most as u64
+    }
+
+    fn open_copies(&self, share: ShareId, peer: DeviceRef) -> usize {
+        let all = self.held_for_mirroring(share, peer).map(|cap| &self.caps[cap]);
+        all.filter(|cap| cap.in_force() && !cap.fetches()).take(OPEN_COPIES).count()
     }
 
     /// Whether every device's figures are what its shares add up to.

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "19c1fd16e0a3d8cbb832520953bc57ed1466f73459e77b149ea5acf035b192b4",
+        "02ff8c6e3843239c68b9f9d4919c023bbee0979f521d2cb66b87b7bcd8eb46e6",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

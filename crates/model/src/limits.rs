@@ -68,6 +68,9 @@ pub const APPOINTED_BYTES: usize = 256 << 20;
 
 /// A mirror that has this many capabilities for copying a share may not grant itself another.
 pub const OPEN_COPIES: usize = 64;
+/// Mirrors' capabilities for copying may pass a publisher's quota, or the usual one if that is higher,
+/// by this many. So no holder can stop the copies.
+pub const COPIES_PAST_QUOTA: usize = 65_536;
 
 /// A mirror that has this many capabilities for one share gets no more for copying it, even from an owner.
 pub const MIRROR_CAPABILITIES: usize = 32_768;

@@ -1,10 +1,11 @@
 //! The state that formats 4 to 6 add. See [`crate::snapshot`].
 
 use countdown_catalogue::consents::Consents;
+use countdown_catalogue::copies::SparedVersions;
 use countdown_catalogue::excludes::Excludes;
 use countdown_catalogue::fates::Fates;
 use countdown_catalogue::following::Following;
-use countdown_catalogue::held::HeldVersions;
+use countdown_catalogue::held::{HeldVersions, NarrowerCopies};
 use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::on_demand::OnDemand;
 use countdown_catalogue::origins::Origins;
@@ -87,12 +88,20 @@ pub struct Format6 {
     pub origins: Origins,
     /// Those of the [`HeldVersions`] of which a mirror lacks a part.
     pub damaged: imbl::OrdSet<(ShareId, DeviceRef, Hash)>,
+    pub narrower: NarrowerCopies,
+    pub spared: SparedVersions,
 }
 
 impl Format6 {
     /// What a group that is restored from a backup starts with.
     pub fn restored(&self) -> Self {
         let (origins, damaged) = (self.origins.clone(), self.damaged.clone());
-        Self { in_force: true, origins, damaged, ..Self::default() }
+        Self {
+            in_force: true,
+            origins,
+            damaged,
+            narrower: self.narrower.clone(),
+            ..Self::default()
+        }
     }
 }

@@ -13,6 +13,7 @@ mod excludes;
 mod fairness;
 mod floods;
 mod following;
+mod held;
 mod histories;
 mod late_claims;
 mod liars;

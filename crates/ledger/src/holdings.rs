@@ -1,0 +1,149 @@
+//! Each mirror's copies of a share: one for its latest paths, and one for each narrower set that it
+//! had before. A version is in one of them. [`crate::held`] says what follows from them.
+
+use countdown_catalogue::editions::{Edition, Editions};
+use countdown_catalogue::held::MirrorCopy;
+use countdown_catalogue::scopes::weight;
+use countdown_model::{Effort, Hash, Scope, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::state::Ledger;
+
+/// Past this many narrower copies, or this weight of their paths, the oldest is forgotten.
+const NARROWER_COPIES: usize = 16;
+const NARROWER_WEIGHT: u64 = 256 << 10;
+
+impl Ledger {
+    /// `peer` has all of `scope` in this version.
+    pub(crate) fn hold(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, it: Edition) {
+        // Earlier formats kept only the latest few.
+        let expired = if self.replays_format4() {
+            u64::MAX
+        } else {
+            self.format5.publications.expired(share)
+        };
+        let keeps_narrower = !self.replays_format5();
+        let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
+        let copy = self.added.held.0.entry((share, peer)).or_insert_with(empty);
+        let narrower = (copy.scope != *scope).then(|| std::mem::replace(copy, empty()));
+        copy.versions.add(it);
+        copy.versions.drop_oldest(|edition| edition.number <= expired);
+        self.edit_narrower(share, peer, |all| {
+            all.extend(narrower.filter(|_| keeps_narrower));
+            for copy in all.iter_mut() {
+                copy.versions.remove(it.version.root);
+                copy.versions.drop_oldest(|edition| edition.number <= expired);
+            }
+        });
+        self.format6.damaged.remove(&(share, peer, it.version.root));
+    }
+
+    /// `peer` lacks part of this version.
+    pub(crate) fn unhold(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
+        self.retain_copies(share, peer, |copy| {
+            copy.versions.remove(root);
+            true
+        });
+    }
+
+    /// No mirror holds the versions of `share` that `keep` refuses.
+    pub(crate) fn retain_held(&mut self, share: ShareId, keep: impl Fn(&Self, &Edition) -> bool) {
+        let mut peers = Vec::from_iter(self.all_copies(share).map(|(peer, _)| peer));
+        peers.sort_unstable();
+        peers.dedup();
+        for peer in peers {
+            let kept =
+                |copy: &MirrorCopy| copy.versions.iter().filter(|it| keep(self, it)).collect();
+            let mut kept =
+                Vec::<Editions>::from_iter(self.own_copies(share, peer).map(kept)).into_iter();
+            self.retain_copies(share, peer, |copy| {
+                copy.versions = kept.next().unwrap_or_default();
+                true
+            });
+        }
+        self.trim_damaged(share);
+    }
+
+    pub(crate) fn forget_held(&mut self, share: ShareId, peer: DeviceRef) {
+        self.retain_copies(share, peer, |_| false);
+    }
+
+    /// `peer` is now appointed to `scope`, and serves nothing else. A copy whose paths take too long
+    /// to compare is forgotten.
+    pub(crate) fn fit_held(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope) {
+        let (effort, keeps_common) = (&self.effort(), !self.replays_format5());
+        self.retain_copies(share, peer, |copy| {
+            let left = if copy.scope.includes_within(scope, effort) == Ok(true) {
+                Some(scope.clone())
+            } else if scope.includes_within(&copy.scope, effort) == Ok(true) {
+                return true;
+            } else {
+                keeps_common.then(|| common(&copy.scope, scope, effort)).flatten()
+            };
+            left.map(|left| copy.scope = left).is_some()
+        });
+    }
+
+    /// The widest first.
+    pub(crate) fn own_copies(
+        &self,
+        share: ShareId,
+        peer: DeviceRef,
+    ) -> impl Iterator<Item = &MirrorCopy> {
+        let narrower = self.format6.narrower.0.get(&(share, peer)).into_iter().flatten();
+        self.added.held.0.get(&(share, peer)).into_iter().chain(narrower.rev())
+    }
+
+    pub(crate) fn all_copies(
+        &self,
+        share: ShareId,
+    ) -> impl Iterator<Item = (DeviceRef, &MirrorCopy)> {
+        let peers = (share, 0)..=(share, DeviceRef::MAX);
+        let latest = self.added.held.0.range(peers.clone()).map(|((_, peer), copy)| (*peer, copy));
+        let narrower = self.format6.narrower.0.range(peers);
+        latest.chain(narrower.flat_map(|((_, peer), all)| all.iter().map(|copy| (*peer, copy))))
+    }
+
+    /// Goes in the order of [`Self::own_copies`].
+    fn retain_copies(
+        &mut self,
+        share: ShareId,
+        peer: DeviceRef,
+        mut keep: impl FnMut(&mut MirrorCopy) -> bool,
+    ) {
+        if self.added.held.0.get_mut(&(share, peer)).is_some_and(|copy| !keep(copy)) {
+            self.added.held.0.remove(&(share, peer));
+        }
+        self.edit_narrower(share, peer, |all| {
+            all.reverse();
+            all.retain_mut(keep);
+            all.reverse();
+        });
+    }
+
+    fn edit_narrower(
+        &mut self,
+        share: ShareId,
+        peer: DeviceRef,
+        edit: impl FnOnce(&mut Vec<MirrorCopy>),
+    ) {
+        let mut all = self.format6.narrower.0.remove(&(share, peer)).unwrap_or_default();
+        edit(&mut all);
+        all.retain(|copy| copy.versions.next_root(None).is_some());
+        let is_heavy = |all: &[MirrorCopy]| {
+            all.len() > 1
+                && all.iter().map(|it| u64::from(weight(&it.scope))).sum::<u64>() > NARROWER_WEIGHT
+        };
+        while all.len() > NARROWER_COPIES || is_heavy(&all) {
+            all.remove(0);
+        }
+        if !all.is_empty() {
+            self.format6.narrower.0.insert((share, peer), all);
+        }
+    }
+}
+
+fn common(one: &Scope, other: &Scope, effort: &Effort) -> Option<Scope> {
+    let (paths, frames) = one.common_within(other, effort).ok()?;
+    Scope::new(paths, frames).ok()
+}

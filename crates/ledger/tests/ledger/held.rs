@@ -1,0 +1,99 @@
+//! A mirror keeps its versions, and its right to copy, through what is not about them.
+
+use countdown_model::command::{Command, Issue};
+use countdown_model::limits::OPEN_COPIES;
+use countdown_model::mirror::{CopyState, Finding};
+use countdown_model::query::{Answer, Query};
+use countdown_model::{GroupId, Scope};
+
+use crate::copies::{appoint, grant_copy, p0, publish, report, version};
+use crate::world::{World, grant, issue, name, scope};
+
+fn complete(world: &mut World) {
+    world.ok("p0", report(p0(world).target, CopyState::Complete));
+}
+
+fn is_held(world: &mut World, root: u8, items: &[&str]) -> bool {
+    let issue = Issue { scope: Some(scope(items)), ..issue(&["ann"], 1) };
+    let command = Command::GrantVersion { share: name("reel"), root: version(root).root, issue };
+    world.ask("owner", command).is_ok()
+}
+
+/// `p0` holds `a` of version 1, `a b` of 2, and `a b c` of 3 and 4.
+fn widened() -> World {
+    let mut world = World::new();
+    for (root, items) in [(1, &["a"][..]), (2, &["a", "b"]), (3, &["a", "b", "c"])] {
+        world.ok("owner", appoint(scope(items)));
+        complete(&mut world);
+        world.ok("owner", publish(root + 1));
+    }
+    complete(&mut world);
+    world
+}
+
+#[test]
+fn each_version_is_held_with_the_paths_that_it_was_copied_with() {
+    let restored = World::on(widened().ledger.restored_as(GroupId([8; 16]), |_| true));
+    for mut world in [widened(), restored] {
+        assert!(is_held(&mut world, 1, &["a"]) && !is_held(&mut world, 1, &["b"]));
+        assert!(is_held(&mut world, 2, &["a", "b"]) && !is_held(&mut world, 2, &["c"]));
+        world.ok("owner", appoint(scope(&["b", "d"])));
+        complete(&mut world);
+        assert!(is_held(&mut world, 2, &["b"]) && is_held(&mut world, 3, &["b"]));
+        assert!(!is_held(&mut world, 1, &["a"]) && !is_held(&mut world, 3, &["d"]));
+    }
+}
+
+#[test]
+fn the_versions_of_narrower_appointments_are_checked_and_pruned_as_any() {
+    let mut world = widened();
+    let claims = |world: &World| {
+        let (mut all, mut after) = (Vec::new(), None);
+        while let Ok(Answer::Claims(Some(page))) =
+            world.query("p0", Query::Claims { share: name("reel"), after })
+        {
+            after = page.versions.last().map(|it| it.version.root);
+            all.extend(page.versions.iter().map(|it| (it.number, page.scope.size())));
+        }
+        all
+    };
+    assert_eq!(claims(&world), [(3, 3), (2, 2), (1, 1)]);
+    let findings = vec![(version(2).root, Finding::Gone)];
+    world.ok("p0", Command::ReportClaims { share: name("reel"), findings });
+    world.ok("owner", Command::Prune { share: name("reel"), keep: 3 });
+    assert_eq!(claims(&world), [(3, 3)]);
+}
+
+#[test]
+fn a_missed_version_outlasts_a_prune_while_a_capability_names_it() {
+    let mut world = World::new();
+    complete(&mut world);
+    world.ok("owner", publish(2));
+    let cap = world.grant("ann", 1);
+    for root in 3..=4 {
+        world.ok("owner", publish(root));
+        world.ok("owner", Command::Prune { share: name("reel"), keep: 1 });
+        assert_eq!(p0(&world).missed_in_use, [version(2)]);
+    }
+    world.ok("p0", grant_copy(2));
+    world.ask("p0", grant_copy(3)).unwrap_err();
+    // Nor does a prune open it to a mirror that came later.
+    let mut later = World::on(world.ledger.clone());
+    later.ok("owner", appoint(scope(&["a"])));
+    later.ask("p0", grant_copy(2)).unwrap_err();
+
+    world.revoke(cap);
+    assert_eq!(p0(&world).missed, []);
+}
+
+#[test]
+fn a_full_quota_stops_grants_and_not_copies() {
+    let mut world = World::new();
+    world.ok("owner", appoint(Scope::everything()));
+    let (device, capabilities) = (name("owner"), Some(1));
+    world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
+    world.grant("ann", 1);
+    (0..OPEN_COPIES).for_each(|_| drop(world.ok("p0", grant_copy(1))));
+    world.ask("p0", grant_copy(1)).unwrap_err();
+    world.ask("owner", grant(issue(&["ann"], 1))).unwrap_err();
+}
