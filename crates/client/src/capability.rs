@@ -363,14 +363,14 @@ impl Capability {
         Ok(route)
     }
 
-    /// The route to `path`, with the full copies if `route` omits them.
-    pub(crate) async fn with_copies(
+    /// The route to `path`, with the usual full copies if `route` has only a fallback.
+    async fn with_copies(
         &self,
         route: Arc<Route>,
         path: &SharePath,
         deadline: Instant,
     ) -> Result<Arc<Route>, Refusal> {
-        if !route.table.routes.omits_copies {
+        if !route.table.is_brief() {
             return Ok(route);
         }
         let asked = timeout_at(deadline, self.route_cache().with_copies(&route.table)).await;

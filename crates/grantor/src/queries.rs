@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use countdown_host::stalls::Stopwatch;
 use countdown_ledger::RouteTable;
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
@@ -27,8 +27,8 @@ const MIN_REST: Duration = Duration::from_millis(1);
 const MAX_REST: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
-/// For the routes of a path, briefly or not.
-type Search = (RouteTable, (SharePath, bool), Replier);
+/// For the routes of a path.
+type Search = (RouteTable, (SharePath, Breadth), Replier);
 type Asked = (Query, Replier);
 
 /// The queries that wait. Each connection bounds its own.
@@ -63,8 +63,8 @@ impl Queries {
                 self.wake.notified().await;
             }
             let (searches, held) = self.look_up(state);
-            for (table, (path, brief), reply) in searches {
-                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, brief))));
+            for (table, (path, breadth), reply) in searches {
+                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, breadth))));
             }
             rest += held * REST_AFTER_HOLDING;
             if rest < MIN_REST {
@@ -84,8 +84,8 @@ impl Queries {
         for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
             match (judge(ledger, by, Required::Member), query) {
                 (Err(refusal), _) => drop(reply.send(Err(refusal))),
-                (_, Query::Routes { cap, path, brief }) => match ledger.route_table(by, cap) {
-                    Ok(table) => searches.push((table, (path, brief), reply)),
+                (_, Query::Routes { cap, path, breadth }) => match ledger.route_table(by, cap) {
+                    Ok(table) => searches.push((table, (path, breadth), reply)),
                     Err(refusal) => drop(reply.send(Err(refusal))),
                 },
                 (_, query) => drop(reply.send(ledger.query(by, &query))),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Issue};
-use countdown_model::query::Query;
+use countdown_model::query::{Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, Scope};
 use world::*;
@@ -49,14 +49,15 @@ fn main() {
     let ask = |what, by, query| timed(what, || world.query(by, query).unwrap());
     ask("resolve 8 digits", "admin", Query::Resolve(leaves[0].to_string()[..8].into()));
     for path in ["shots/77/a.exr", "shots"] {
-        let query = Query::Routes { cap: leaves[0], path: path.parse().unwrap(), brief: false };
+        let query =
+            Query::Routes { cap: leaves[0], path: path.parse().unwrap(), breadth: Breadth::Usual };
         ask(
             if path == "shots" { "routes, 5,000 folders" } else { "routes, one file" },
             "bob",
             query,
         );
     }
-    let query = Query::Routes { cap: narrow[0], path: Default::default(), brief: false };
+    let query = Query::Routes { cap: narrow[0], path: Default::default(), breadth: Breadth::Usual };
     timed("routes, 2 folders of 5,000, 100 times", || {
         (0..100).for_each(|_| drop(world.query("bob", query.clone()).unwrap()))
     });

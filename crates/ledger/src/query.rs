@@ -25,8 +25,8 @@ impl Ledger {
             Query::ReachOver { holder, cursor } => {
                 Answer::Reach(self.reach(by, self.devices.named(holder)?, from(cursor)))
             }
-            Query::Routes { cap, path, brief } => {
-                Answer::Routes(self.route_table(key, *cap)?.routes(path, *brief))
+            Query::Routes { cap, path, breadth } => {
+                Answer::Routes(self.route_table(key, *cap)?.routes(path, *breadth))
             }
             Query::StoppedPeers { cap, path } => {
                 Answer::Names(self.route_table(key, *cap)?.stopped_peers(path))

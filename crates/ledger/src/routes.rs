@@ -1,18 +1,20 @@
 //! Answers a query for routes: which few peers a capability should read from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::BuildHasher;
 
 use countdown_catalogue::devices::Device;
+use countdown_catalogue::held::HeldVersions;
 use countdown_catalogue::mirrors::{Item, Kind, Mirrors, Peers};
 use countdown_catalogue::on_demand::Appointed;
 use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
 use countdown_catalogue::shares::Share;
 use countdown_counts::Cap;
 use countdown_model::fetching::ANY_LIVE;
-use countdown_model::following::Named;
+use countdown_model::following::{NEWEST, Named};
 use countdown_model::group::Endpoint;
-use countdown_model::query::{Mirror, Role, Routes};
+use countdown_model::limits::SCOPE_ITEMS;
+use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Paged, Slot};
@@ -20,14 +22,19 @@ use foldhash::quality::FixedState;
 
 use crate::state::Ledger;
 
-/// Most peers named for one folder, file or frame range.
+/// The full copies that are usually named for one folder, file or frame range, besides the publisher.
 const PEERS_PER_ITEM: usize = 32;
+/// The same behind on-demand mirrors, for a reader that loses those and the grantors.
+const FALLBACKS_PER_ITEM: usize = 2;
+const WIDE_PEERS_PER_ITEM: usize = 256;
+/// In an answer about a folder or a file, a longer scope is clipped to that.
+const SHORT_SCOPE_BYTES: usize = 4 << 10;
 /// Most on-demand mirrors named for one of those. A reader needs one, a second, and some choice.
 const ON_DEMAND_PER_ITEM: usize = 6;
 /// No more peers are named for what lies below the path once an answer has this many.
 const PEERS_PER_ANSWER: usize = 512;
-/// Most items below the path that one answer looks at.
-const ITEMS_PER_ANSWER: usize = 4_096;
+/// Most items below the path that one answer looks at. Each of a scope's may meet a few.
+const ITEMS_PER_ANSWER: usize = 4 * SCOPE_ITEMS;
 /// Most steps for each part of one answer, during which other queries wait.
 const STEPS_PER_SEARCH: usize = 1 << 22;
 
@@ -44,6 +51,7 @@ pub struct RouteTable {
     published_unix_ms: u64,
     named: Option<Named>,
     share: Share,
+    held: HeldVersions,
     devices: Paged<Device>,
     relays: Vec<Endpoint>,
 }
@@ -97,6 +105,7 @@ impl Ledger {
             published_unix_ms,
             named,
             share,
+            held: self.added.held.clone(),
             devices: self.devices.records(),
             relays: self.relays(),
         })
@@ -130,32 +139,43 @@ impl RouteTable {
     }
 
     /// The running peers at, above and below `path`.
-    pub fn routes(self, path: &SharePath, brief: bool) -> Routes {
+    pub fn routes(self, path: &SharePath, breadth: Breadth) -> Routes {
         let on_demand = Pool {
             appointments: &self.on_demand.appointments,
             index: &self.on_demand_index,
-            devices: &self.devices,
+            table: &self,
             spread: self.on_demand_spread,
+            most: ON_DEMAND_PER_ITEM,
+            only_holders: false,
             is_on_demand: true,
         };
-        let copies = Pool {
-            appointments: &self.share.appointments,
-            index: &self.copies_index,
-            devices: &self.devices,
-            spread: u64::from_be_bytes(self.cap.0),
-            is_on_demand: false,
-        };
-        let (mut mirrors, mut omits_copies) = (Vec::new(), false);
-        let complete = if self.terms.root == ANY_LIVE {
-            mirrors.extend(self.publisher());
-            true
+        let mut answer = Naming::default();
+        let (mut complete, mut wider) = (true, None);
+        if self.terms.root == ANY_LIVE {
+            answer.mirrors.extend(self.publisher());
         } else {
-            let named_all = self.name(&on_demand, path, &mut mirrors);
-            omits_copies = brief && mirrors.iter().any(|it| it.scope == self.terms.scope);
-            omits_copies || (self.name(&copies, path, &mut mirrors) && named_all)
-        };
+            let named_all = self.name(&on_demand, path, &mut answer);
+            let is_covered = answer.mirrors.iter().any(|it| it.scope == self.terms.scope);
+            let (most, next) = match breadth {
+                Breadth::Brief if is_covered => (FALLBACKS_PER_ITEM, Some(Breadth::Usual)),
+                Breadth::Brief | Breadth::Usual => (PEERS_PER_ITEM, Some(Breadth::Wide)),
+                Breadth::Wide => (WIDE_PEERS_PER_ITEM, Some(Breadth::All)),
+                Breadth::All => (usize::MAX, None),
+            };
+            let copies = Pool {
+                appointments: &self.share.appointments,
+                index: &self.copies_index,
+                spread: u64::from_be_bytes(self.cap.0),
+                most,
+                only_holders: breadth <= Breadth::Usual,
+                is_on_demand: false,
+                ..on_demand
+            };
+            complete = self.name(&copies, path, &mut answer) && named_all;
+            wider = next.filter(|_| answer.omits_copies);
+        }
         let Self { terms, published_unix_ms, named, .. } = self;
-        Routes { terms, published_unix_ms, named, mirrors, complete, omits_copies }
+        Routes { terms, published_unix_ms, named, mirrors: answer.mirrors, complete, wider }
     }
 
     /// What one mirror fetches for another comes only from here. The publisher never fetches, so no
@@ -168,7 +188,7 @@ impl RouteTable {
     }
 
     /// Adds some of `pool` for each item at, above and below `path`. Says whether no item was left out.
-    fn name(&self, pool: &Pool, path: &SharePath, mirrors: &mut Vec<Mirror>) -> bool {
+    fn name(&self, pool: &Pool, path: &SharePath, answer: &mut Naming) -> bool {
         let scope = &self.terms.scope;
         let (top, searching, narrowing) =
             (SharePath::root(), Effort::new(STEPS_PER_SEARCH), Effort::new(STEPS_PER_SEARCH));
@@ -186,7 +206,15 @@ impl RouteTable {
         let all_near = near.len() <= u128::BITS as usize && !narrowing.is_spent();
         let mut clipper = ScopeClipper::new(scope, all_near.then_some(near));
         let (must_name, mut seen) = (covering.len(), BTreeSet::new());
-        let mut bytes: usize = mirrors.iter().map(encoded_size).sum();
+        // Full copies always have room, and the publisher comes first.
+        let room = if pool.is_on_demand { ANSWER_BYTES / 2 } else { ANSWER_BYTES };
+        if !pool.is_on_demand
+            && scope.reveals(path)
+            && let Some(publisher) = self.publisher()
+        {
+            seen.insert(self.share.publisher);
+            answer.mirrors.push(publisher);
+        }
         let items = covering.into_iter().chain(visible(path, &searching));
         for (index, ((at, _), peers)) in items.enumerate() {
             let enough = seen.len() >= PEERS_PER_ANSWER || index >= must_name + ITEMS_PER_ANSWER;
@@ -197,9 +225,12 @@ impl RouteTable {
                 continue;
             }
             searching.add(peers.len(), 0);
-            for peer in pool.some_of(peers).filter(|peer| seen.insert(*peer)) {
+            let (some, omits) = pool.some_of(peers, &searching);
+            answer.omits_copies |= omits && !pool.is_on_demand;
+            for peer in some.into_iter().filter(|peer| seen.insert(*peer)) {
                 let device = &self.devices[peer];
                 let scope = clipper.clip(peer, || &pool.appointments[&peer]);
+                let scope = scope.and_then(|it| self.shortened(it, path, &searching));
                 let (Some(scope), Some(endpoint)) = (scope, device.endpoint(&self.relays)) else {
                     continue;
                 };
@@ -209,14 +240,58 @@ impl RouteTable {
                     false => Role::Copy,
                 };
                 let mirror = Mirror { name: device.name.clone(), endpoint, scope, role };
-                bytes += encoded_size(&mirror);
-                if bytes > ANSWER_BYTES {
+                let is_spent = index >= must_name && searching.is_spent();
+                if is_spent || !answer.add(mirror, &self.terms.scope, room, &searching) {
                     return false;
                 }
-                mirrors.push(mirror);
             }
         }
         !searching.is_spent()
+    }
+
+    /// Leaves what is outside `path` out of a long scope, so that a deeper answer is a shorter one.
+    fn shortened(&self, scope: Scope, path: &SharePath, effort: &Effort) -> Option<Scope> {
+        if path.is_root() || scope.encoded_bytes() <= SHORT_SCOPE_BYTES || scope == self.terms.scope
+        {
+            return Some(scope);
+        }
+        if scope.covers_counting(path, effort) {
+            return Scope::new(vec![path.clone()], Vec::new()).ok();
+        }
+        effort.add(scope.size(), scope.encoded_bytes() / scope.size());
+        let paths = scope.paths().iter().filter(|it| it.is_within(path));
+        let frames = scope.frames().iter().filter(|it| it.folder.is_within(path));
+        Scope::new(paths.cloned().collect(), frames.cloned().collect()).ok()
+    }
+}
+
+/// The peers of an answer so far.
+#[derive(Default)]
+struct Naming {
+    mirrors: Vec<Mirror>,
+    /// Theirs, other than the capability's own.
+    scopes: HashSet<Scope, FixedState>,
+    bytes: usize,
+    omits_copies: bool,
+}
+
+impl Naming {
+    /// Says whether `mirror` fits in `room`, in which each scope counts once.
+    fn add(&mut self, mirror: Mirror, allowed: &Scope, room: usize, effort: &Effort) -> bool {
+        let Mirror { name, endpoint, scope, role } = &mirror;
+        let mut bytes = self.bytes + encoded_size(&(name, endpoint, Some(u32::MAX), role));
+        let is_other = scope != allowed;
+        if is_other {
+            effort.add(scope.size(), scope.encoded_bytes() / scope.size());
+            bytes += if self.scopes.contains(scope) { 0 } else { scope.encoded_bytes() };
+        }
+        if bytes > room {
+            return false;
+        }
+        self.scopes.extend(is_other.then(|| scope.clone()));
+        self.mirrors.push(mirror);
+        self.bytes = bytes;
+        true
     }
 }
 
@@ -225,8 +300,12 @@ struct Pool<'a> {
     appointments: &'a imbl::OrdMap<DeviceRef, Scope>,
     /// It also has peers that are stopped, or no longer appointed.
     index: &'a Mirrors,
-    devices: &'a Paged<Device>,
+    table: &'a RouteTable,
     spread: u64,
+    /// For one item.
+    most: usize,
+    /// Where some peer has reported an earlier version that the capability is for, no other is named.
+    only_holders: bool,
     is_on_demand: bool,
 }
 
@@ -243,21 +322,36 @@ impl Pool<'_> {
     }
 
     fn is_running(&self, peer: DeviceRef) -> bool {
-        self.devices[peer].address.is_some() && self.appointments.contains_key(&peer)
+        self.table.devices[peer].address.is_some() && self.appointments.contains_key(&peer)
     }
 
-    /// Some of the running `peers`, picked by `spread`, so that capabilities favour different ones.
-    fn some_of(&self, peers: &Peers) -> impl Iterator<Item = DeviceRef> + use<> {
-        let most = if self.is_on_demand { ON_DEMAND_PER_ITEM } else { PEERS_PER_ITEM };
+    /// Some of the running `peers`, and whether there are more. Those that hold the capability's
+    /// version come first, and `spread` picks among equals, so that capabilities favour different ones.
+    fn some_of(&self, peers: &Peers, effort: &Effort) -> (Vec<DeviceRef>, bool) {
+        let RouteTable { terms, share, held, .. } = self.table;
+        let is_earlier = !self.is_on_demand && ![share.newest.root, NEWEST].contains(&terms.root);
+        let asks_held = is_earlier || (!self.is_on_demand && peers.len() > self.most);
+        let lacks = |peer: DeviceRef| {
+            effort.add_search(held.0.len(), 0);
+            !held.0.get(&(terms.share, peer)).is_some_and(|copy| copy.has(terms.root))
+        };
         // Rendezvous hashing. A stretch of neighbours would favour those that joined after a gap.
-        let order = |peer: &DeviceRef| FixedState::with_seed(self.spread).hash_one(peer);
-        let running = peers.iter().filter(|peer| self.is_running(**peer));
-        let mut some = Vec::from_iter(running.map(|peer| (order(peer), *peer)));
-        if some.len() > most {
-            some.select_nth_unstable(most);
-            some.truncate(most);
+        let order = |peer: DeviceRef| {
+            (asks_held && lacks(peer), FixedState::with_seed(self.spread).hash_one(peer), peer)
+        };
+        let is_mirror = |peer: &DeviceRef| self.is_on_demand || *peer != share.publisher;
+        let running = peers.iter().copied().filter(|it| is_mirror(it) && self.is_running(*it));
+        let mut some = Vec::from_iter(running.map(order));
+        let count = some.len();
+        if is_earlier && self.only_holders && some.iter().any(|(lacks, ..)| !lacks) {
+            some.retain(|(lacks, ..)| !lacks);
         }
-        some.into_iter().map(|(_, peer)| peer)
+        if some.len() > self.most {
+            some.select_nth_unstable(self.most);
+            some.truncate(self.most);
+        }
+        let omits = some.len() < count;
+        (some.into_iter().map(|(.., peer)| peer).collect(), omits)
     }
 }
 

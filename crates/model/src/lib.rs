@@ -35,6 +35,7 @@ mod path;
 mod refusal;
 mod release;
 mod round_trip;
+mod routes;
 mod scope;
 mod sorted_frames;
 mod version;

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Holding, Receipt, Version};
 use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
-use crate::following::Named;
 use crate::group::Endpoint;
 use crate::mirror::{Appointment, Claims};
 use crate::oversight::{Access, Limits, Listing, Meter, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
+pub use crate::routes::{Breadth, Mirror, Role, Routes};
 use crate::upkeep::Authority;
 use crate::{CapId, DeviceId, Hash, Name, Origin, Position, RunId, Scope, ShareId, SharePath};
 
@@ -35,9 +35,7 @@ pub enum Query {
     ReachOver { holder: Name, cursor: u64 },
     /// `Routes`. For the holder, even once revoked, and for the share's mirrors. Any replica answers from what it has applied,
     /// and asks the leader only before it refuses.
-    ///
-    /// A `brief` answer may leave out the full copies, if on-demand mirrors cover the whole capability.
-    Routes { cap: CapId, path: SharePath, brief: bool },
+    Routes { cap: CapId, path: SharePath, breadth: Breadth },
     /// `Names`: some of the peers that are appointed to `path` and not running. For the holder.
     StoppedPeers { cap: CapId, path: SharePath },
     /// `Share`.
@@ -218,43 +216,6 @@ pub struct Units {
     pub served: u64,
     pub forfeited: u64,
     pub returned: u64,
-}
-
-/// Where to read under a capability.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Routes {
-    pub terms: Terms,
-    /// When the version was published. Each version of a share is later than the one before.
-    pub published_unix_ms: u64,
-    /// If the capability follows: the version that it names now, in place of that root and date.
-    pub named: Option<Named>,
-    /// Running peers appointed to something in scope at, above or below the path asked about.
-    pub mirrors: Vec<Mirror>,
-    /// False if there were too many to name those below the path. Ask again about a deeper path.
-    pub complete: bool,
-    /// Only on-demand mirrors are named. Ask again, and not briefly, for the full copies.
-    pub omits_copies: bool,
-}
-
-/// A serving peer and what it is appointed to. A share's publisher is appointed to all of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mirror {
-    pub name: Name,
-    pub endpoint: Endpoint,
-    /// Clipped to the capability's scope, so that it shows no name outside.
-    pub scope: Scope,
-    pub role: Role,
-}
-
-/// What a peer holds of the paths that it is appointed to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
-    /// Only what was read through it. It fetches the rest.
-    OnDemand,
-    /// A full copy.
-    Copy,
-    /// The folder that was shared.
-    Publisher,
 }
 
 /// A share as it stands.

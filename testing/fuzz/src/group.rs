@@ -9,7 +9,7 @@ use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Ver
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, WINDOW};
 use countdown_model::merge::Seat;
-use countdown_model::query::Query;
+use countdown_model::query::{Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
 
@@ -225,7 +225,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Tree { cap, cursor: 0 },
         Query::OutstandingFor(name(HOLDER)),
         Query::ReachOver { holder: name(HOLDER), cursor: 0 },
-        Query::Routes { cap, path: SharePath::root(), brief: false },
+        Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual },
         Query::Share(name(9)),
         Query::Versions(name(9)),
         Query::KeptVersions { share: name(9), after: None },

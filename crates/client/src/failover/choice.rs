@@ -9,13 +9,17 @@ use tokio::time::Instant;
 
 use super::Failover;
 use super::refusals::Retry;
-use crate::peers::{Fault, Peer, Phase, Standing};
-use crate::timing::{MIN_SILENCE, RELAYED_DISTANCE, SLOW_MIB, SPILL_GAIN, TOLERATED_DISTANCE};
+use crate::peers::{Fault, Lateness, Peer, Phase, Standing};
+use crate::timing::{
+    MIN_SILENCE, RELAYED_DISTANCE, SECOND_OPINION, SLOW_MIB, SPILL_GAIN, TOLERATED_DISTANCE,
+};
 
 /// How many peers that answer a read considers at first. When the grantors are slow every peer
 /// looks bad, and each one tried is another line in the ledger to slow them. Those that
 /// are known to fail while others serve do not count.
 pub const FIRST_CANDIDATES: usize = 3;
+/// Most peers that a read dials or pings at once.
+const MAX_CANVASSED: usize = 64;
 /// Shorter reads stay where the units are.
 const MAX_UNSPILLED_BYTES: u32 = 64 << 10;
 /// More peers would split a leaf's window too finely.
@@ -120,7 +124,7 @@ impl Failover<'_> {
             Some(per_mib.mul_f64((ahead + u64::from(self.bytes)) as f64 / f64::from(1 << 20)))
         };
         let limit = arrival(&first.peer)?.checked_sub(SPILL_GAIN)?;
-        if self.route.table.routes.omits_copies {
+        if self.route.table.is_brief() {
             self.capability.route_cache().refresh(&self.route.table, false, now);
         }
         // A copy that has yet to be timed gets one read at a time.
@@ -174,6 +178,63 @@ impl Failover<'_> {
             }
             true
         });
+    }
+
+    /// Considers one more peer for each sign that the fault is with these peers and not with the
+    /// grantors: the client was served another read, or the group answered.
+    pub(super) fn widen_if_grantors_work(&mut self, now: Instant) {
+        if self.refusals.iter().any(|refused| refused.refusal.is_undecided()) {
+            self.doubted_since.get_or_insert(now);
+        }
+        let seen_at = self.doubted_since.and_then(|since| {
+            let seen_at = self.capability.status_cache().majority_seen_at(now);
+            seen_at.filter(|at| *at + SECOND_OPINION / 2 >= since)
+        });
+        let signs = (self.capability.pool().served(), seen_at);
+        if self.signs_of_life.replace(signs).is_some_and(|before| before != signs) {
+            self.max_candidates += 1;
+        }
+    }
+
+    /// Whether a few peers have failed the read, and the grantors are not to blame.
+    fn is_canvassing(&self) -> bool {
+        let is_cut_off = self.current.as_ref().is_some_and(|it| it.late == Some(Lateness::CutOff));
+        match self.doubted_since {
+            _ if self.route.peers.len() <= FIRST_CANDIDATES => false,
+            Some(_) => self.max_candidates > FIRST_CANDIDATES,
+            None => self.tries >= FIRST_CANDIDATES && !is_cut_off,
+        }
+    }
+
+    /// Pings as many other peers as have failed, the publisher first, since each that is silent or cut
+    /// off would take its own time to find out. A ping costs no unit, and the grantors nothing.
+    pub(super) fn canvass(&self, now: Instant) {
+        if !self.is_canvassing() {
+            return;
+        }
+        let (pool, route) = (self.capability.pool(), &self.route);
+        let mut others = Vec::from_iter(route.ranked());
+        others.retain(|index| {
+            let peer = &route.peers[*index];
+            if peer.says_able(now) == Some(false) {
+                pool.on_unable(peer, now);
+            }
+            self.refusal_by(peer).is_none()
+                && !self.is_asking(peer)
+                && pool.standing(peer, now).is_serving()
+        });
+        others.sort_by_key(|index| route.role(*index) != Role::Publisher);
+        others.truncate((route.peers.len() - others.len()).min(MAX_CANVASSED));
+        for peer in others.into_iter().map(|index| &route.peers[index]) {
+            if peer.says_able(now).is_none() {
+                pool.probe(peer, now, now);
+            }
+        }
+    }
+
+    /// Whether a read whose peer is cut off would fare better at `other`.
+    pub(super) fn is_worth_leaving_for(&self, other: &Candidate, now: Instant) -> bool {
+        other.is_promising() && (!self.is_canvassing() || other.peer.says_able(now) == Some(true))
     }
 
     /// Offers candidates in the route's order while `wants_more`. Refreshes the routes in the
@@ -233,9 +294,17 @@ impl Failover<'_> {
                 break;
             }
         }
-        let wants_copies = !any_serving && self.route.table.routes.omits_copies;
-        if wants_copies || any_missing && !any_serving || self.route.table.is_old(now) {
-            self.capability.route_cache().refresh(&self.route.table, !found, now);
+        let (cache, table) = (self.capability.route_cache(), &self.route.table);
+        let is_spent = |(index, peer): (usize, &Arc<Peer>)| {
+            self.route.role(index) == Role::Publisher
+                || self.may_retry(peer, now) == Retry::Never
+                || !self.capability.pool().standing(peer, now).is_serving()
+        };
+        let is_troubled = any_missing || !any_serving;
+        if is_troubled && table.routes.wider.is_some() && peers.iter().enumerate().all(is_spent) {
+            cache.widen(table, now);
+        } else if !any_serving && (any_missing || table.is_brief()) || table.is_old(now) {
+            cache.refresh(table, !found, now);
         }
     }
 
@@ -262,7 +331,7 @@ impl Failover<'_> {
     }
 
     /// Whether `peer` has the request on a connection that works.
-    pub(super) fn is_asking(&self, peer: &Arc<Peer>) -> bool {
+    fn is_asking(&self, peer: &Arc<Peer>) -> bool {
         self.current.iter().chain(&self.earlier).any(|attempt| {
             Arc::ptr_eq(&attempt.peer, peer)
                 && !matches!(attempt.ticket.phase(), Phase::Silent { .. })

@@ -6,7 +6,6 @@
 
 mod choice;
 mod refusals;
-mod search;
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -131,16 +130,6 @@ impl<'a> Failover<'a> {
         // The connection reports an overdue request in time only if the routes came quickly.
         let (mut is_first, is_early) = (true, now + OVERDUE + SECOND_OPINION < self.deadline);
         loop {
-            if self.current.is_none()
-                && self.route.peers.is_empty()
-                && self.route.table.routes.omits_copies
-            {
-                let route =
-                    self.capability.with_copies(self.route.clone(), self.path, self.deadline);
-                self.route = Box::pin(route).await?;
-                self.leave_out_on_demand();
-                now = Instant::now();
-            }
             let peers = self.route.peers.iter().map(|peer| peer.endpoint.device);
             let changed = (!is_first && !self.is_in_order()).then(|| pool.changes().of(peers));
             self.review(now)?;
@@ -385,6 +374,18 @@ impl<'a> Failover<'a> {
 }
 
 impl Attempt {
+    /// Whether the peer has had its share of the time. One that would be found overdue too late gets
+    /// half of what the read had left, so that there is always some for the next.
+    fn has_had_its_turn(&self) -> bool {
+        self.turn_ends_at().is_some_and(|at| Instant::now() >= at)
+    }
+
+    fn turn_ends_at(&self) -> Option<Instant> {
+        (self.shares_time && self.time_left < OVERDUE + SECOND_OPINION).then(|| {
+            self.sent_at.max(self.ticket.progress_at().unwrap_or(self.sent_at)) + self.time_left / 2
+        })
+    }
+
     /// Time spent behind replies that are arriving does not count against a read. It never gains
     /// more than that, or each move to a busy peer would start its wait anew.
     fn extend(&self, deadline: Instant) -> Instant {

@@ -123,6 +123,13 @@ impl Failover<'_> {
     /// Called with no request out and no new peer to ask. Returns `Ok` if one may yet serve.
     pub(super) fn give_up_if_hopeless(&mut self, now: Instant) -> Result<(), Refusal> {
         let (best, since) = (self.best_refusal(), *self.stuck_since.get_or_insert(now));
+        let (routes, table) = (self.capability.route_cache(), &self.route.table);
+        if lacks_copies(&best) && table.routes.wider.is_some() {
+            routes.widen(table, now);
+            if routes.is_asking(table) || routes.failure(table).is_none() {
+                return Ok(());
+            }
+        }
         let hopeful = match best {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
@@ -134,7 +141,6 @@ impl Failover<'_> {
             }
             // Fresh routes may name another copy.
             _ if best == Refusal::NotHere || best.concerns_one_file() => {
-                let (routes, table) = (self.capability.route_cache(), &self.route.table);
                 if !std::mem::replace(&mut self.refreshed_routes, true) {
                     routes.refresh(table, true, now);
                 }
@@ -150,7 +156,12 @@ impl Failover<'_> {
     pub(super) fn verdict(&self) -> Refusal {
         let is_download = matches!(self.capability.preference, Preference::Lane(_));
         let lacks_one_file = || self.refusals.iter().any(|it| it.refusal.concerns_one_file());
+        let table = &self.route.table;
         match self.best_refusal() {
+            // The other copies were never named, so nothing is known of them.
+            best if lacks_copies(&best) && table.routes.wider.is_some() => {
+                self.capability.route_cache().failure(table).unwrap_or(Refusal::NoPeer)
+            }
             Refusal::NoPeer if is_download && lacks_one_file() => {
                 Refusal::OtherCopiesStopped(self.path.clone(), Vec::new())
             }
@@ -197,4 +208,9 @@ impl Failover<'_> {
     fn unheard(&self) -> impl Iterator<Item = &Arc<Peer>> {
         self.route.peers.iter().filter(|peer| self.refusal_by(peer).is_none())
     }
+}
+
+/// Whether another copy could answer otherwise.
+fn lacks_copies(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::NoPeer | Refusal::NotHere) || refusal.concerns_one_file()
 }

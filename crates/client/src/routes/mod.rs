@@ -3,16 +3,17 @@
 //! Routes are asked for once, shared by concurrent reads, and refreshed in the background. A failed
 //! refresh keeps the old ones, so reads go on while the grantors are away.
 //!
-//! A reader behind on-demand mirrors is first told only of those, which costs the grantors little.
+//! A reader behind on-demand mirrors is first told only of those and a fallback. It asks more widely when
+//! all that it was told of have failed it.
 
 mod mirror_index;
 mod score;
 mod table;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use countdown_model::query::{Answer, Query, Routes};
-use countdown_model::{Backoff, CapId, DeviceId, Refusal, SharePath};
+use countdown_model::query::{Answer, Breadth, Query, Routes};
+use countdown_model::{Backoff, CapId, DeviceId, Refusal, Scope, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use score::Home;
@@ -35,13 +36,17 @@ pub(crate) struct RouteCache {
     home: Arc<Mutex<Home<DeviceId>>>,
     group: Group,
     pool: Arc<Pool>,
+    scope: OnceLock<Scope>,
     slots: Mutex<Lru<SharePath, Slot>>,
 }
 
 struct Slot {
     table: Option<Arc<Table>>,
     asking: Option<Asking>,
-    asked_fully: bool,
+    /// It only grows.
+    breadth: Breadth,
+    /// Why the last question got no answer.
+    failure: Option<Refusal>,
     answered_at: Instant,
     /// Grows while the answers bring nothing new.
     backoff: Backoff,
@@ -49,7 +54,8 @@ struct Slot {
 
 impl RouteCache {
     pub fn new(cap: CapId, reader: Reader, group: Group, pool: Arc<Pool>) -> Arc<Self> {
-        Arc::new(Self { cap, reader, home: Arc::default(), group, pool, slots: Mutex::new(lru()) })
+        let (home, scope) = Default::default();
+        Arc::new(Self { cap, reader, home, group, pool, scope, slots: Mutex::new(lru()) })
     }
 
     /// The table that names every mirror of `path`.
@@ -65,7 +71,7 @@ impl RouteCache {
         Ok(table)
     }
 
-    /// Waits for a table that has the full copies, in place of one that omits them.
+    /// Waits for the usual table, in place of a brief one.
     pub async fn with_copies(self: &Arc<Self>, table: &Table) -> Result<(), Refusal> {
         self.refresh(table, true, Instant::now());
         let asking = self.slots.lock().peek(&table.about).and_then(|slot| slot.asking.clone());
@@ -78,15 +84,38 @@ impl RouteCache {
     /// Asks the group again in the background, unless it was asked too recently. A read with
     /// nowhere else to go is `urgent`, and cuts the back-off short.
     pub fn refresh(self: &Arc<Self>, table: &Table, urgent: bool, now: Instant) {
+        self.ask_again(table, table.routes.wider.filter(|_| table.is_brief()), urgent, now);
+    }
+
+    /// Like an urgent [`Self::refresh`], for more of the full copies than `table` names.
+    pub fn widen(self: &Arc<Self>, table: &Table, now: Instant) {
+        self.ask_again(table, table.routes.wider, true, now);
+    }
+
+    /// Why the group has not answered the last question about the path of `table`.
+    pub fn failure(&self, table: &Table) -> Option<Refusal> {
+        let slots = self.slots.lock();
+        let slot = slots.peek(&table.about).filter(|_| !table.is_replaced())?;
+        slot.failure.clone().or_else(|| slot.asking.as_ref().map(|_| self.group.why_late()))
+    }
+
+    fn ask_again(
+        self: &Arc<Self>,
+        table: &Table,
+        wider: Option<Breadth>,
+        urgent: bool,
+        now: Instant,
+    ) {
         let mut slots = self.slots.lock();
         let Some(slot) = slots.get_mut(&table.about) else {
             return table.mark_replaced();
         };
         let pause = slot.backoff.current();
         let pause = if urgent { pause.min(SECOND_OPINION / 2) } else { pause };
-        let is_first = table.routes.omits_copies && !std::mem::replace(&mut slot.asked_fully, true);
-        if slot.asking.is_none() && (is_first || now >= slot.answered_at + pause) {
-            slot.asking = Some(self.ask(table.about.clone(), false));
+        let wider = wider.filter(|wider| *wider > slot.breadth);
+        if slot.asking.is_none() && (wider.is_some() || now >= slot.answered_at + pause) {
+            slot.breadth = wider.unwrap_or(slot.breadth).max(Breadth::Usual);
+            slot.asking = Some(self.ask(table.about.clone(), slot.breadth));
         }
     }
 
@@ -102,23 +131,26 @@ impl RouteCache {
             let slot = slots.get_or_insert_mut_ref(path, || Slot {
                 table: None,
                 asking: None,
-                asked_fully: false,
+                breadth: match self.reader {
+                    Reader::Holder(_) => Breadth::Brief,
+                    Reader::Mirror(_) => Breadth::Usual,
+                },
+                failure: None,
                 answered_at: Instant::now(),
                 backoff: Backoff::new(REVIEW_INTERVAL, PROGRESS_LIMIT),
             });
             if let Some(table) = &slot.table {
                 return Ok(table.clone());
             }
-            let brief = matches!(self.reader, Reader::Holder(_));
-            slot.asking.get_or_insert_with(|| self.ask(path.clone(), brief)).clone()
+            slot.asking.get_or_insert_with(|| self.ask(path.clone(), slot.breadth)).clone()
         };
         asking.await
     }
 
-    fn ask(self: &Arc<Self>, path: SharePath, brief: bool) -> Asking {
+    fn ask(self: &Arc<Self>, path: SharePath, breadth: Breadth) -> Asking {
         let cache = self.clone();
         launch(async move {
-            let query = Query::Routes { cap: cache.cap, path: path.clone(), brief };
+            let query = Query::Routes { cap: cache.cap, path: path.clone(), breadth };
             let routes = match cache.group.query(query).await {
                 Ok(Answer::Routes(routes)) => Ok(routes),
                 Ok(_) => Err(unexpected()),
@@ -138,10 +170,13 @@ impl RouteCache {
         let random = self.group.network().random();
         let old_at = now + Backoff::new(MAX_ROUTE_AGE, MAX_ROUTE_AGE).next_jittered(random);
         let reader = (self.reader, self.home.clone());
-        let table = routes
-            .map(|it| Arc::new(Table::new(path.clone(), it, reader, &self.pool, (now, old_at))));
+        let table = routes.map(|mut routes| {
+            self.share_scope(&mut routes);
+            Arc::new(Table::new(path.clone(), routes, reader, &self.pool, (now, old_at)))
+        });
         if let Some(slot) = self.slots.lock().get_mut(path) {
             (slot.asking, slot.answered_at) = (None, now);
+            slot.failure = table.as_ref().err().cloned();
             slot.backoff.next_delay();
             if let Ok(new) = &table {
                 let old = slot.table.replace(new.clone());
@@ -153,5 +188,15 @@ impl RouteCache {
         }
         self.pool.changes().on_routes();
         table
+    }
+
+    /// Has all tables keep one copy of the capability's scope, which may be most of an answer.
+    fn share_scope(&self, routes: &mut Routes) {
+        let kept = self.scope.get_or_init(|| routes.terms.scope.clone());
+        if *kept == routes.terms.scope {
+            let sent = std::mem::replace(&mut routes.terms.scope, kept.clone());
+            let whole = routes.mirrors.iter_mut().filter(|mirror| mirror.scope == sent);
+            whole.for_each(|mirror| mirror.scope = kept.clone());
+        }
     }
 }

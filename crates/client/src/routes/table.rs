@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::Relaxed};
 
 use countdown_model::following::Named;
-use countdown_model::query::{Mirror, Role, Routes};
+use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, SharePath};
 use parking_lot::Mutex;
@@ -99,7 +99,7 @@ impl Table {
             about,
             reader,
             peers: mirrors.clone().map(|it| pool.peer(&it.endpoint)).collect(),
-            index: MirrorIndex::new(mirrors.clone().map(|it| &it.scope)),
+            index: MirrorIndex::new(mirrors.clone().map(|it| &it.scope), &routes.terms.scope),
             leanings: mirrors.clone().map(leaning).collect(),
             scores: mirrors.map(|_| 0.into()).collect(),
             reads_since_review: 0.into(),
@@ -124,6 +124,11 @@ impl Table {
     /// What a following capability named when the group answered.
     pub fn named(&self) -> Option<Named> {
         self.routes.named
+    }
+
+    /// Whether it names only a fallback among the full copies.
+    pub fn is_brief(&self) -> bool {
+        self.routes.wider == Some(Breadth::Usual)
     }
 
     pub fn is_replaced(&self) -> bool {

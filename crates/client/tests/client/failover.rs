@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{BlockReader, Capability, Exchange, Options};
+use countdown_model::query::Role;
 use countdown_model::{Outcome, Refusal, Scope};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -134,6 +135,32 @@ async fn many_peers_that_are_cut_off_or_silent_cost_a_read_no_more_than_a_few() 
         assert!(read(&capability).await.unwrap() < ms(5));
         assert_eq!(world.spent(), 2);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_asks_for_more_copies_before_it_says_that_there_are_none() {
+    for mood in [Mood::Dead, Mood::Refusing(Refusal::NotHere), Mood::Lying] {
+        let world = World::new(70, &[("f", 10)]);
+        (0..69).for_each(|peer| world.set(peer, mood.clone()));
+        read(&world.capability()).await.unwrap();
+
+        // Copies that could not be asked for are no lack of copies.
+        let capability = world.capability();
+        capability.terms().await.unwrap();
+        world.state().grantors_down = true;
+        assert_eq!(read(&capability).await, Err(Refusal::NoMajority));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_behind_an_on_demand_mirror_outlasts_both_that_and_the_grantors() {
+    let world = World::new(5, &[("f", 10)]);
+    world.state().peers[4].role = Some(Role::OnDemand);
+    let capability = world.capability();
+    read(&capability).await.unwrap();
+    world.state().grantors_down = true;
+    world.set(4, Mood::Dead);
+    assert!(read(&capability).await.unwrap() < ms(100));
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,8 +73,7 @@ async fn long_reads_leave_a_slow_path_for_a_copy_and_the_mirror_keeps_its_units(
     world.state().peers[peers[0]].speed = Some(30_000);
     // The first read of each file tells its size.
     assert_eq!(read(&world, &capability, 3, MIB, &peers).await, [3, 0, 0, 0, 0]);
-    // The first that would gain asks for the copies' names.
-    assert_eq!(read(&world, &capability, 4, MIB, &peers).await, [1, 0, 0, 3, 0]);
+    assert_eq!(read(&world, &capability, 4, MIB, &peers).await, [0, 0, 0, 4, 0]);
     assert_eq!(read(&world, &capability, 3, 9, &peers).await, [3, 0, 0, 0, 0]);
     assert!(world.state().peers[peers[0]].releases.is_empty());
 }

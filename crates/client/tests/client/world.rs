@@ -11,7 +11,9 @@ use countdown_content::{MemorySource, Source, Unserved, Wait};
 use countdown_model::command::Holding;
 use countdown_model::following::Named;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
-use countdown_model::query::{Answer, CapState, CapView, Mirror, Query, Role, Routes, Units};
+use countdown_model::query::{
+    Answer, Breadth, CapState, CapView, Mirror, Query, Role, Routes, Units,
+};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, GroupId, Refusal, Scope, SharePath};
@@ -187,7 +189,7 @@ impl World {
     fn answer(&self, query: Query) -> Answer {
         let (mut state, terms) = (self.state(), self.0.terms.clone());
         let name = |index| format!("peer-{index}").parse().unwrap();
-        if let Query::Routes { path, brief, .. } = query {
+        if let Query::Routes { path, breadth, .. } = query {
             state.route_queries += 1;
             let known = state.peers.iter().enumerate().filter(|(i, _)| !state.hidden.contains(i));
             let mirrors = known.map(|(index, peer)| Mirror {
@@ -196,13 +198,20 @@ impl World {
                 endpoint: endpoint(index),
                 scope: peer.appointed.clone().unwrap_or(terms.scope.clone()),
             });
-            let omits_copies = brief && mirrors.clone().any(|it| it.role == Role::OnDemand);
+            let is_covered = mirrors.clone().any(|it| it.role == Role::OnDemand);
+            let (most, wider) = match breadth {
+                Breadth::Brief if is_covered => (2, Breadth::Usual),
+                Breadth::Brief | Breadth::Usual => (64, Breadth::Wide),
+                _ => (usize::MAX, Breadth::All),
+            };
+            let copies = mirrors.clone().filter(|it| it.role == Role::Copy);
+            let omitted = Vec::from_iter(copies.skip(most));
             let (mirrors, left_out): (Vec<_>, Vec<_>) = mirrors
-                .filter(|mirror| !omits_copies || mirror.role == Role::OnDemand)
+                .filter(|mirror| !omitted.contains(mirror))
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
-                omits_copies,
+                wider: (!omitted.is_empty()).then_some(wider),
                 named: state.version.map(|number| Named {
                     share: terms.share,
                     number,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use countdown_model::command::Command;
 use countdown_model::group::{Hello, Role, ToGrantor};
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::refill::{Batch, RunStatus};
 use countdown_model::{CapId, DeviceId, Refusal, SharePath};
 use countdown_wire::{Group, RefillEvent};
@@ -69,9 +69,9 @@ fn devices(bed: &Bed, port: &Port, leader: Option<DeviceId>) -> Vec<Group> {
 }
 
 async fn ask_routes(devices: &[Group], cap: CapId) {
-    let ask = devices
-        .iter()
-        .map(|it| it.query(Query::Routes { cap, path: SharePath::root(), brief: false }));
+    let ask = devices.iter().map(|it| {
+        it.query(Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual })
+    });
     for answer in join_all(ask).await {
         assert!(matches!(&answer, Ok(Answer::Routes(it)) if it.mirrors.len() == 1), "{answer:?}");
     }

@@ -7,7 +7,7 @@ use countdown_grantor::Merging;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::group::Role;
-use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::query::{Answer, Breadth, Query, Routes};
 use countdown_model::{CapId, Hash, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use futures::future::join_all;
@@ -51,7 +51,10 @@ fn cut_off(bed: &Bed, grantors: &[usize]) {
 async fn routes(bed: &Bed, cap: CapId) -> Vec<Result<Routes, Refusal>> {
     let ask = async |_| {
         let link = Group::new(Arc::new(bed.admin.clone()), bed.group.roster());
-        match link.query(Query::Routes { cap, path: SharePath::root(), brief: true }).await? {
+        match link
+            .query(Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Brief })
+            .await?
+        {
             Answer::Routes(routes) => Ok(routes),
             other => panic!("expected routes, got {other:?}"),
         }

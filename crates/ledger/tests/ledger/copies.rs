@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, Issue, Version};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
-use countdown_model::query::{Answer, Query, VersionView};
+use countdown_model::query::{Answer, Breadth, Query, VersionView};
 use countdown_model::{GroupId, Hash, Outcome, Scope, SharePath};
 
 use crate::world::{World, grant, issue, key, name, remove, scope};
@@ -182,7 +182,7 @@ fn only_what_a_peer_holds_is_granted() {
     let old = world.issued("cy", of(1, &["a/x", "b"]))[0];
     assert_eq!(world.show(old).terms.root, version(1).root);
     let date = |cap| match world
-        .query("ann", Query::Routes { cap, path: SharePath::root(), brief: false })
+        .query("ann", Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual })
     {
         Ok(Answer::Routes(routes)) => routes.published_unix_ms,
         other => panic!("{other:?}"),

@@ -4,7 +4,7 @@ use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::FOLLOWED_VERSIONS;
-use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::query::{Answer, Breadth, Query, Routes};
 use countdown_model::{CapId, Hash, Outcome, Refusal, SharePath};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -40,7 +40,7 @@ fn named(world: &World, cap: CapId) -> Vec<u64> {
 }
 
 fn routes(world: &World, cap: CapId) -> Routes {
-    let query = Query::Routes { cap, path: SharePath::root(), brief: false };
+    let query = Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual };
     let Ok(Answer::Routes(routes)) = world.query("ann", query) else { panic!("no routes") };
     routes
 }

@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, Version};
 use countdown_model::fetching::number;
 use countdown_model::limits::{APPOINTED_BYTES, WINDOW};
-use countdown_model::query::{Answer, CapState, Query, Role};
+use countdown_model::query::{Answer, Breadth, CapState, Query, Role};
 use countdown_model::{CapId, GroupId, Hash, Outcome, Refusal, Scope, SharePath};
 
 use crate::world::*;
@@ -174,19 +174,20 @@ fn appointments_count_against_the_publishers_quota() {
 }
 
 #[test]
-fn brief_routes_leave_out_the_copies_only_behind_a_mirror_of_all_that_the_holder_may_read() {
+fn brief_routes_name_only_a_fallback_behind_a_mirror_of_all_that_the_holder_may_read() {
     let (mut world, _) = with_a_cache();
     let cap = world.grant("ann", 10);
-    let ask = |world: &World, brief| {
-        let query = Query::Routes { cap, path: SharePath::root(), brief };
+    let ask = |world: &World, breadth| {
+        let query = Query::Routes { cap, path: SharePath::root(), breadth };
         let Ok(Answer::Routes(routes)) = world.query("ann", query) else { panic!() };
         let count = |role| routes.mirrors.iter().filter(|it| it.role == role).count();
-        (count(Role::OnDemand), count(Role::Copy) > 0, routes.omits_copies)
+        (count(Role::OnDemand), count(Role::Copy), routes.wider)
     };
-    assert_eq!([ask(&world, true), ask(&world, false)], [(1, false, true), (1, true, false)]);
+    assert_eq!(ask(&world, Breadth::Brief), (1, 2, Some(Breadth::Usual)));
+    assert_eq!(ask(&world, Breadth::Usual), (1, PEERS.len(), None));
 
     world.ok("owner", appoint("cache", scope(&["sq010"])));
-    assert_eq!(ask(&world, true), (1, true, false));
+    assert_eq!(ask(&world, Breadth::Brief), (1, PEERS.len(), None));
     world.ok("owner", dismiss("cache"));
-    assert_eq!(ask(&world, true), (0, true, false));
+    assert_eq!(ask(&world, Breadth::Brief), (0, PEERS.len(), None));
 }

@@ -1,6 +1,6 @@
 use countdown_model::command::{Command, RunLocation};
 use countdown_model::limits::RELAYS;
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Outcome, SharePath};
 
@@ -67,8 +67,8 @@ fn routes_name_the_relays_that_the_group_has_when_they_are_asked_for() {
     world.ok("owner", Command::StartRun { previous: owner.run, location, address });
     let cap = world.grant("ann", 9);
     let ways = |world: &World| {
-        let routes =
-            world.query("ann", Query::Routes { cap, path: SharePath::root(), brief: false });
+        let routes = world
+            .query("ann", Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual });
         let Ok(Answer::Routes(routes)) = routes else { panic!() };
         let owner = routes.mirrors.iter().find(|it| it.name == name("owner")).unwrap();
         Ways::of(&owner.endpoint.address)

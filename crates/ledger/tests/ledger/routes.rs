@@ -1,8 +1,10 @@
 use countdown_ledger::Request;
 use countdown_model::command::{Command, Done, Issue, Version};
-use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::mirror::CopyState;
+use countdown_model::query::{Answer, Breadth, Query, Routes};
 use countdown_model::{CapId, Hash, Refusal, Scope};
 
+use crate::copies::{p0, publish, report};
 use crate::world::*;
 
 /// A world in which only the peers that a test adds are running.
@@ -15,7 +17,11 @@ fn quiet_world() -> World {
 }
 
 fn routes(world: &World, cap: CapId, path: &str) -> Routes {
-    match world.query("ann", Query::Routes { cap, path: path.parse().unwrap(), brief: false }) {
+    routes_by(world, cap, path, Breadth::Usual)
+}
+
+fn routes_by(world: &World, cap: CapId, path: &str, breadth: Breadth) -> Routes {
+    match world.query("ann", Query::Routes { cap, path: path.parse().unwrap(), breadth }) {
         Ok(Answer::Routes(routes)) => routes,
         other => panic!("{other:?}"),
     }
@@ -45,7 +51,7 @@ fn routes_name_running_peers_at_above_and_below_a_path_and_nothing_out_of_scope(
     assert_eq!(named(&routes(&world, cap, "a/b/x")), [("owner", allowed)]);
     let path = Default::default();
     assert_eq!(
-        world.query("bob", Query::Routes { cap, path, brief: false }),
+        world.query("bob", Query::Routes { cap, path, breadth: Breadth::Usual }),
         Err(Refusal::NotYours)
     );
 }
@@ -75,6 +81,60 @@ fn a_crowd_of_mirrors_is_cut_short_and_spread_over_capabilities() {
     assert_ne!(hot.mirrors, routes(&world, other, "hot/x").mirrors);
     assert!(!routes(&world, one, "shots").complete);
     assert_eq!(named(&routes(&world, one, "shots/999/x"))[0].0, "m999");
+}
+
+#[test]
+fn the_publisher_is_always_named_and_wider_answers_name_every_copy() {
+    let mut world = quiet_world();
+    world.start("owner", place(1, 0, 0)).unwrap();
+    (0..300).for_each(|peer| world.add_peer(&format!("m{peer}"), Scope::everything()));
+    for _ in 0..10 {
+        let (cap, mut breadth, mut counts) = (world.grant("ann", 1), Some(Breadth::Brief), vec![]);
+        while let Some(found) = breadth.map(|it| routes_by(&world, cap, "", it)) {
+            assert_eq!(named(&found)[0].0, "owner");
+            counts.push(found.mirrors.len());
+            breadth = found.wider;
+        }
+        assert_eq!(counts, [33, 257, 301]);
+    }
+}
+
+#[test]
+fn the_peer_that_holds_an_earlier_version_is_named_among_many_that_do_not() {
+    let mut world = quiet_world();
+    let caps = Vec::from_iter((0..10).map(|_| world.grant("ann", 1)));
+    world.start("p0", place(1, 0, 0)).unwrap();
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    world.ok("owner", publish(2));
+    (0..100).for_each(|peer| world.add_peer(&format!("m{peer}"), Scope::everything()));
+    for cap in caps {
+        let found = routes(&world, cap, "");
+        assert_eq!((named(&found)[0].0, found.mirrors.len()), ("p0", 1));
+        assert_eq!(routes_by(&world, cap, "", found.wider.unwrap()).mirrors.len(), 101);
+    }
+}
+
+#[test]
+fn a_long_scope_is_sent_once_and_a_deeper_answer_is_shorter() {
+    let files = |range: std::ops::Range<u32>| {
+        Scope::parse(range.map(|n| format!("f/{n:04}{}", "x".repeat(110)))).unwrap()
+    };
+    let (mut world, allowed) = (quiet_world(), files(0..4_096));
+    let issue = Issue { scope: Some(allowed.clone()), ..issue(&["ann"], 1) };
+    let cap = world.issued("owner", grant(issue))[0];
+    (0..6).for_each(|peer| world.add_peer(&format!("whole{peer}"), Scope::everything()));
+    (0..6).for_each(|peer| world.add_peer(&format!("same{peer}"), files(0..4_000)));
+    let sent = |routes: &Routes| {
+        let bytes = postcard::to_stdvec(routes).unwrap();
+        assert!(postcard::from_bytes::<Routes>(&bytes).unwrap() == *routes);
+        (routes.mirrors.len(), routes.complete, bytes.len() / allowed.encoded_bytes())
+    };
+    assert_eq!(sent(&routes(&world, cap, "")), (12, true, 1));
+
+    // No answer has room for all of these, but one about a file names each that has it.
+    (1..7).for_each(|peer| world.add_peer(&format!("other{peer}"), files(0..4_000 - peer)));
+    assert!(!routes(&world, cap, "").complete);
+    assert_eq!(sent(&routes(&world, cap, allowed.paths()[0].as_str())), (18, true, 1));
 }
 
 #[test]
@@ -114,7 +174,7 @@ fn a_route_table_answers_as_of_its_making_while_the_ledger_moves_on() {
     let table = world.ledger.route_table(key("ann"), cap).unwrap();
     world.ok("admin", remove("early", false));
     assert_eq!(
-        named(&table.routes(&Default::default(), false)),
+        named(&table.routes(&Default::default(), Breadth::Usual)),
         [("early", scope(&["a/b", "a/c"]))]
     );
     assert_eq!(named(&routes(&world, cap, "")), []);

@@ -5,7 +5,7 @@ use countdown_model::consent::Consent;
 use countdown_model::limits::{COMMAND_STEPS, HOLDERS_PER_CALL};
 use countdown_model::mirror::CopyState;
 use countdown_model::oversight::Listing;
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::{CapId, Scope, SharePath};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
@@ -133,7 +133,7 @@ impl Player {
             false => named.unwrap_or_else(|| other.paths()[0].clone()),
         };
         match self.random.random_range(0..12) {
-            0..5 => ("ann", Query::Routes { cap, path, brief: false }),
+            0..5 => ("ann", Query::Routes { cap, path, breadth: Breadth::Usual }),
             5 => ("ann", Query::StoppedPeers { cap, path }),
             6 | 7 => ("owner", Query::Access { share, scope, list: Listing::Grants, cursor: 0 }),
             8 => ("owner", Query::OutstandingIn { share, scope }),

@@ -12,7 +12,7 @@ use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::consent::Consent;
 use countdown_model::limits::{COMMAND_STEPS, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
 use countdown_model::oversight::Listing;
-use countdown_model::query::{Answer, CapState, Query};
+use countdown_model::query::{Answer, Breadth, CapState, Query};
 use countdown_model::{CapId, Refusal, Scope, steps_taken};
 
 use crate::copies::{appoint, version};
@@ -181,7 +181,7 @@ fn routes_follow_appointments_that_ended_together_and_a_ledger_that_was_read_bac
     for ledger in [&world.ledger, &Ledger::read_from(&bytes(&world.ledger)[..]).unwrap()] {
         for (path, peers) in [("f/plate.1001.exr", &[][..]), ("g/x", &[name("m3")])] {
             let routes = ledger.route_table(key("ann"), cap).unwrap();
-            let routes = routes.routes(&path.parse().unwrap(), false).mirrors;
+            let routes = routes.routes(&path.parse().unwrap(), Breadth::Usual).mirrors;
             assert_eq!(Vec::from_iter(routes.into_iter().map(|it| it.name)), peers);
         }
     }
@@ -199,7 +199,7 @@ fn access_and_routes_find_the_same_file_under_another_pattern_and_nothing_else()
         assert_eq!(Vec::from_iter(access.capabilities.iter().map(|it| it.id)), found);
     }
     let routes = world.ledger.route_table(key("ann"), granted).unwrap();
-    let routes = routes.routes(&Default::default(), false).mirrors;
+    let routes = routes.routes(&Default::default(), Breadth::Usual).mirrors;
     let mirror = routes.iter().find(|it| it.name == name("p0")).unwrap();
     assert_eq!(mirror.scope, scope(&["s.%04d.0001.tx@1001"]));
 }

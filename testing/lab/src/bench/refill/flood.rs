@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use countdown_model::command::{Command, Issue, Version};
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::{CapId, Hash, Name, Scope, SharePath};
 use countdown_wire::Group;
 use tokio::sync::oneshot;
@@ -84,7 +84,8 @@ async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Tally, u64)> {
     let (mut waits, mut bytes) = (Tally::new(), 0);
     while Instant::now() < span.until {
         let (asked, path) = (Instant::now(), SharePath::root());
-        let Answer::Routes(routes) = link.query(Query::Routes { cap, path, brief: false }).await?
+        let Answer::Routes(routes) =
+            link.query(Query::Routes { cap, path, breadth: Breadth::Usual }).await?
         else {
             bail!("the group gave the wrong kind of answer");
         };

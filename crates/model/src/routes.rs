@@ -1,0 +1,107 @@
+//! The answer that says which peers a capability may read from.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::following::Named;
+use crate::group::Endpoint;
+use crate::refill::Terms;
+use crate::{Name, Scope};
+
+/// How many of a path's full copies an answer names. A reader asks more widely when those fail it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Breadth {
+    /// Only a fallback if on-demand mirrors cover the whole capability, and otherwise as usual.
+    Brief,
+    /// Of an earlier version, only those that have reported it, if any has.
+    Usual,
+    Wide,
+    /// As many as fit an answer.
+    All,
+}
+
+/// Where to read under a capability. Each scope is sent once, however many peers have it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Packed", try_from = "Packed")]
+pub struct Routes {
+    pub terms: Terms,
+    /// When the version was published. Each version of a share is later than the one before.
+    pub published_unix_ms: u64,
+    /// If the capability follows: the version that it names now, in place of that root and date.
+    pub named: Option<Named>,
+    /// Running peers appointed to something in scope at, above or below the path asked about.
+    /// A running publisher is always among them.
+    pub mirrors: Vec<Mirror>,
+    /// False if there were too many to name those below the path. Ask again about a deeper path.
+    pub complete: bool,
+    /// Some path has more running full copies than are named. Ask again with this for more.
+    pub wider: Option<Breadth>,
+}
+
+/// A serving peer and what it is appointed to. A share's publisher is appointed to all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirror {
+    pub name: Name,
+    pub endpoint: Endpoint,
+    /// Clipped to the capability's scope, so that it shows no name outside. A long one may be
+    /// clipped to the path asked about too.
+    pub scope: Scope,
+    pub role: Role,
+}
+
+/// What a peer holds of the paths that it is appointed to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Only what was read through it. It fetches the rest.
+    OnDemand,
+    /// A full copy.
+    Copy,
+    /// The folder that was shared.
+    Publisher,
+}
+
+/// [`Routes`] as they are sent.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    terms: Terms,
+    published_unix_ms: u64,
+    named: Option<Named>,
+    scopes: Vec<Scope>,
+    /// Each has the place of its scope, or `None` for that of the terms.
+    mirrors: Vec<(Name, Endpoint, Option<usize>, Role)>,
+    complete: bool,
+    wider: Option<Breadth>,
+}
+
+impl From<Routes> for Packed {
+    fn from(Routes { terms, published_unix_ms, named, mirrors, complete, wider }: Routes) -> Self {
+        let (mut scopes, mut places) = (Vec::new(), HashMap::new());
+        let mut place = |scope: Scope| {
+            *places.entry(scope).or_insert_with_key(|scope| {
+                scopes.push(scope.clone());
+                scopes.len() - 1
+            })
+        };
+        let pack = |Mirror { name, endpoint, scope, role }| {
+            (name, endpoint, (scope != terms.scope).then(|| place(scope)), role)
+        };
+        let mirrors = mirrors.into_iter().map(pack).collect();
+        Self { terms, published_unix_ms, named, scopes, mirrors, complete, wider }
+    }
+}
+
+impl TryFrom<Packed> for Routes {
+    type Error = &'static str;
+
+    fn try_from(packed: Packed) -> Result<Self, Self::Error> {
+        let Packed { terms, published_unix_ms, named, scopes, mirrors, complete, wider } = packed;
+        let unpack = |(name, endpoint, place, role): (_, _, Option<usize>, _)| {
+            let scope = place.map_or(Some(&terms.scope), |place| scopes.get(place))?.clone();
+            Some(Mirror { name, endpoint, scope, role })
+        };
+        let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();
+        let mirrors = mirrors.ok_or("a peer's scope is missing")?;
+        Ok(Self { terms, published_unix_ms, named, mirrors, complete, wider })
+    }
+}
