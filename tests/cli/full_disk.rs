@@ -200,6 +200,28 @@ fn a_grantor_starts_on_a_full_disk_and_rejoins() {
     assert_eq!(cluster.admin().once_available("invite newcomer").code, 0);
 }
 
+#[test]
+fn a_cache_that_cannot_be_deleted_is_named_and_goes_later() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("shot", MIB)]);
+    cluster.stop("peer-1");
+    let (admin, disk) = (cluster.admin(), Disk::mount(&cluster, "homes/peer-1/fetched"));
+    let peer = Process::start(&mut disk.command("peer-1", "serve"));
+    admin.ok("mirror add reel --to peer-1 --on-demand");
+    let (cap, files) = (cluster.grant(1000), || fs::read_dir(&disk.outside).unwrap().count());
+    eventually("it has cached the shot", || {
+        cluster.agent(1).bytes(&format!("cat {cap} shot"));
+        (files() > 0).then_some(())
+    });
+    drop(peer);
+    disk.remount("ro");
+    let _peer = Process::start(&mut disk.command("peer-1", "serve"));
+    let ran = admin.run("mirror remove reel --to peer-1");
+    assert!(ran.stderr.contains("peer-1 has yet to delete what it holds"), "{ran:?}");
+    disk.remount("rw");
+    eventually("the cache is empty", || (files() == 0).then_some(()));
+}
+
 /// Has `peer-1` mirror a shot of 20 MiB onto a small disk.
 fn small_mirror(cluster: &Cluster) -> (Disk<'_>, Process) {
     cluster.share(&[("shot", 20 * MIB)]);
@@ -232,10 +254,22 @@ impl<'a> Disk<'a> {
     }
 
     pub fn command(&self, device: &str, line: &str) -> Command {
+        let mut command = self.enter();
+        command.args([BINARY, "--home", &format!("homes/{device}")]).args(line.split(' '));
+        command
+    }
+
+    fn remount(&self, option: &str) {
+        let at = self.outside.iter().skip(4).collect::<PathBuf>();
+        let mut mount = self.enter();
+        mount.args(["mount", "-o", &format!("remount,bind,{option}")]).arg(at);
+        assert!(mount.status().unwrap().success());
+    }
+
+    fn enter(&self) -> Command {
         let mut command = self.sandbox.command("nsenter");
         let holder = self.holder.pid().to_string();
         command.args(["--target", &holder, "--user", "--mount", "--wd", "--preserve-credentials"]);
-        command.args([BINARY, "--home", &format!("homes/{device}")]).args(line.split(' '));
         command
     }
 

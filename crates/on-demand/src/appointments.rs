@@ -130,7 +130,8 @@ impl Appointments {
             return Ok(false);
         }
         *tidied_for = None;
-        self.tidy(fetches).await?;
+        // The next round tries again.
+        self.tidy(fetches).await.inspect_err(|_| self.nudge())?;
         *tidied_for = Some(all);
         Ok(true)
     }
@@ -138,7 +139,9 @@ impl Appointments {
     /// For a device that the grantors no longer answer, as it was removed.
     pub async fn end_all(&self, fetches: &Arc<Fetches>) {
         self.take(&[]);
-        self.tidy(fetches).await.expect("with no share it asks nothing");
+        if let Err(refusal) = self.tidy(fetches).await {
+            tracing::warn!("{refusal}");
+        }
     }
 
     /// Leaves the cache only what it has of this group's shares.
@@ -196,11 +199,15 @@ impl Appointments {
             })
         };
         let fetches = fetches.clone();
-        match fetches.cache.has_disk() {
-            true => drop(tokio::task::spawn_blocking(move || fetches.cache.retain(is_kept)).await),
+        let erased = match fetches.cache.has_disk() {
+            true => tokio::task::spawn_blocking(move || fetches.cache.retain(is_kept))
+                .await
+                .unwrap_or_else(|it| Err(it.into())),
             false => fetches.cache.retain(is_kept),
-        }
-        Ok(())
+        };
+        erased.map_err(|error| {
+            Refusal::LocalFault(format!("its cache cannot be deleted from: {error}"))
+        })
     }
 }
 

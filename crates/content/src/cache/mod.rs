@@ -249,8 +249,11 @@ impl PieceCache {
     }
 
     /// Deletes all but what belongs to the paths, each in a version, that `is_kept` accepts. Waits for
-    /// the disk.
-    pub fn retain(&self, is_kept: impl Fn(ShareId, Hash, &SharePath) -> bool) {
+    /// the disk. After an error the rest is no longer served, but some may still be on the disk.
+    pub fn retain(
+        &self,
+        is_kept: impl Fn(ShareId, Hash, &SharePath) -> bool,
+    ) -> std::io::Result<()> {
         let mut segments = self.disk.as_ref().map(|(segments, _)| segments.lock());
         let (records, mut names, mut files) =
             (self.index.records(), HashSet::new(), HashSet::new());
@@ -273,7 +276,7 @@ impl PieceCache {
             Kind::Entry | Kind::Page => names.contains(key),
         };
         records.iter().filter(|it| !keep(&it.key)).for_each(|it| self.index.forget(it));
-        segments.iter_mut().for_each(|segments| segments.erase_unless(keep, &self.index));
+        segments.iter_mut().try_for_each(|segments| segments.erase_unless(keep, &self.index))
     }
 
     fn read(

@@ -58,11 +58,7 @@ impl Segments {
 
     /// Tells `index` of what an earlier run left, and deletes what cannot be read.
     pub fn load(&mut self, index: &Index) {
-        let names = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let number = |name: &str| name.strip_prefix("pieces-")?.parse::<u64>().ok();
-        let mut numbers = Vec::from_iter(names.filter_map(|it| number(it.file_name().to_str()?)));
-        numbers.sort_unstable();
-        for number in numbers {
+        for number in self.numbers().unwrap_or_default() {
             self.next_number = number + 1;
             match Segment::load(self.path_of(number)) {
                 Some(segment) => {
@@ -101,25 +97,39 @@ impl Segments {
             Err(error) if error.kind() == io::ErrorKind::NotFound => inherited,
             _ => &[],
         };
-        let keep = |key: &Key| kept.contains(&key.share);
-        let tainted = self.all.iter().filter(|it| !it.records.iter().all(|it| keep(&it.key)));
-        let files = Vec::from_iter(tainted.map(|it| it.path.clone()));
-        self.erase_unless(keep, index);
-        if files.iter().any(|file| file.exists()) {
-            return Err(io::Error::other("it cannot be emptied"));
-        }
-        if !files.is_empty() {
-            countdown_host::durable::sync_path(&self.folder)?;
-        }
+        self.erase_unless(|key| kept.contains(&key.share), index)?;
         countdown_host::files::replace(&note, group.as_bytes())
     }
 
-    /// Rewrites every file that has ever held a record which is not to be kept.
-    pub fn erase_unless(&mut self, keep: impl Fn(&Key) -> bool, index: &Index) {
-        let is_clean = |segment: &Segment| segment.records.iter().all(|it| keep(&it.key));
+    /// Rewrites every file that has ever held a record which is not to be kept, or has bytes of which
+    /// nothing is known. It succeeds only once those files are gone for good.
+    pub fn erase_unless(&mut self, keep: impl Fn(&Key) -> bool, index: &Index) -> io::Result<()> {
+        let is_clean = |segment: &Segment| {
+            segment.records.iter().all(|it| keep(&it.key))
+                && segment.path.metadata().is_ok_and(|file| file.len() == segment.end)
+        };
         let (clean, tainted) = std::mem::take(&mut self.all).into_iter().partition(is_clean);
         self.all = clean;
         VecDeque::into_iter(tainted).for_each(|it| self.delete(it, index, |it| keep(&it.key)));
+        let numbers = match self.numbers() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            numbers => numbers?,
+        };
+        let files = numbers.into_iter().map(|number| self.path_of(number));
+        files
+            .filter(|file| self.all.iter().all(|it| it.path != *file))
+            .try_for_each(fs::remove_file)?;
+        countdown_host::durable::sync_folder(&File::open(&self.folder)?)
+    }
+
+    /// Those of the files in the folder, sorted.
+    fn numbers(&self) -> io::Result<Vec<u64>> {
+        let names = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
+        let number = |name: &str| name.strip_prefix("pieces-")?.parse::<u64>().ok();
+        let mut numbers =
+            Vec::from_iter(names.iter().filter_map(|it| number(it.file_name().to_str()?)));
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     fn make_room(&mut self, bytes: u64, index: &Index) {
@@ -210,7 +220,8 @@ impl Segment {
     fn create(path: PathBuf) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path);
         let segment = Self::new(path, file?)?;
-        segment.file.write(0, &mut [IoSlice::new(&FORMAT.header())]).map(|()| segment)
+        let written = segment.file.write(0, &mut [IoSlice::new(&FORMAT.header())]);
+        written.inspect_err(|_| drop(fs::remove_file(&segment.path))).map(|()| segment)
     }
 
     /// Takes the records up to the first that makes no sense.

@@ -65,7 +65,7 @@ impl Origin {
 /// Once it has found its files.
 fn open(folder: &TempDir, max_bytes: usize) -> PieceCache {
     let cache = PieceCache::open(folder.path().into(), Some(max_bytes as u64)).unwrap();
-    cache.retain(|_, _, _| true);
+    cache.retain(|_, _, _| true).unwrap();
     cache
 }
 
@@ -139,7 +139,26 @@ fn a_version_that_is_not_retained_leaves_the_disk() {
     [&kept, &ended].iter().for_each(|origin| origin.fill(&open(&folder, 1 << 30), 2));
     assert!(is_stored(&ended));
     let cache = open(&folder, 1 << 30);
-    cache.retain(|_, root, _| root == kept.terms.root);
+    cache.retain(|_, root, _| root == kept.terms.root).unwrap();
     assert!(kept.is_in(&cache, &read(0, 2 * PIECE, false)) && is_stored(&kept));
     assert!(!ended.is_in(&cache, &read(0, 9, false)) && !is_stored(&ended));
+}
+
+#[test]
+fn what_lies_behind_damage_leaves_the_disk() {
+    let folder = TempDir::new().unwrap();
+    let [kept, ended] = [0, 1].map(|seed| Origin::new(seed, 4 * PIECE));
+    let cache = open(&folder, 1 << 30);
+    [&kept, &ended].iter().for_each(|origin| origin.fill(&cache, 1));
+    drop(cache);
+    let file = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[3 * PIECE / 2..3 * PIECE].fill(0);
+    fs::write(file, bytes).unwrap();
+
+    let cache = open(&folder, 1 << 30);
+    cache.retain(|_, root, _| root == kept.terms.root).unwrap();
+    let start = &ended.reply(&read(0, 32, true))[..32];
+    assert!(!stored(&folder).windows(32).any(|window| window == start));
+    assert!(kept.is_in(&cache, &read(0, 9, false)));
 }
