@@ -44,7 +44,7 @@ impl World {
         Artist { device, host, share, serve }
     }
 
-    /// The relay at which `artist` stands by while nobody reads from it.
+    /// The relay at which `artist` is called first.
     fn relay_of(&self, artist: &Artist) -> (String, u16) {
         let myself = row(&artist.device.json("devices"), &artist.share.replace("work", "agent"));
         let first = myself["ways"].as_str().unwrap().split(['@', ' ']).nth(2).unwrap();

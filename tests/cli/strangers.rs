@@ -9,7 +9,7 @@ use countdown_wire::{Connection, Home, Identity, Network, Tls};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::common::Cluster;
+use crate::common::{BINARY, Cluster, Process};
 
 /// Not a bound on speed.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -63,4 +63,25 @@ async fn a_stranger_may_send_little_and_is_dropped_while_an_idle_member_stays() 
         only_the_member_stays(&cluster, &roster.members[0], &hello, &ToGrantor::Ping),
         only_the_member_stays(&cluster, &peer, &ToPeer::Ping, &ToPeer::Ping),
     );
+}
+
+/// With no majority nobody is found to be a stranger, so this does not race the peer's own check.
+#[tokio::test]
+async fn strangers_that_fill_a_peer_make_way_for_a_member() {
+    const FILES: usize = 400;
+    let cluster = Cluster::with(0, 2);
+    let (home, limit) = (cluster.agent(1).home, format!("--nofile={FILES}"));
+    let mut serve = cluster.command("prlimit");
+    serve.args([&limit, BINARY, "--home"]).arg(&home).args(["serve", "--listen", "127.0.0.1:0"]);
+    let serving = Process::start(&mut serve);
+    let address = serving.first_line.split(' ').find(|it| it.contains(':')).unwrap().into();
+    let peer = Endpoint { device: Home::new(home).identity().unwrap().device(), address };
+    (1..=3).for_each(|number| cluster.pause(&format!("grantor-{number}")));
+
+    let mut strangers = Vec::new();
+    for _ in 0..FILES {
+        strangers.extend(Tls::new(&Identity::generate()).dial(&peer).await);
+    }
+    let member = Tls::new(&Home::new(cluster.agent(2).home).identity().unwrap());
+    assert!(is_answered(&mut member.dial(&peer).await.unwrap(), &ToPeer::Ping).await);
 }

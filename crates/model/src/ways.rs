@@ -9,7 +9,7 @@ use crate::{DeviceId, Refusal};
 
 /// Most addresses of one device that are dialled.
 pub const MAX_ADDRESSES: usize = 8;
-/// How many of the group's relays are one device's own. It stands by at one or two of them.
+/// How many of the group's relays are one device's own. It stands by at each of them.
 pub const OWN_RELAYS: usize = 3;
 const RELAYED: &str = "relayed";
 

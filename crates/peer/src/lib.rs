@@ -334,11 +334,12 @@ async fn accept(
         } else if let Err(refusal) = shared.occupants.make_room(holder) {
             refusal
         } else {
-            let was_served = Arc::<AtomicBool>::default();
+            let is_member = Arc::<AtomicBool>::default();
             let session =
-                sessions.spawn(Session::serve(connection, shared.clone(), was_served.clone()));
-            shared.strangers.watch(Newcomer { key: holder, was_served, session: session.clone() });
-            places.insert(session.id(), shared.occupants.enter(holder, session));
+                sessions.spawn(Session::serve(connection, shared.clone(), is_member.clone()));
+            let place = shared.occupants.enter(holder, session.clone(), is_member.clone());
+            places.insert(session.id(), place);
+            shared.strangers.watch(Newcomer { key: holder, is_member, session });
             continue;
         };
         // A new connection's buffer has room, so this does not wait.

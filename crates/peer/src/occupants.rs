@@ -1,15 +1,18 @@
 //! Divides a peer's connections among devices.
 //!
 //! A device may have as many as its quota. When the peer is full, a newcomer takes the place of the
-//! oldest connection of the device that has the most.
+//! oldest connection of the device that has the most. Keys cost nothing, so all those that are not
+//! known to be members' count as one device, and make way before the process runs out of files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_model::limits::{CONNECTIONS, DEVICE_CONNECTIONS, FEWEST_CONNECTIONS, PAGE_ROWS};
 use countdown_model::query::{Answer, Query};
 use countdown_model::{DeviceId, Refusal};
-use countdown_wire::Group;
+use countdown_wire::{Group, file_limit};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -31,6 +34,10 @@ pub struct Occupants {
 /// `S` stands for a session. Whoever is handed one back must end it.
 struct Table<S> {
     room: usize,
+    /// From this many on, unknown keys keep at most a quarter of it.
+    ample: usize,
+    /// The connections not yet known to be members', oldest first, and whether each is by now.
+    unknown: BTreeMap<u64, (DeviceId, Arc<AtomicBool>)>,
     devices: BTreeMap<DeviceId, Occupant<S>>,
     by_count: BTreeSet<(usize, DeviceId)>,
     count: usize,
@@ -44,7 +51,11 @@ struct Occupant<S> {
 
 impl Occupants {
     pub fn new() -> Self {
-        Self { table: Mutex::new(Table::new(CONNECTIONS)), crowded: Notify::new() }
+        let ample = (file_limit() / 2).min(CONNECTIONS as u64) as usize;
+        Self {
+            table: Mutex::new(Table { ample, ..Table::new(CONNECTIONS) }),
+            crowded: Notify::new(),
+        }
     }
 
     /// Makes room for one more connection of `device`, or refuses it.
@@ -52,9 +63,15 @@ impl Occupants {
         self.table.lock().make_room(device).map(|evicted| evicted.iter().for_each(|it| it.abort()))
     }
 
-    pub fn enter(&self, device: DeviceId, session: AbortHandle) -> Place {
+    pub fn enter(
+        &self,
+        device: DeviceId,
+        session: AbortHandle,
+        is_member: Arc<AtomicBool>,
+    ) -> Place {
         let mut table = self.table.lock();
         let place = table.enter(device, session);
+        table.unknown.insert(place.1, (device, is_member));
         if table.count_of(device) == FEWEST_CONNECTIONS as usize {
             self.crowded.notify_one();
         }
@@ -96,7 +113,8 @@ impl Occupants {
 
 impl<S> Table<S> {
     fn new(room: usize) -> Self {
-        Self { room, devices: BTreeMap::new(), by_count: BTreeSet::new(), count: 0, arrivals: 0 }
+        let (unknown, devices, by_count) = Default::default();
+        Self { room, ample: room, unknown, devices, by_count, count: 0, arrivals: 0 }
     }
 
     fn count_of(&self, device: DeviceId) -> usize {
@@ -110,6 +128,15 @@ impl<S> Table<S> {
                 "this device has {quota} connections to the peer, its quota; close unused clients, \
                  or ask an administrator for `countdown limit DEVICE --connections N`"
             )));
+        }
+        let most = self.by_count.last().map_or(0, |(most, _)| *most);
+        while (self.count >= self.ample && self.unknown.len() > self.ample / 4
+            || self.count >= self.room && self.unknown.len() >= most)
+            && let Some((number, (oldest, is_member))) = self.unknown.pop_first()
+        {
+            if !is_member.load(Relaxed) {
+                return Ok(self.leave((oldest, number)));
+            }
         }
         match self.by_count.last() {
             _ if self.count < self.room => Ok(None),
@@ -137,6 +164,7 @@ impl<S> Table<S> {
         let sessions = &mut self.devices.get_mut(&device)?.sessions;
         let session = sessions.remove(&number)?;
         self.count -= 1;
+        self.unknown.remove(&number);
         self.by_count.remove(&(sessions.len() + 1, device));
         match sessions.len() {
             0 => drop(self.devices.remove(&device)),
@@ -190,6 +218,16 @@ mod tests {
         (3..=6).for_each(|newcomer| assert!(connect(&mut table, newcomer).unwrap().is_some()));
         connect(&mut table, 7).unwrap_err();
         assert_eq!((table.count, table.devices.len(), table.by_count.len()), (6, 6, 6));
+    }
+
+    #[test]
+    fn strangers_with_a_key_each_take_only_each_others_places() {
+        let mut table = Table::new(8);
+        for who in 1..=100 {
+            let evicted = connect(&mut table, who).unwrap();
+            table.unknown.insert(table.arrivals, (device(who), Arc::new((who <= 4).into())));
+            assert_eq!(evicted, (who > 8).then(|| (who - 4, 0)));
+        }
     }
 
     #[test]

@@ -27,8 +27,16 @@ pub struct Strangers {
 #[derive(Clone)]
 pub struct Newcomer {
     pub key: DeviceId,
-    pub was_served: Arc<AtomicBool>,
+    /// Set once it was served, or the group has said so.
+    pub is_member: Arc<AtomicBool>,
     pub session: AbortHandle,
+}
+
+impl Newcomer {
+    fn is_among(&self, members: &BTreeSet<DeviceId>) -> bool {
+        let is_listed = members.contains(&self.key);
+        self.is_member.fetch_or(is_listed, Relaxed) || is_listed
+    }
 }
 
 impl Strangers {
@@ -44,17 +52,13 @@ impl Strangers {
             self.arrived.notified().await;
             let mut suspects = std::mem::take(&mut *self.newcomers.lock());
             sleep(GRACE).await;
-            suspects.retain(|it| {
-                !(it.session.is_finished()
-                    || it.was_served.load(Relaxed)
-                    || members.contains(&it.key))
-            });
+            suspects.retain(|it| !(it.session.is_finished() || it.is_among(&members)));
             for suspects in suspects.chunks(PAGE_ROWS) {
                 let keys = suspects.iter().map(|it| it.key).collect();
                 match group.query(Query::Members(keys)).await {
                     Ok(Answer::Keys(known)) => {
                         members.extend(known.rows);
-                        let strangers = suspects.iter().filter(|it| !members.contains(&it.key));
+                        let strangers = suspects.iter().filter(|it| !it.is_among(&members));
                         strangers.for_each(|it| it.session.abort());
                     }
                     _ => suspects.iter().cloned().for_each(|it| self.watch(it)),

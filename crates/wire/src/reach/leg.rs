@@ -28,6 +28,9 @@ pub const RECEIVE_BYTES: usize = 768 << 10;
 /// A call's socket is closed when its bytes have not moved for this long. Laptops vanish without a
 /// word, and the replies that wait in a peer's session hold units.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// The same for a device's leg. The relay keeps its window closed until most of its buffer has gone to
+/// the other device, however steadily that goes, and itself ends a call in which nothing moves.
+const BACKLOG_LIMIT: Duration = Duration::from_secs(600);
 
 /// One end of a leg. See [`countdown_model::relay`].
 pub struct Leg {
@@ -48,7 +51,8 @@ impl Tls {
             self.shared_port(address.ip(), 0)?.connect(address).await
         };
         let attempts = lookup_host(&relay.address).await?.map(connect).collect();
-        let socket = Arc::new(for_a_call(race(attempts, ADDRESS_STAGGER).await?)?);
+        let socket = Arc::new(tuned(race(attempts, ADDRESS_STAGGER).await?)?);
+        SockRef::from(&*socket).set_tcp_user_timeout(Some(BACKLOG_LIMIT))?;
         let connection = self.dial_over(Lent(socket.clone()), relay.device, Rank::Device).await?;
         Ok(Leg::new(connection, socket))
     }

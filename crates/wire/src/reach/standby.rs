@@ -1,8 +1,7 @@
-//! The called device's side: one idle leg to a relay, and the calls that come on it.
+//! The called device's side: one idle leg to each of its relays, and the calls that come on them.
 //!
-//! While it is being read it stands by at a second relay too, so that a reader can leave a relay
-//! which answers pings but spoils calls. It asks the group for relays only at its start, when it
-//! comes into use, and while no relay has it.
+//! It cannot tell a relay that rings from one that only answers pings, so it relies on none alone. It
+//! asks the group for relays at its start, and while one is missing or it has no second.
 
 use std::io;
 use std::pin::pin;
@@ -31,8 +30,6 @@ use crate::{Connection, Group, Network, Tls};
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
 /// The first delay lets a dead relay's devices reach their next one without asking the grantors.
 const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
-/// How long a device counts as in use after a call.
-const IN_USE: Duration = Duration::from_secs(60);
 /// The time between pings while it has readers. They give up seconds after a router has silently
 /// changed its address, and only a ping finds that out.
 const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
@@ -49,7 +46,6 @@ struct Shared {
     calls: mpsc::Sender<Connection>,
     /// How many relays have the device now.
     standing: AtomicUsize,
-    rung: Notify,
     network_changed: Notify,
     /// Each caller's connection holds a copy.
     in_use: Arc<()>,
@@ -94,8 +90,8 @@ struct Ring {
 impl Standby {
     /// Will hand the connections of callers to `calls`.
     pub fn new(tls: Tls, calls: mpsc::Sender<Connection>) -> Self {
-        let (standing, rung, network_changed, in_use) = Default::default();
-        Self(Arc::new(Shared { tls, calls, standing, rung, network_changed, in_use }))
+        let (standing, network_changed, in_use) = Default::default();
+        Self(Arc::new(Shared { tls, calls, standing, network_changed, in_use }))
     }
 
     /// How many relays can ring this device now.
@@ -109,15 +105,18 @@ impl Standby {
         let (mut posts, mut tasks) = (Vec::<Post>::new(), JoinSet::new());
         let (changes, mut addresses) = (Changes::watch(), interfaces::addresses());
         let (mut asking, mut ask_again) = (Some(ask(group)), ASK_AGAIN);
-        let (mut ask_at, mut used_until) = (None, None);
+        let mut ask_at = None;
         loop {
-            let redial_at = self.man(&mut posts, &mut tasks, 1 + usize::from(used_until.is_some()));
+            let redial_at = self.man(&mut posts, &mut tasks);
             let until = |at: Option<Instant>| OptionFuture::from(at.map(sleep_until));
             let mut is_in_doubt = false;
             tokio::select! {
                 biased;
                 Some(ended) = tasks.join_next_with_id() => if let Ok((task, error)) = ended {
-                    posts.iter_mut().for_each(|post| post.on_end(task, &error, shared.tls.random()));
+                    if posts.iter_mut().any(|post| post.on_end(task, &error, shared.tls.random())) {
+                        ask_again.reset();
+                        ask_at = ask_at.filter(|at| *at < Instant::now() + ANSWER_LIMIT);
+                    }
                     is_in_doubt = true;
                 },
                 Some(relays) = OptionFuture::from(asking.as_mut()) => {
@@ -135,19 +134,10 @@ impl Standby {
                     }
                     shared.network_changed.notify_waiters();
                 }
-                () = shared.rung.notified() => {
-                    if used_until.replace(Instant::now() + IN_USE).is_none() {
-                        asking = Some(ask(group));
-                    }
-                }
-                Some(()) = until(used_until) => {
-                    used_until = shared.is_read().then(|| Instant::now() + IN_USE);
-                }
                 Some(()) = until(ask_at) => {
                     ask_at = None;
-                    match self.relays() {
-                        0 => asking = Some(ask(group)),
-                        _ => ask_again.reset(),
+                    if self.relays() < posts.len().max(2) {
+                        asking = Some(ask(group));
                     }
                 }
                 Some(()) = until(redial_at) => {}
@@ -158,29 +148,15 @@ impl Standby {
         }
     }
 
-    /// Keeps legs at the first `wanted` posts that will have them. Returns when to look again.
-    fn man(
-        &self,
-        posts: &mut [Post],
-        tasks: &mut JoinSet<io::Error>,
-        wanted: usize,
-    ) -> Option<Instant> {
+    /// Keeps legs at every post. Returns when to look again.
+    fn man(&self, posts: &mut [Post], tasks: &mut JoinSet<io::Error>) -> Option<Instant> {
         let now = Instant::now();
-        let mut kept: Vec<_> = posts.iter_mut().filter(|post| post.kept.is_some()).collect();
-        kept.sort_by_cached_key(|post| !post.kept.as_ref().is_some_and(Kept::stands));
-        let mut missing = wanted.saturating_sub(kept.len());
-        kept.into_iter().skip(wanted).for_each(|post| post.kept = None);
         for post in posts.iter_mut().filter(|it| it.kept.is_none() && it.redial_at <= now) {
-            if missing > 0 {
-                let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
-                let task =
-                    tasks.spawn(keep(post.relay.clone(), post.room.clone(), presence.clone()));
-                post.kept = Some(Kept { task, since: now, presence });
-                missing -= 1;
-            }
+            let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
+            let task = tasks.spawn(keep(post.relay.clone(), post.room.clone(), presence.clone()));
+            post.kept = Some(Kept { task, since: now, presence });
         }
-        let vacant = posts.iter().filter(|post| post.kept.is_none() && missing > 0);
-        vacant.map(|post| post.redial_at).min()
+        posts.iter().filter(|post| post.kept.is_none()).map(|post| post.redial_at).min()
     }
 }
 
@@ -211,8 +187,9 @@ impl Post {
         }
     }
 
-    fn on_end(&mut self, task: tokio::task::Id, error: &io::Error, random: u64) {
-        let Some(kept) = self.kept.take_if(|kept| kept.task.id() == task) else { return };
+    /// Says whether the device stood by here until now.
+    fn on_end(&mut self, task: tokio::task::Id, error: &io::Error, random: u64) -> bool {
+        let Some(kept) = self.kept.take_if(|kept| kept.task.id() == task) else { return false };
         if kept.since.elapsed() > HEARTBEAT {
             self.redial.reset();
         }
@@ -220,6 +197,7 @@ impl Post {
             tracing::warn!(relay = %self.relay, %error, "no connection to a relay");
         }
         self.redial_at = Instant::now() + self.redial.next_jittered(random);
+        kept.presence.stands.load(Relaxed)
     }
 }
 
@@ -233,12 +211,6 @@ impl Room {
             self.crowded.notify_one();
         }
         self.places.clone().acquire_owned().await.expect("it is never closed")
-    }
-}
-
-impl Kept {
-    fn stands(&self) -> bool {
-        self.presence.stands.load(Relaxed)
     }
 }
 
@@ -273,7 +245,6 @@ async fn keep(relay: Endpoint, room: Arc<Room>, presence: Arc<Presence>) -> io::
         match legs.next().await.expect("a leg is open") {
             Ok(Some(ring)) => {
                 wanted = (ring.waiting as usize).saturating_add(1).min(MAX_LEGS);
-                shared.rung.notify_one();
                 let place = room.enter().await;
                 let call = timeout(HANDSHAKE_LIMIT, answer(ring, shared.clone(), room.clone()));
                 tokio::spawn(call.map(|_| drop(place)));

@@ -86,7 +86,7 @@ impl HandshakeLimiter {
     }
 
     fn new() -> Arc<Self> {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files = file_limit();
         let queue = || Queue {
             places: Semaphore::new(MAX_QUEUED),
             handshakes: Semaphore::new(MAX_HANDSHAKES),
@@ -136,6 +136,11 @@ impl HandshakeLimiter {
         drop(turn);
         greeting.await?
     }
+}
+
+/// How many files and sockets this process may have open.
+pub fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// What a caller of `rank` offers after the protocol. A listener never selects it.

@@ -29,6 +29,7 @@ use crate::{Connection, Identity, Listener, Network, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
+pub use limiter::file_limit;
 use names::Names;
 pub use names::{KnownNames, NameStore};
 
