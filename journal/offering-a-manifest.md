@@ -11,15 +11,21 @@ lid closed first, or `serve` was not running there, followers moved to a version
 | `share` waits after publishing until a mirror has fetched it | The gap only shrinks, and it needs `serve` |
 | **`share` hands the changed folders to a mirror before it publishes** | Chosen. No gap, and it needs no `serve` |
 
-Only the last was built. `share` dials up to four full mirrors, and the first to answer asks for the pieces that it lacks, on that connection. It uses the same code as its own copy of a manifest, so
+Only the last was built. `share` dials the full mirrors, 16 at a time, and each asks for the pieces that it lacks, on that connection. Once one has stored them, the others get a second more. It uses the same code as its own copy of a manifest, so
 each folder is checked against the root, and unchanged folders are skipped. It stores the version as one that is not its newest, with the files that it already has. Promise 5 is untouched: a peer still
 serves only a root that a capability names, and the holder still verifies.
 
 The mirror asks the grantors whether the caller owns the share, so that no other member can fill its disk. `mirror list` and the commands that make a mirror delete use the same way in.
 
+A mirror that missed the offer asks the peers of its own paths. Failing those, it asks the mirrors that have reported what they lack of the newest version, in the same exchange the other way round.
+Naming every mirror in a capability's routes would have done too, but would have had peers take units for paths that they do not hold.
+
+If no mirror takes the offer, nothing is published without `--allow-unmirrored`. Two exceptions keep ordinary work going. An owner's laptop stays a mirror unasked, so it counts only while a holder reads the
+newest version. After a restore, a mirror with later work refuses offers until the share is published.
+
 What is left:
 
-- If no full mirror answers within 2 s, or none has completed an earlier version, `share` publishes anyway. All of that version then waits for the publisher.
+- A sole mirror that is off, full or hashing for over 9 s now holds up `share`.
 - On-demand mirrors keep no manifest. They may hold an unchanged file's pieces, but can serve them in the new version only with a proof from a full copy.
-- If the one mirror that took the offer is lost before another has copied from it, so is the manifest.
+- If every mirror that took the offer is lost before another has copied from it, [only the publisher has the manifest](bugs/r13-offer-lost-with-its-mirror.md).
 - A version that is offered and never published stays on that mirror until the next `prune`. It holds no file of its own.

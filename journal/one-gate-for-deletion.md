@@ -36,7 +36,7 @@ hash, not by the records, so it also holds when the records are wrong. A second 
 
 A leave comes in one of three ways:
 
-- `--last-copy` goes straight to each mirror that is serving. It is not in the ledger, so a mirror that was away keeps a last copy until the command is repeated.
+- `--last-copy` goes straight to each mirror that is serving. It is not in the ledger, so a mirror that was away keeps a last copy until the command is repeated. Stored, it would still act a week later, on a copy that the owner never meant.
 - The command's check goes straight to each mirror that is serving, for that one request. It is kept in memory for a minute. The timer can only cause another check.
 - The mirror asks the publisher. So that it can, a publisher keeps the newest version's record until the last mirror has let go.
 

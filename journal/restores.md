@@ -26,18 +26,24 @@ For later work:
 For later work, the last. When its group changes, a device asks which of the versions in its store the group keeps, and records the others. One that is published again leaves the list. While any is left, the store
 gets second names in a folder that nothing deletes, before a deletion or a change of the tree. Only a whole newest version that has all their files makes that needless.
 
-For identity, the last is the right one, but it is not built: the ledger does not record which group gave a number out. What homes do without it:
+The comparison belongs to the store and not to the home, since their disks can come back apart. An empty folder in the store says which group it was compared with. Files in the folder of a
+version that the library does not list count as later work.
+
+For identity, the last too. The ledger lists the groups that it was restored from, each with its backup's count of shares, and so knows which gave a number out. It also knows which shares are older than
+format 6. Only those can own what an earlier release filed under the number alone, so no home is rewritten.
 
 | In a home | How it is kept apart |
 |---|---|
-| The cache of an on-demand mirror | Disposable, so it is emptied when the group changes |
-| The library and a mirror's store | Filed by name, and reviewed when the group changes. Bindings stay only if the name, number and creator all match |
-| The record of what `get` wrote | Not at all |
+| The record of what `get` wrote | Filed by number and group |
+| The library and a mirror's store | Filed by name, and reviewed when the group changes. Bindings stay only if the number and its group match. Those of a share that the group lacks are listed, and come back with a backup that has it |
+| The cache of an on-demand mirror | Disposable, so it is emptied when the group changes. One from 0.4 keeps the shares that are as old |
+| Listings, and the newest version that was read | Filed by capability, or by the present group |
 
 `serve` confirms a share only with a version that is the backup's newest or is known to follow it. `serve`, `relay` and a watch end when their home moves to another group.
+Each mirror [checks the versions](earlier-versions.md) that the backup says it holds.
 
-## What is left
+## Costs and limits
 
-- `get --delete` of a share that got a lost share's number can delete that share's files from the same folder.
-- A cache from before 0.5 is not emptied if its first start under 0.5 is in a restored group.
-- A mirror that the restore did not trust may not list the kept versions, so until it is appointed again it counts all but the newest as unknown.
+- Each `get` asks the grantors one more question.
+- A restore that release 0.4 made recorded no origins, so shares that it mixed up stay so.
+- A mirror that the restore did not trust may not list the kept versions. Until it is appointed again it counts all but the newest as unknown, which can only keep more.

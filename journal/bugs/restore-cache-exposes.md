@@ -14,13 +14,13 @@ The cache files pieces by the share's number, and a restored group gives the num
 
 ## Fix
 
-The home notes the group that its cache was filled for, and the cache is emptied for any other ([the rule](../restores.md)). A cache from an earlier release has no note. It stays, so the bug remains for a peer whose first start under 0.5 is already in a restored group.
+The home notes the group that its cache was filled for, and the cache is emptied for any other ([the rule](../restores.md)). A cache from an earlier release has no note. It keeps only the shares that are older than format 6, which a number that is given out again never is.
 
 The cost: after a restore, on-demand mirrors start cold.
 
 ## Test
 
-`tests/cli/restore/identity.rs`, `a_cache_does_not_serve_a_lost_shares_bytes_to_the_share_that_gets_its_number`.
+`tests/cli/restore/identity.rs`, `a_cache_does_not_serve_a_lost_shares_bytes_to_the_share_that_gets_its_number` and `nor_does_a_cache_that_an_earlier_release_filled`.
 
 ## Tried and dropped
 

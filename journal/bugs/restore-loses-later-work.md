@@ -19,3 +19,5 @@ It compares all of each unknown version with what it must hold of the newest. Wh
 ## Test
 
 `tests/cli/restore/later_work.rs`, `a_mirror_keeps_later_work_that_lies_outside_its_restored_paths`.
+
+The tester's script came to pass for a wrong reason: its `share` is now refused without `--allow-revert`, so nothing was pruned. With that option the later work is set aside.

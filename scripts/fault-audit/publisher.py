@@ -46,7 +46,7 @@ class Publisher:
         folder, content, start = self.cluster.folder, os.urandom(SHOW_BYTES), time.monotonic_ns()
         (folder / "next").write_bytes(content)
         (folder / "next").rename(folder / "show/plate")
-        words = ["share", folder / "show", "--name", "show"]
+        words = ["share", folder / "show", "--name", "show", "--allow-unmirrored"]
         if self.secrets:
             (folder / "show" / (secret := self.secrets.pop())).write_text("not for holders")
             words += ["--exclude", secret]

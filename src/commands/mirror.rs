@@ -10,6 +10,7 @@ use countdown_mirror::{Replicator, Wanted, nudge, wait_for_copies};
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::mirror::{Appointment, CopyState};
+use countdown_model::query::KeptVersion;
 use countdown_model::upkeep::Held;
 use countdown_model::{Name, Refusal, Scope, escape};
 use futures::future::join_all;
@@ -189,6 +190,7 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     }
     peers.sort();
     peers.dedup();
+    let before = client.kept_versions(share.clone()).await.unwrap_or_default();
     for peer in &peers {
         client.verify_copy(share.clone(), peer.clone()).await?;
     }
@@ -204,8 +206,27 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     };
     wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
     drop(waiting);
+    require_as_many_copies(&client, &share, before).await?;
     let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
     context.out.lines(&json!({"share": share, "whole": peers}), lines)
+}
+
+/// A mirror stops counting for an earlier version that it has found damaged and cannot repair.
+async fn require_as_many_copies(
+    client: &Client,
+    share: &Name,
+    before: Vec<KeptVersion>,
+) -> Result<()> {
+    let before = BTreeMap::from_iter(before.iter().map(|it| (it.root, it.mirrors)));
+    let after = client.kept_versions(share.clone()).await?;
+    let fewer = after.iter().filter(|it| before.get(&it.root).is_some_and(|had| it.mirrors < *had));
+    let numbers = Vec::from_iter(fewer.filter_map(|it| Some(it.view?.number)));
+    let Some(latest) = numbers.iter().max() else { return Ok(()) };
+    bail!(Refusal::Unavailable(format!(
+        "the newest version of `{share}` is whole, but no peer could repair {}, the latest of them \
+         number {latest}; `countdown versions {share}` shows the copies that are left",
+        counted(numbers.len() as u64, "earlier version")
+    )))
 }
 
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {

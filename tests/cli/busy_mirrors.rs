@@ -11,7 +11,7 @@ use crate::common::{Cluster, MIB, Process, eventually, noise, write};
 fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     let cluster = mirrored();
     cluster.stop("peer-1");
-    (0..5).for_each(|take| cluster.share(&[("status", 11 + take)]));
+    (0..5).for_each(|take| cluster.share_unmirrored(&[("status", 11 + take)]));
     cluster.restart("peer-1");
     cluster.await_copies();
     let fetched = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().count();
@@ -25,7 +25,7 @@ fn an_overwritten_file_holds_up_no_other_though_another_mirror_has_crashed() {
     cluster.admin().ok("mirror add reel --to peer-1 peer-2");
     cluster.stop("peer-1");
     cluster.kill("peer-2");
-    cluster.share(&[("a-cache", 400 * MIB), ("frame", 10)]);
+    cluster.share_unmirrored(&[("a-cache", 400 * MIB), ("frame", 10)]);
     let cap = cluster.grant(999);
     write(cluster.path("reel/a-cache"), "overwritten");
 
@@ -59,7 +59,7 @@ fn a_mirror_that_fell_behind_completes_versions_while_a_file_is_replaced_without
     let (cluster, is_done) = (mirrored(), AtomicBool::new(false));
     let admin = cluster.admin();
     let number = || admin.json("shares")[0]["number"].as_u64().unwrap();
-    let _watch = admin.start("share reel --name reel --watch");
+    let _watch = admin.start("share reel --name reel --watch --allow-unmirrored");
     cluster.stop("peer-1");
     let (draft, status) = (cluster.path("draft"), cluster.path("reel/status"));
     std::thread::scope(|threads| {

@@ -173,7 +173,7 @@ async fn a_mirror_that_lags_never_gives_an_older_version() {
     let stuck = cluster.path("homes/peer-1/library/shares/reel/lock");
     let lock = fs::File::options().read(true).append(true).create(true).open(stuck).unwrap();
     lock.lock().unwrap();
-    publish(&cluster, 2, "");
+    publish(&cluster, 2, " --allow-unmirrored");
     first.newer().await.unwrap();
     cluster.stop("admin");
     cluster.agent(1).refused(6, &format!("cat {cap} shot"));

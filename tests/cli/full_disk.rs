@@ -129,7 +129,7 @@ fn a_full_mirror_keeps_the_only_whole_version_for_a_publisher_that_has_lost_its_
     let (admin, (disk, peer)) = (cluster.admin(), small_mirror(&cluster));
     drop(peer);
     disk.leave(9 * MIB as u64);
-    cluster.share(&[("shot", 21 * MIB)]);
+    cluster.share_unmirrored(&[("shot", 21 * MIB)]);
     admin.refused(6, "prune reel --keep 1");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     let _peer = Process::start(&mut disk.command("small", "serve"));
@@ -180,7 +180,7 @@ fn a_mirror_starts_on_a_full_disk_and_keeps_its_claim_to_a_version_that_it_canno
     disk.leave(0);
     let _peer = Process::start(&mut disk.command("small", "serve --stats homes/small/stats"));
     assert_eq!(admin.run("share reel --name reel --wait").code, 6);
-    cluster.share(&[("shot", 20 * MIB + 1)]);
+    cluster.share_unmirrored(&[("shot", 20 * MIB + 1)]);
     admin.ok("grant reel --to agent-1 --reads 1 --version 1");
     let shot = cluster.agent(1).bytes(&format!("cat {cap} shot"));
     assert!(shot == crate::common::noise("shot", 20 * MIB));

@@ -234,9 +234,9 @@ fn a_mirror_that_was_away_also_serves_the_versions_that_it_missed() {
     cluster.share(&[("a", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     cluster.stop("peer-1");
-    cluster.share(&[("b", 10)]);
+    cluster.share_unmirrored(&[("b", 10)]);
     let missed = cluster.grant(10);
-    cluster.share(&[("c", 10)]);
+    cluster.share_unmirrored(&[("c", 10)]);
 
     cluster.restart("peer-1");
     cluster.await_copies();

@@ -336,7 +336,8 @@ impl<'a> Group<'a> {
     /// Loses the grantors, restores `backup`, and moves `devices` over. Gives what was noted.
     fn restore(&mut self, options: &str, devices: &[&Device]) -> String {
         let admin = self.sandbox.device("admin");
-        self.grantors = start_grantors(self.sandbox, &admin, self.first + 3..self.first + 6);
+        self.first += 3;
+        self.grantors = start_grantors(self.sandbox, &admin, self.first..self.first + 3);
         let members = endpoints(&self.grantors);
         let ran = admin.run(&format!("grantor restore backup {members}{options}"));
         assert_eq!(ran.code, 0, "{}", ran.stderr);

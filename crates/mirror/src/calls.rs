@@ -17,8 +17,11 @@ pub(crate) async fn call(
         connection.writer.send(&ToPeer::Upkeep { share: share.clone(), request }).await?;
         connection.reader.message().await
     };
-    let late = |_| Refusal::Unavailable("it has not answered in time".into());
     timeout(ANSWER_LIMIT, exchange).await.map_err(late)?.map_err(lost)
+}
+
+pub(crate) fn late<E>(_: E) -> Refusal {
+    Refusal::Unavailable("it has not answered in time".into())
 }
 
 pub(crate) fn lost<E>(_: E) -> Refusal {

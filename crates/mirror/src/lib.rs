@@ -8,6 +8,7 @@
 mod allowance;
 mod attempt;
 mod calls;
+mod claims;
 mod deep;
 mod forget;
 mod freeing;

@@ -1,66 +1,114 @@
-//! Handing a version's manifest to a mirror before that version is published.
+//! Handing a version's manifest to the mirrors before that version is published.
 //!
 //! A mirror can prove a file under a root only with that root's manifest. If the publisher went off
 //! before any mirror had fetched it, nobody could serve even the files that had not changed. So `share`
-//! first offers it to one mirror, which takes the folders that it lacks. Other mirrors copy it from
-//! there. Nobody reads an offered version until it is published, and `prune` deletes one that never is.
+//! first offers it to the mirrors, which take the folders that they lack. One that was away has it from
+//! any other. Nobody reads an offered version until it is published, and `prune` deletes one that never is.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
-use countdown_content::{Adoption, Library, Manifest, ManifestCopy, Source, Suspects, Wait};
+use countdown_content::{
+    Adoption, Earlier, Library, Manifest, ManifestCopy, Source, Suspects, Wait,
+};
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
+use countdown_model::query::ShareView;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::{FromMirror, Upkeep};
-use countdown_model::{Hash, Name, Refusal, Scope, limits};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, limits};
 use countdown_wire::{Connection, decode};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout, timeout_at};
+use futures::{StreamExt, TryFutureExt, stream};
+use tokio::time::timeout;
 
-use crate::calls::{call, lost};
+use crate::calls::{call, late, lost};
 use crate::later_work::require_not_ahead;
 use crate::store::Store;
 use crate::{Replicator, blocking};
 
-/// How many mirrors are dialled. The first that answers is offered the manifest.
-const DIALLED: usize = 4;
-/// A publication waits no longer for any of them to answer.
-const DIAL_LIMIT: Duration = Duration::from_secs(2);
+/// How many mirrors are offered a manifest at once. The rest have it from those.
+const OFFERED: usize = 16;
+/// Once one mirror has taken the offer, a publication waits no longer for the others.
+const OTHERS_LIMIT: Duration = Duration::from_secs(1);
 
-/// Offers the version `root`, which `library` has bound. Returns whether a mirror has stored it.
-pub async fn offer(client: &Client, library: Arc<Library>, share: &Name, root: Hash) -> bool {
-    let mut mirrors = client.mirrors(share.clone()).await.unwrap_or_default();
+/// Offers the version `root`, which `library` has bound, to the share's mirrors. Fails if none takes
+/// it although readers count on one.
+pub async fn offer(
+    client: &Client,
+    library: Arc<Library>,
+    share: &ShareView,
+    root: Hash,
+) -> Result<(), Refusal> {
+    let mut mirrors = client.mirrors(share.name.clone()).await?;
     // One that has never had a whole copy has little to serve, and would want every folder.
-    mirrors.retain(|it| it.endpoint.is_some() && it.versions_behind <= it.target.version_number);
-    mirrors.sort_by_key(|it| it.versions_behind);
-    let dial = async |mirror: &Appointment| {
-        let connection = client.group().network().dial(mirror.endpoint.as_ref()?).await.ok()?;
-        Some((mirror.share_id, connection))
+    mirrors.retain(|it| it.versions_behind <= it.target.version_number);
+    mirrors.sort_by_key(|it| (it.endpoint.is_none(), it.versions_behind));
+    let offer_to = async |mirror: &Appointment| {
+        let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
+        let said = call(&mut connection, &share.name, Upkeep::Offer(root)).await?;
+        hand_over(&mut connection, library.clone(), (share.id, root), said).await
     };
-    let mut dials = FuturesUnordered::from_iter(mirrors.iter().take(DIALLED).map(dial));
-    let deadline = Instant::now() + DIAL_LIMIT;
-    while let Ok(Some(dialled)) = timeout_at(deadline, dials.next()).await {
-        let Some((id, connection)) = dialled else { continue };
-        let (holder, scope) = (connection.remote, Scope::everything());
-        let terms = Terms { holder, share: id, root, scope, for_mirror: true };
-        match hand_over(connection, library.clone(), share, terms).await {
-            Ok(()) => return true,
-            Err(refusal) => tracing::debug!(%share, "a mirror took no offer: {refusal}"),
+    let mut offers = stream::iter(&mirrors)
+        .map(|mirror| offer_to(mirror).map_err(move |why| (mirror, why)))
+        .buffer_unordered(OFFERED);
+    let mut failure = None;
+    while let Some(result) = offers.next().await {
+        let Err((mirror, why)) = result else {
+            timeout(OTHERS_LIMIT, offers.count()).await.ok();
+            return Ok(());
+        };
+        // An owner's device stays a mirror unasked when another publishes, and may well be off.
+        if mirror.newest_in_use || !share.owners.contains(&mirror.peer) {
+            failure.get_or_insert((&mirror.peer, why));
         }
     }
-    false
+    // After a restore a mirror with later work takes no offer, and waits for this publication.
+    let Some((peer, why)) = failure.filter(|_| share.unconfirmed.is_none()) else { return Ok(()) };
+    let why = if why == Refusal::NoPeer { "it is not serving".into() } else { why.to_string() };
+    Err(Refusal::Unavailable(format!(
+        "no mirror of `{}` took the new version (`{peer}`: {why}), so even its unchanged files \
+         could be read only while this device serves; nothing was published. Start a mirror, or \
+         add --allow-unmirrored",
+        share.name
+    )))
 }
 
-async fn hand_over(
-    mut connection: Connection,
-    library: Arc<Library>,
+/// The manifest of the newest version, from a mirror of any paths that has it.
+pub(crate) async fn ask_mirrors(
+    client: &Client,
     share: &Name,
-    terms: Terms,
+    root: Hash,
+    earlier: Option<Earlier>,
+) -> Option<Manifest> {
+    for holder in client.manifest_holders(share.clone()).await.ok()? {
+        let Ok(mut connection) = dial(client, Some(&holder)).await else { continue };
+        if call(&mut connection, share, Upkeep::Manifest(root)).await == Ok(FromMirror::Stored)
+            && let copy = ManifestCopy::new(root, earlier.clone())
+            && let Ok(manifest) = receive(&mut connection, copy).await
+        {
+            connection.writer.send(&FromMirror::Stored).await.ok();
+            return Some(manifest);
+        }
+    }
+    None
+}
+
+async fn dial(client: &Client, at: Option<&Endpoint>) -> Result<Connection, Refusal> {
+    let dial = client.group().network().dial(at.ok_or(Refusal::NoPeer)?);
+    timeout(ANSWER_LIMIT, dial).await.map_err(lost)?.map_err(lost)
+}
+
+/// Sends the pieces that the other side asks for, of which it has `said` the first.
+async fn hand_over(
+    connection: &mut Connection,
+    library: Arc<Library>,
+    (share, root): (ShareId, Hash),
+    mut said: FromMirror,
 ) -> Result<(), Refusal> {
-    let (mut said, mut least) = (call(&mut connection, share, Upkeep::Offer(terms.root)).await?, 0);
+    let (holder, scope, mut least) = (connection.remote, Scope::everything(), 0);
+    let terms = Terms { holder, share, root, scope, for_mirror: true };
     // Each piece lies further on, so no mirror can keep a publication waiting for ever.
     while let FromMirror::Wants { offset } = said
         && offset >= least
@@ -79,7 +127,7 @@ async fn hand_over(
             connection.writer.flush().await?;
             connection.reader.message().await
         };
-        said = timeout(ANSWER_LIMIT, exchange).await.map_err(lost)?.map_err(lost)?;
+        said = timeout(ANSWER_LIMIT, exchange).await.map_err(late)?.map_err(lost)?;
     }
     match said {
         FromMirror::Stored => Ok(()),
@@ -89,6 +137,25 @@ async fn hand_over(
 }
 
 impl Replicator {
+    /// Gives another mirror the manifest of the newest version, which any mirror may copy.
+    pub(crate) async fn pass_on(
+        &self,
+        connection: &mut Connection,
+        name: Name,
+        root: Hash,
+    ) -> Result<(), Refusal> {
+        let share = self.client.share(name).await?;
+        if share.ended || share.newest.root != root || !self.has_version(share.id, root).await {
+            return Err(Refusal::NotHere);
+        }
+        let exchange = async {
+            connection.writer.send(&FromMirror::Stored).await?;
+            connection.reader.message().await
+        };
+        let said = timeout(ANSWER_LIMIT, exchange).await.map_err(lost)?.map_err(lost)?;
+        hand_over(connection, self.library.clone(), (share.id, root), said).await
+    }
+
     /// Stores an owner's next version, with the files of it that this mirror already has.
     pub(crate) async fn take_offer(
         &self,

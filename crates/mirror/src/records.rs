@@ -19,10 +19,10 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
-use crate::{blocking, local};
+use crate::{blocking, deep, local};
 
 const FOLDER: &str = "titles";
-/// Stands for the versions of a store whose library lists none.
+/// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
 
 /// A home's record of the owner and number of each share that it has files for.
@@ -41,12 +41,30 @@ struct Record {
     /// The versions in this device's store that a restored group does not know, the newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unknown: Vec<Hash>,
+    /// Whether a store may turn up with work that the group does not know. See [`marker`].
+    #[serde(default)]
+    is_after_restore: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lost: Option<Lost>,
+}
+
+/// What was served of a share that the group does not know. A restore of a later backup brings it back.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Lost {
+    id: ShareId,
+    /// The newest first.
+    versions: Vec<Hash>,
 }
 
 impl Record {
+    fn add_unknown(&mut self, mut roots: Vec<Hash>) {
+        let earlier = HashSet::<_>::from_iter(self.unknown.clone());
+        roots.retain(|root| !earlier.contains(root));
+        self.unknown.splice(..0, roots);
+    }
+
     fn is_of(&self, share: &ShareView, origin: Origin) -> bool {
-        self.id == Some(share.id)
-            && self.owner == share.creator
+        self.owner == share.creator
             && self.origin.map_or(origin.is_inherited, |it| it == origin.group)
     }
 }
@@ -85,22 +103,30 @@ impl<'a> ShareRecords<'a> {
             None => Some(client.origin(id).await?.group),
             known => known,
         };
-        let (owner, id) = (owner.clone(), Some(id));
-        let record = Record { owner, group, id, origin, unknown: Vec::new() };
-        match earlier {
-            Some(earlier) if earlier.owner != record.owner => {
-                Store(self.0).set_aside(name)?;
-                self.save(name, &record)?;
-            }
+        let (owner, unknown) = (owner.clone(), Vec::new());
+        let is_after_restore = origin != Some(group);
+        let mut record =
+            Record { owner, group, id: Some(id), origin, is_after_restore, unknown, lost: None };
+        match &earlier {
+            Some(earlier) if earlier.owner != record.owner => Store(self.0).set_aside(name)?,
             Some(earlier) => {
+                record.is_after_restore |= earlier.is_after_restore;
                 // An owner may have published some of them again.
-                let unknown = unknown_roots(client, name, &earlier.unknown).await?;
-                let record = Record { unknown, ..record };
-                if record != earlier {
-                    self.save(name, &record)?;
-                }
+                record.unknown = unknown_roots(client, name, &earlier.unknown).await?;
             }
-            None => self.save(name, &record)?,
+            // A home from a backup may be older than its store.
+            None => record.is_after_restore |= self.stored_versions(name, id).await == [UNLISTED],
+        }
+        let is_new_store = record.is_after_restore && !marker(self.0, name, group).exists();
+        if is_new_store {
+            let stored = self.stored_versions(name, id).await;
+            record.add_unknown(unknown_roots(client, name, &stored).await?);
+        }
+        if Some(&record) != earlier.as_ref() {
+            self.save(name, &record)?;
+        }
+        if is_new_store {
+            fs::create_dir(marker(self.0, name, group)).ok();
         }
         // Also for a record that was there: the call that saved it may have failed after that.
         let folder = self.folder();
@@ -133,50 +159,89 @@ impl<'a> ShareRecords<'a> {
     }
 
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
-        let group = client.group().roster().group;
+        let (group, mut records) = (client.group().roster().group, Vec::new());
         let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
         for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
-            let Some(mut record) = self.load(&name)?.filter(|record| record.group != group) else {
-                continue;
-            };
-            let Some(id) = record.id else { continue };
-            let share = match client.share(name.clone()).await {
-                Ok(share) if record.is_of(&share, client.origin(share.id).await?) => Some(share),
-                Ok(_) | Err(Refusal::NoSuchName(_)) => None,
-                Err(refusal) => return Err(refusal),
-            };
-            let mut stored = self.stored_versions(&name, id).await;
-            if let Some(share) = &share {
-                self.confirm(client, share).await?;
-                stored = unknown_roots(client, &name, &stored).await?;
-                if !stored.is_empty() {
-                    tracing::warn!(share = %name, "`mirrors/{name}` has versions that this group does not know");
-                }
-            } else {
-                tracing::warn!(share = %name, "this group does not know it; share it again");
-            }
-            let earlier = HashSet::<_>::from_iter(record.unknown.clone());
-            stored.retain(|root| !earlier.contains(root));
-            record.unknown.splice(..0, stored);
-            if share.is_none() {
-                // First, as only the bindings list the versions.
-                self.save(&name, &record)?;
-                unbind(&self.0.library_dir(), id).map_err(local)?;
-            }
-            self.save(&name, &Record { group, id: share.map(|_| id), ..record })?;
+            records.extend(self.load(&name)?.filter(|it| it.group != group).map(|it| (name, it)));
+        }
+        // A share that comes back needs its number, which another may have had meanwhile.
+        records.sort_by_key(|(_, record)| record.id.is_none());
+        for (name, record) in records {
+            self.review_one(client, &name, record).await?;
         }
         Ok(())
     }
 
-    /// The versions that this device may have fetched files for, the newest first. If the library
-    /// cannot say, it is one that no share has.
-    async fn stored_versions(&self, name: &Name, id: ShareId) -> Vec<Hash> {
-        if !Store(self.0).share(name).exists() {
-            return Vec::new();
+    async fn review_one(
+        &self,
+        client: &Client,
+        name: &Name,
+        mut record: Record,
+    ) -> Result<(), Refusal> {
+        let group = client.group().roster().group;
+        let Some(id) = record.id.or(record.lost.as_ref().map(|it| it.id)) else { return Ok(()) };
+        let share = match client.share(name.clone()).await {
+            Ok(it) if it.id == id && record.is_of(&it, client.origin(id).await?) => Some(it),
+            Ok(_) | Err(Refusal::NoSuchName(_)) => None,
+            Err(refusal) => return Err(refusal),
+        };
+        if share.is_none() && record.id.is_none() {
+            return self.save(name, &Record { group, ..record });
         }
         let library = self.0.library_dir();
-        let versions = blocking(move || Library::open(library)?.versions(id)).await;
-        versions.ok().filter(|all| !all.is_empty()).unwrap_or(vec![UNLISTED])
+        if let Some(Lost { versions, .. }) = record.lost.take_if(|_| share.is_some()) {
+            let (library, name) = (library.clone(), name.clone());
+            blocking(move || bind_again(&library, &name, id, &versions)).await?;
+        }
+        let mut stored = self.stored_versions(name, id).await;
+        if let Some(share) = &share {
+            self.confirm(client, share).await?;
+            stored = unknown_roots(client, name, &stored).await?;
+            if !stored.is_empty() {
+                tracing::warn!(share = %name, "`mirrors/{name}` has versions that this group does not know");
+            }
+        }
+        record.add_unknown(stored);
+        record.is_after_restore = true;
+        if share.is_none() {
+            tracing::warn!(share = %name, "this group does not know it; share it again");
+            let at = library.clone();
+            let versions = blocking(move || Library::open(at)?.versions(id)).await;
+            record.lost.get_or_insert(Lost { id, versions: versions.unwrap_or_default() });
+            // First, as only the bindings list the versions.
+            self.save(name, &record)?;
+            unbind(&library, id).map_err(local)?;
+        }
+        self.save(name, &Record { group, id: share.map(|_| id), ..record })?;
+        fs::create_dir(marker(self.0, name, group)).ok();
+        Ok(())
+    }
+
+    /// The versions that this device may have fetched files for, the newest first. Those that the
+    /// library cannot name are [`UNLISTED`].
+    async fn stored_versions(&self, name: &Name, id: ShareId) -> Vec<Hash> {
+        let (library, store) = (self.0.library_dir(), Store(self.0).share(name));
+        if !store.exists() {
+            return Vec::new();
+        }
+        let look = move || {
+            let library = Library::open(library).ok()?;
+            let mut versions = library.versions(id).ok()?;
+            let used = library.used_files(id).ok()?;
+            versions.extend(has_unlisted_files(&store, &versions, &used).ok()?.then_some(UNLISTED));
+            Some(versions)
+        };
+        blocking(look).await.unwrap_or(vec![UNLISTED])
+    }
+
+    /// Makes the share's store, unless there is one, as one with no later work.
+    pub(crate) fn begin_store(&self, name: &Name) -> Result<(), Refusal> {
+        match self.load(name)? {
+            Some(record) if record.is_after_restore && !Store(self.0).share(name).exists() => {
+                fs::create_dir_all(marker(self.0, name, record.group)).map_err(local)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Tells a restored group the share's newest version, if only this device could have published
@@ -241,6 +306,31 @@ impl<'a> ShareRecords<'a> {
     }
 }
 
+/// An empty folder that says that a store was compared with what `group` knows. It lies in the store,
+/// whose disk may come and go without the home's. If it cannot be made, the comparison is repeated.
+fn marker(home: &Home, name: &Name, group: GroupId) -> PathBuf {
+    Store(home).share(name).join(format!("known to {group}"))
+}
+
+/// Whether the folder of a version that is not among `versions` has a file that is not `used`.
+fn has_unlisted_files(
+    store: &Path,
+    versions: &[Hash],
+    used: &HashSet<PathBuf>,
+) -> io::Result<bool> {
+    let (store, versions) = (store.canonicalize()?, HashSet::<&Hash>::from_iter(versions));
+    let mut is_found = false;
+    for name in names_in(&store)? {
+        if name.parse().is_ok_and(|root: Hash| !versions.contains(&root)) {
+            deep::walk(&store.join(name), |path, found| {
+                is_found |= !found.is_dir() && !used.contains(path);
+                Ok(!is_found)
+            })?;
+        }
+    }
+    Ok(is_found || (versions.is_empty() && store.join("newest").exists()))
+}
+
 /// Those of `roots` that the group does not keep, or does not show to this device.
 async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<Vec<Hash>, Refusal> {
     if roots.is_empty() {
@@ -258,6 +348,13 @@ async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<V
 fn lock(folder: &Path) -> io::Result<File> {
     files::private_folder(folder)?;
     File::create(folder.join("lock")).and_then(|file| file.lock().map(|()| file))
+}
+
+/// Serves those of `versions` that the library still has.
+fn bind_again(library: &Path, name: &Name, id: ShareId, versions: &[Hash]) -> Result<(), Refusal> {
+    let library = Library::open(library)?;
+    let mut kept = versions.iter().rev().filter(|it| library.unbound_catalog(name, **it).is_ok());
+    Ok(kept.try_for_each(|root| library.bind(name, *root, id))?)
 }
 
 /// Durably removes a library's bindings of every version of the share `id`.

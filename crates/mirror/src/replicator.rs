@@ -71,7 +71,8 @@ impl Replicator {
     /// `nudged` returns, when the library withdraws a file, and now and then.
     pub async fn run(&self, nudged: impl AsyncFn()) {
         let (appointments, to_scrub) = watch::channel(Vec::new());
-        let scrub = scrub::run(&self.library, to_scrub, || self.random());
+        let scrub =
+            scrub::run((&self.client, &self.home, &self.library), to_scrub, || self.random());
         tokio::join!(self.follow(&appointments, nudged), scrub);
     }
 
@@ -104,7 +105,9 @@ impl Replicator {
 
     pub(crate) async fn record_share(&self, name: &Name) -> Result<(), Refusal> {
         let share = self.client.share(name.clone()).await?;
-        ShareRecords::new(&self.home).record(&self.client, name, share.id, &share.creator).await
+        let records = ShareRecords::new(&self.home);
+        records.record(&self.client, name, share.id, &share.creator).await?;
+        records.begin_store(name)
     }
 
     /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.

@@ -4,12 +4,16 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_content::{Library, Pass};
+use countdown_client::Client;
+use countdown_content::{Library, Pass, Suspects};
+use countdown_model::Refusal;
 use countdown_model::mirror::Appointment;
+use countdown_wire::Home;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::{blocking, while_awaited};
+use crate::claims::{Look, find_damage, reported};
+use crate::{blocking, nudge, while_awaited};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -19,10 +23,10 @@ const LONGEST_PASS: Duration = Duration::from_secs(30 * 24 * 3600);
 const MIN_READ_BYTES: u64 = 64 << 10;
 const REST: Duration = Duration::from_secs(24 * 3600);
 
-/// Goes through the `appointments` one at a time, for ever. It only withdraws what is damaged: the
-/// replicator notices that, as it does when a read finds damage.
+/// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. In the newest
+/// version it withdraws what is damaged, as a read does, and for an earlier one it asks for a verification.
 pub(crate) async fn run(
-    library: &Arc<Library>,
+    (client, home, library): (&Client, &Home, &Arc<Library>),
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
@@ -34,7 +38,12 @@ pub(crate) async fn run(
         for id in shares {
             let latest = appointments.borrow().iter().find(|it| it.share_id == id).cloned();
             if let Some(appointment) = latest {
-                pass(library.clone(), appointment, random()).await;
+                pass(library.clone(), appointment.clone(), random()).await;
+                if let Err(refusal) =
+                    pass_earlier((client, home, library), &appointment, random()).await
+                {
+                    tracing::warn!(share = %appointment.share, "cannot rehash its earlier versions: {refusal}");
+                }
             }
         }
         sleep(REST).await;
@@ -46,7 +55,6 @@ async fn pass(
     Appointment { share, share_id, newest, .. }: Appointment,
     start: u64,
 ) {
-    let rate = BYTES_PER_SECOND.max(newest.bytes / LONGEST_PASS.as_secs());
     let held = library.clone();
     // The newest that it has, which is an older one while it copies or its owner is away.
     let root = match blocking(move || held.newest(share_id)).await {
@@ -57,8 +65,7 @@ async fn pass(
     };
     let checked = while_awaited(move |awaited| {
         library.rehash(share_id, root, Pass::Slow { start }, |bytes| -> ControlFlow<()> {
-            let seconds = bytes.max(MIN_READ_BYTES) as f64 / rate as f64;
-            std::thread::sleep(Duration::from_secs_f64(seconds));
+            pace(bytes, newest.bytes);
             awaited()
         })
     });
@@ -66,4 +73,39 @@ async fn pass(
         Ok(failures) => tracing::info!(%share, failures, "rehashed its copy"),
         Err(refusal) => tracing::warn!(%share, "cannot rehash its copy: {refusal}"),
     }
+}
+
+/// Reads the files that only earlier versions have.
+async fn pass_earlier(
+    (client, home, library): (&Client, &Home, &Arc<Library>),
+    appointment: &Appointment,
+    start: u64,
+) -> Result<(), Refusal> {
+    let Appointment { share, peer, newest, .. } = appointment.clone();
+    let mut damaged = Vec::new();
+    for claims in client.claims(share.clone()).await? {
+        let (suspects, pass) = (Suspects::everything(), Pass::Slow { start });
+        let look = Look { suspects, trusts_newest: true, pass };
+        let (claims, pace) = (reported(&claims, false), move |bytes| pace(bytes, newest.bytes));
+        let (found, _) = find_damage((home, library), appointment, claims, look, pace).await?;
+        damaged.extend(found.iter().map(|it| it.version.root));
+    }
+    if damaged.is_empty() {
+        return Ok(());
+    }
+    // A pass is long, and they may have been pruned or reported meanwhile.
+    let mut claims = client.claims(share.clone()).await?.into_iter().flat_map(|it| it.versions);
+    damaged.sort_unstable();
+    if claims.any(|it| !it.is_damaged && damaged.binary_search(&it.version.root).is_ok()) {
+        client.verify_copy(share, peer).await?;
+        // Its next round makes up for a nudge that is lost.
+        nudge(client, appointment).await.ok();
+    }
+    Ok(())
+}
+
+/// Sleeps after a read of `bytes` in a share whose size is `of`.
+fn pace(bytes: u64, of: u64) {
+    let rate = BYTES_PER_SECOND.max(of / LONGEST_PASS.as_secs());
+    std::thread::sleep(Duration::from_secs_f64(bytes.max(MIN_READ_BYTES) as f64 / rate as f64));
 }

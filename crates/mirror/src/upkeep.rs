@@ -49,6 +49,9 @@ impl Replicator {
             Upkeep::Offer(root) if is_owner => {
                 self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
             }
+            Upkeep::Manifest(root) if is_mirror => {
+                self.pass_on(connection, name, root).await.map(|()| FromMirror::Stored)
+            }
             Upkeep::Check(check) if is_owner || is_mirror => {
                 self.check(connection, share, check).await.map(FromMirror::Checked)
             }

@@ -19,6 +19,9 @@ pub enum Upkeep {
     /// An owner passes on what its own check has just found. It is for the request that
     /// [`crate::mirror::Appointment::asked`] names.
     Permit { asked: u64, leave: Leave },
+    /// A mirror asks for the manifest of the newest version, which has this root. After
+    /// [`FromMirror::Stored`] the two change places, and go on as in an offer.
+    Manifest(Hash),
 }
 
 /// The copy that a deletion would count on.

@@ -32,6 +32,9 @@ pub struct Share {
     /// Publish even if that undoes changes that this folder has not seen
     #[arg(long)]
     pub(super) allow_revert: bool,
+    /// Publish even if no mirror takes the new version's list of files
+    #[arg(long)]
+    pub(super) allow_unmirrored: bool,
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
     #[arg(long = "path", value_name = "P")]
     pub(super) paths: Vec<String>,

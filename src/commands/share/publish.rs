@@ -323,7 +323,10 @@ impl Share {
         let is_new = start.newest() != Some(version) || start.is_by_another();
         if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
         {
-            offer(client, Arc::new(context.library()?), name, version.root).await;
+            let offered = offer(client, Arc::new(context.library()?), share, version.root).await;
+            if !self.allow_unmirrored {
+                offered?;
+            }
         }
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() {
             publish.await?;

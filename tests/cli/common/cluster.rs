@@ -53,10 +53,19 @@ impl Cluster {
 
     /// Shares the folder `reel` as `reel`, with files that hold the [`noise`] of their own path.
     pub fn share(&self, files: &[(&str, usize)]) {
+        self.share_with(files, "");
+    }
+
+    /// The same, for a test that keeps every mirror from taking the version.
+    pub fn share_unmirrored(&self, files: &[(&str, usize)]) {
+        self.share_with(files, " --allow-unmirrored");
+    }
+
+    fn share_with(&self, files: &[(&str, usize)], options: &str) {
         for (path, size) in files {
             write(self.path("reel").join(path), noise(path, *size));
         }
-        self.admin().ok("share reel --name reel");
+        self.admin().ok(&format!("share reel --name reel{options}"));
     }
 
     /// Grants all of `reel` to `agent-1`.

@@ -1,6 +1,7 @@
 //! What a mirror does to keep its copies whole, and what it says of them.
 
 mod carrying_on;
+mod earlier_versions;
 mod limits;
 mod own_stores;
 

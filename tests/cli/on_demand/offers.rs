@@ -41,6 +41,55 @@ fn its_unchanged_files_are_served_and_its_changed_ones_never_from_an_earlier_ver
     assert_eq!(agent.once_available(&format!("cat {cap} sh010/take")).stdout, noise("third", 100));
 }
 
+#[test]
+fn mirrors_of_separate_folders_each_serve_their_unchanged_files() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    cluster.share(&[("1/plate", 9), ("2/plate", 9), ("3/plate", 9)]);
+    (1..=3).for_each(|n| drop(admin.ok(&format!("mirror add reel --to peer-{n} --path {n}"))));
+    let cap = admin.ok("grant reel --to agent-1 --reads 1000 --follow");
+    ["admin", "peer-3"].into_iter().for_each(|node| cluster.stop(node));
+    cluster.share(&[("notes", 5)]);
+    cluster.restart("peer-3");
+    for path in ["1/plate", "2/plate", "3/plate"] {
+        assert!(agent.once_available(&format!("cat {cap} {path}")).stdout == noise(path, 9));
+    }
+}
+
+#[test]
+fn a_version_that_no_mirror_takes_is_published_only_on_request_and_a_watch_waits() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("f", 9)]);
+    admin.ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    write(cluster.path("reel/second"), "day 2");
+    assert!(admin.refused(6, "share reel --name reel").contains("--allow-unmirrored"));
+    assert_eq!(admin.json("share reel --name reel --allow-unmirrored")["number"], 2);
+
+    let _watch = admin.start("share reel --name reel --watch");
+    write(cluster.path("reel/third"), "day 3");
+    eventually("the watch says why it waits", || {
+        admin.ok("status").contains("no mirror of `reel` took").then_some(())
+    });
+    cluster.restart("peer-1");
+    eventually("it has published", || {
+        (admin.json("versions reel")[0]["number"] == 3).then_some(())
+    });
+}
+
+#[test]
+fn another_owner_who_is_off_holds_up_no_publication_that_nobody_reads() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 9)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.stop("admin");
+    for day in ["second", "third"] {
+        write(cluster.path("reel").join(day), day);
+        cluster.device("peer-1").ok("share reel --name reel --allow-revert");
+    }
+}
+
 #[tokio::test]
 async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner() {
     let cluster = Cluster::with(1, 1);
@@ -54,7 +103,8 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
     let root = Default::default();
     let check = Upkeep::Check(Check::Outside { root });
     let permit = Upkeep::Permit { asked: 1, leave: Leave::Everything };
-    for request in [Upkeep::Offer(root), check, permit, Upkeep::Report, Upkeep::Refresh] {
+    let (offer, manifest) = (Upkeep::Offer(root), Upkeep::Manifest(root));
+    for request in [offer, manifest, check, permit, Upkeep::Report, Upkeep::Refresh] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();
         connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();

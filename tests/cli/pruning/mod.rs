@@ -159,7 +159,7 @@ fn a_prune_that_is_killed_or_runs_beside_share_loses_nothing_that_is_named() {
         write(cluster.path("reel/shot"), shot(2 + round % 2));
         let start = |line| Process::spawn(admin.command(line).stdout(Stdio::null()));
         let (mut share, mut prune) =
-            (start("share reel --name reel"), start("prune reel --keep 1"));
+            (start("share reel --name reel --allow-unmirrored"), start("prune reel --keep 1"));
         std::thread::sleep(whole * round / ROUNDS);
         prune.kill();
         cluster.kill("peer-1");
@@ -181,7 +181,7 @@ fn prune_frees_the_owner_of_a_version_that_a_mirror_was_still_copying() {
     let admin = cluster.admin();
     let share = |take| {
         write(cluster.path("reel/shot"), shot(take));
-        admin.ok("share reel --name reel");
+        admin.ok("share reel --name reel --allow-unmirrored");
     };
     cluster.stop("admin");
     share(2);

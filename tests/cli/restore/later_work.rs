@@ -188,6 +188,92 @@ fn part_of_a_folder_is_not_published_on_a_version_that_may_be_outdated() {
     assert_eq!(admin.ok(&format!("cat {cap} f")), "take 2");
 }
 
+#[test]
+fn a_version_that_was_pruned_after_the_backup_is_not_granted() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 31);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    let serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 1");
+    admin.ok("mirror add reel --to peer");
+    publish(&sandbox, "take 2");
+    group.back_up();
+    admin.ok("prune reel --keep 1");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&peer]);
+    let _serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 2");
+    assert_ne!(admin.run("grant reel --to admin --reads 9 --version 1").code, 0);
+    publish(&sandbox, "take 3");
+    assert!(!admin.run("prune reel --keep 1").stderr.contains("set aside"));
+    assert!(!has_stored(&peer, "take 2"));
+}
+
+#[test]
+fn later_work_is_kept_though_the_stores_disk_was_away_or_the_home_is_older_than_it() {
+    for is_home_older in [false, true] {
+        let sandbox = Sandbox::new();
+        let mut group = Group::found(&sandbox, 41);
+        let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+        let mut serving = [admin.start("serve"), peer.start("serve")];
+        publish(&sandbox, "first take");
+        admin.ok("mirror add reel --to peer");
+        // With a second owner, nothing confirms the later version unasked.
+        admin.ok("owners reel --add peer");
+        group.back_up();
+        assert!(serving[1].stop());
+        copy_folder(&peer.home, &sandbox.path("older home"));
+        serving[1] = peer.start("serve");
+        publish(&sandbox, "later work");
+        drop(serving);
+
+        let (store, disk) = (peer.home.join("mirrors"), sandbox.path("disk"));
+        fs::rename(&store, &disk).unwrap();
+        if is_home_older {
+            fs::remove_dir_all(&peer.home).unwrap();
+            fs::rename(sandbox.path("older home"), &peer.home).unwrap();
+        }
+        group.restore(" --trust-all", &[&peer]);
+        if !is_home_older {
+            let _serving = peer.start("serve");
+            reports(&admin);
+        }
+        fs::remove_dir_all(&store).ok();
+        fs::rename(&disk, &store).unwrap();
+        write(sandbox.path("folder/f"), "first take");
+        admin.ok("share folder --name reel --allow-revert");
+        let _serving = [admin.start("serve"), peer.start("serve")];
+        publish(&sandbox, "first take");
+        admin.ok("prune reel --keep 1");
+        assert!(has_stored(&peer, "later work"), "older home: {is_home_older}");
+    }
+}
+
+#[test]
+fn a_share_that_one_backup_lacks_comes_back_whole_with_a_later_one() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 51);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    group.back_up();
+    let serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 1");
+    admin.ok("mirror add reel --to peer");
+    publish(&sandbox, "take 2");
+    admin.ok("grantor backup later");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&peer]);
+    drop([admin.start("serve"), peer.start("serve")]);
+    fs::rename(sandbox.path("later"), sandbox.path("backup")).unwrap();
+    group.restore(" --trust-all", &[&peer]);
+    let _serving = [admin.start("serve"), peer.start("serve")];
+    publish(&sandbox, "take 2");
+    admin.ok("prune reel --keep 16");
+    let cap = admin.ok("grant reel --to admin --reads 9 --version 1");
+    assert_eq!(admin.ok(&format!("cat {cap} f")), "take 1");
+}
+
 /// Has `admin` publish `reel` with this text in `f`, and waits for its mirrors.
 fn publish(sandbox: &Sandbox, text: &str) {
     write(sandbox.path("folder/f"), text);

@@ -1,6 +1,7 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
 mod caps;
+mod earlier;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Freed, Replicator, blocking, later_work, tree, while_awaited};
+use crate::{Freed, Replicator, blocking, later_work, offers, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -41,7 +42,7 @@ pub(crate) struct Attempt<'a> {
     caps: Mutex<Vec<HeldCap>>,
     seen: Mutex<Seen>,
     /// The files of earlier versions that were found damaged.
-    rotten: Mutex<Suspects>,
+    rotten: Suspects,
 }
 
 /// Where to look for files.
@@ -60,7 +61,7 @@ impl<'a> Attempt<'a> {
             bytes_done: Arc::default(),
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
-            rotten: Mutex::default(),
+            rotten: Suspects::default(),
             seen: Mutex::new(Seen { checked: appointment.target.revision, ..Seen::default() }),
         }
     }
@@ -117,9 +118,13 @@ impl<'a> Attempt<'a> {
     /// be overwritten.
     async fn copy_all(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
+        let must_verify = self.appointment.must_verify;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
-        self.require_not_ahead().await?;
+        let suspects = self.suspects().await;
+        if let Err(refusal) = self.require_not_ahead().await {
+            return self.check_earlier(suspects, false).await.and(Err(refusal));
+        }
         // First, since a full disk may be why it was asked for.
         let freed = self.prune().await?;
         if self.appointment.ended {
@@ -136,13 +141,26 @@ impl<'a> Attempt<'a> {
         while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {
             copied = self.copy_newest().await;
         }
+        let may_repair = suspects.is_some() && copied.is_ok();
+        self.check_earlier(suspects, copied.is_ok()).await?;
+        // Whoever has asked for a verification waits for its repairs.
+        if may_repair && must_verify {
+            self.repair_earlier().await?;
+        }
 
         let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
         self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
+        let earlier = async {
+            self.copy_missed().await;
+            if may_repair && !must_verify {
+                // They stay marked as damaged.
+                self.repair_earlier().await.ok();
+            }
+        };
         let has_copied_missed = tokio::select! {
             biased;
             () = moved_on => false,
-            () = self.copy_missed() => true,
+            () = earlier => true,
         };
         copied?;
         self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
@@ -368,7 +386,16 @@ impl<'a> Attempt<'a> {
         };
         match blocking(stored).await {
             Ok(manifest) => Ok(manifest),
-            Err(earlier) => self.capability(root, version).await?.manifest(earlier).await,
+            Err(earlier) => {
+                let capability = self.capability(root, version).await?;
+                let refusal = match capability.manifest(earlier.clone()).await {
+                    Err(refusal) if root == self.appointment.newest.root => refusal,
+                    result => return result,
+                };
+                // A capability leads only to the peers of its own paths.
+                let (client, share) = (&self.replicator.client, &self.appointment.share);
+                offers::ask_mirrors(client, share, root, earlier).await.ok_or(refusal)
+            }
         }
     }
 
@@ -392,7 +419,7 @@ impl<'a> Attempt<'a> {
             Folder::Fetched(at) => (true, at),
         };
         let adopted = Store(&self.replicator.home).all_adopted(Some(&share))?;
-        let suspects = self.rotten.lock().clone();
+        let suspects = self.rotten.clone();
         let adopt = move || {
             let (name, manifest, scope) = (&share, &manifest, &scope);
             let (share, adopted, suspects) = (share_id, Some(&*adopted), &suspects);

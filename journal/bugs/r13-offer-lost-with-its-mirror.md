@@ -1,0 +1,29 @@
+# A manifest is out of reach while every device that has it is off
+
+## Found by
+
+An independent tester of the known issues.
+
+## How it showed
+
+A laptop that was not serving published while one of two mirrors was off. The other took the manifest, and was lost before the first came back. Unchanged files then exited 6, until either returned.
+
+## Cause
+
+Only the new manifest says which files are unchanged, and no running device has it.
+
+## Fix
+
+None. The offer now goes to every mirror, so it takes all that were serving to be lost. What could close the rest:
+
+| Option | Why not |
+|---|---|
+| Publish only once every mirror has the manifest | One mirror that is off would stop all publishing, which is what a second mirror is there to prevent. `share --wait` gives this on request |
+| Serve from the earlier version | A reader could get a stale file |
+| Keep manifests in the ledger | They have no bound, and grantors would see every name |
+
+Nothing is lost: the publisher has the manifest, and the earlier version can still be granted.
+
+## Test
+
+None for this case. `tests/cli/on_demand/offers.rs`, `its_unchanged_files_are_served_and_its_changed_ones_never_from_an_earlier_version` has the mirror come back in time.

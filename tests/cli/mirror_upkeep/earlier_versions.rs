@@ -1,0 +1,78 @@
+//! Each version that a mirror is said to hold is checked and repaired, or stops counting.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::common::{Cluster, eventually, noise, write};
+
+/// Two versions on `mirrors`, and the file of `peer-1` that only the first has.
+fn two_versions(mirrors: &str) -> (Cluster, PathBuf) {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("cut", 50_000), ("same", 9)]);
+    let admin = cluster.admin();
+    admin.ok(&format!("mirror add reel --to {mirrors}"));
+    let root = admin.json("share reel --name reel")["version"].as_str().unwrap().to_owned();
+    write(cluster.path("reel/cut"), noise("second", 50_000));
+    admin.ok("share reel --name reel --wait");
+    let old = cluster.path(format!("homes/peer-1/mirrors/reel/{root}/cut"));
+    (cluster, old)
+}
+
+/// Leaves the file's size and time.
+fn rot(path: &PathBuf) {
+    let modified = path.metadata().unwrap().modified().unwrap();
+    fs::write(path, vec![0; 50_000]).unwrap();
+    fs::File::open(path).unwrap().set_modified(modified).unwrap();
+}
+
+#[test]
+fn a_verification_repairs_an_earlier_version_from_another_mirror() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    rot(&old);
+    let admin = cluster.admin();
+    admin.ok("mirror verify reel");
+    admin.ok("mirror remove reel --to peer-2");
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --version 1");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} cut")) == noise("cut", 50_000));
+}
+
+#[test]
+fn an_earlier_version_that_cannot_be_repaired_is_not_granted_until_it_is_whole_again() {
+    let (cluster, old) = two_versions("peer-1");
+    rot(&old);
+    let (admin, grant) = (cluster.admin(), "grant reel --to agent-1 --reads 9 --version 1");
+    assert!(admin.refused(6, "mirror verify reel").contains("1 earlier version"));
+    admin.refused(6, grant);
+    admin.ok("mirror verify reel");
+    admin.refused(6, grant);
+
+    fs::write(&old, noise("cut", 50_000)).unwrap();
+    admin.ok("mirror verify reel");
+    let cap = admin.ok(grant);
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} cut")) == noise("cut", 50_000));
+}
+
+#[test]
+fn the_background_pass_and_a_read_each_have_an_earlier_version_repaired() {
+    for is_read in [false, true] {
+        let (cluster, old) = two_versions("peer-1 peer-2");
+        let cap = cluster.admin().ok("grant reel --to agent-1 --reads 999 --version 1");
+        cluster.stop(if is_read { "peer-2" } else { "peer-1" });
+        rot(&old);
+        if is_read {
+            cluster.stop("admin");
+            cluster.agent(1).run(&format!("cat {cap} cut"));
+            eventually("it no longer counts", || {
+                let versions = cluster.admin().json("versions reel");
+                (versions[1]["mirrors"] == 1).then_some(())
+            });
+            cluster.restart("peer-2");
+            cluster.admin().ok("mirror verify reel --on peer-1");
+        } else {
+            cluster.restart("peer-1");
+        }
+        eventually("it is repaired", || {
+            (fs::read(&old).ok()? == noise("cut", 50_000)).then_some(())
+        });
+    }
+}
