@@ -63,3 +63,15 @@ def test_a_pipe_is_written_into_and_never_replaced(
     with pytest.raises(FileExistsError):
         fs.get(f"{cap}/shot/", tmp_path, recursive=True)
     assert stat.S_ISFIFO(pipe.lstat().st_mode)
+
+
+def test_a_pattern_writes_through_no_link_of_an_earlier_copy(
+    share: Share, fs: CountdownFileSystem, tmp_path: Path
+) -> None:
+    copy = tmp_path / "copy"
+    (copy / "v1").mkdir(parents=True)
+    (copy / "work").symlink_to("v1")
+    (copy / "was-a-loop").symlink_to("was-a-loop")
+    names = ["v1/f", "work/f", "was-a-loop/f"]
+    fs.get(f"{share({name: name.encode() for name in names})}/*/f", f"{copy}/")
+    assert [(copy / name).read_text() for name in names] == names

@@ -1,6 +1,7 @@
 """Capabilities that follow their share."""
 
 import pickle
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -129,3 +130,30 @@ def test_a_folder_that_changes_while_it_is_copied_arrives_in_one_version(
     assert [(copy / name).read_bytes()[:1] for name in ("shot", "sound")] == [b"2", b"2"]
     fs.get(f"{cap}/", f"{copy}/", recursive=True)
     assert [(copy / name).read_bytes()[:1] for name in ("shot", "sound")] == [b"3", b"3"]
+
+
+def test_a_prune_spares_an_open_file_and_tells_a_walk_the_truth(
+    cluster: Cluster, source: Path, fs: CountdownFileSystem
+) -> None:
+    (source / "below").mkdir()
+    (source / "plate").write_bytes(b"1" * SIZE)
+    cluster.run("admin", "share", source, "--name", "pruned")
+    cap = cluster.run("admin", "grant", "pruned", "--to=agent-1", "--reads=999", "--follow")
+    cap = cap[0]["id"]
+    file, walk = fs.open(f"{cap}/plate", cache_type="readahead"), fs.walk(cap)
+    old = fs._fixed()
+    next(walk), old.ls(cap)
+    (source / "notes").touch()
+    cluster.run("admin", "share", source, "--name", "pruned")
+    cluster.run("admin", "prune", "pruned", "--keep", 1)
+
+    def is_gone() -> None:
+        # A peer keeps a version open for some seconds after each read of it.
+        time.sleep(5)
+        with pytest.raises(ReplacedError):
+            old.info(f"{cap}/below/nothing")
+
+    cluster.eventually(is_gone, FileNotFoundError)
+    assert file.read() == b"1" * SIZE
+    with pytest.raises(ReplacedError):
+        next(walk)

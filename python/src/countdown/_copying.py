@@ -28,11 +28,17 @@ def open_whole(requests: Requests, path: str) -> CountdownFile:
 
 
 def place_of(step: Step, within: Path | None) -> Path:
-    """Where ``step`` may write. Only a link that the caller named may lead out of ``within``."""
+    """Where ``step`` may write. Only a link that the caller named may lead out of ``within``.
+
+    One on the way that stays within gives way to the folder that the share has there.
+    """
     if within is None or step.target == within:
         return step.target if _is_special(step.target) else step.target.resolve()
-    if not step.target.resolve().is_relative_to(within.resolve()):
+    if not Path(os.path.realpath(step.target)).is_relative_to(within.resolve()):
         raise ValueError(f"a link leads {str(step.target)!r} out of the destination; remove it")
+    for folder in reversed(step.target.parents):
+        if within in folder.parents and folder.is_symlink():
+            folder.unlink()
     if _is_special(step.target):
         raise FileExistsError(errno.EEXIST, "a pipe or a device is in the way", str(step.target))
     return step.target
@@ -45,7 +51,7 @@ def write_folder(target: Path) -> None:
 
 
 def write_link(target: Path, link: Info) -> None:
-    with _named_when_complete(target) as partial:
+    with named_when_complete(target) as partial:
         partial.symlink_to(link["destination"])
         set_attributes(partial, link)
 
@@ -55,7 +61,7 @@ def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback
         with target.open("wb") as pipe:
             send(file, pipe, callback)
         return
-    with _named_when_complete(target) as partial:
+    with named_when_complete(target) as partial:
         with partial.open("xb") as copy:
             send(file, copy, callback)
         set_attributes(partial, info)
@@ -70,7 +76,7 @@ def set_attributes(path: Path, info: Info) -> None:
 
 
 @contextmanager
-def _named_when_complete(target: Path) -> Iterator[Path]:
+def named_when_complete(target: Path) -> Iterator[Path]:
     target.parent.mkdir(parents=True, exist_ok=True)
     partial = target.with_name(f".countdown-{uuid.uuid4().hex}")
     try:
@@ -82,7 +88,7 @@ def _named_when_complete(target: Path) -> Iterator[Path]:
 
 def _is_special(path: Path) -> bool:
     """Whether it leads to a pipe or a device, which no file may replace."""
-    with suppress(FileNotFoundError, NotADirectoryError):
+    with suppress(OSError):
         mode = path.stat().st_mode
         return not stat.S_ISREG(mode) and not stat.S_ISDIR(mode)
     return False

@@ -102,7 +102,9 @@ class _Ranges(io.RawIOBase):
         self.name = path
         self._position = self._run_start = start
         self._reply: Reply | None = None
-        headers = self._ask(end).headers
+        reply = self._ask(end)
+        reply.park()
+        headers = reply.headers
         self.size = int(headers.get("content-range", headers["content-length"]).rpartition("/")[2])
         if "etag" not in headers:
             self._hang_up()
@@ -132,8 +134,8 @@ class _Ranges(io.RawIOBase):
         view = memoryview(buffer).cast("B")
         if self._position >= self.size or not view.nbytes:
             return 0
-        # A reply ends with its range, or early at a refusal. Asking again tells which. The second
-        # try is for a refusal that came before the new reply's first byte had left.
+        # A reply ends with its range, or early at a refusal or for want of room. Asking again tells
+        # which. The second try is for a refusal before the new reply's first byte had left.
         if count := self._receive(view):
             return count
         with self._requests.gateway(self.name):
@@ -179,6 +181,7 @@ class _Ranges(io.RawIOBase):
             self._hang_up()
             raise
         self._position += count
+        self._reply.park()
         return count
 
     def _hang_up(self) -> None:

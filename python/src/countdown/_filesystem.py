@@ -17,7 +17,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractFileSystem
 
-from countdown import _copying
+from countdown import _callers, _copying, _layers
 from countdown._cached_file import CachedFile
 from countdown._device import Device, StrPath
 from countdown._file import BLOCK_BYTES, CountdownFile
@@ -78,6 +78,8 @@ class CountdownFileSystem(AbstractFileSystem):
         listed = self._requests.describe(path, "?list")
         if "entries" in listed:
             rows = [_entry_info(path, entry) for entry in listed["entries"]]
+            if any(row["type"] == "link" for row in rows) and _callers.drops_links():
+                rows = [self._followed(row) for row in rows]
         else:
             rows = [_info(path, listed)]
         return rows if detail else [row["name"] for row in rows]
@@ -136,12 +138,16 @@ class CountdownFileSystem(AbstractFileSystem):
         for each in paths:
             try:
                 contents[each] = self.cat_file(each, **options)
-            except (FileNotFoundError, IsADirectoryError) as error:
+            except _callers.ABSENCE as error:
                 if on_error == "raise":
                     raise
                 if on_error == "return":
                     contents[each] = error
-        return contents
+        # A mapping looks for each key as it spelled it.
+        bare = super()._strip_protocol
+        asked: list[str] = [bare(each) for each in path] if isinstance(path, list) else []
+        spelled = {self._strip_protocol(each): each for each in asked}
+        return {spelled.get(each, each): content for each, content in contents.items()}
 
     @_in_one_version
     def cat_file(
@@ -305,10 +311,19 @@ class CountdownFileSystem(AbstractFileSystem):
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
         return info
 
+    def _followed(self, row: Info) -> Info:
+        """A link's row as that of what it leads to, if it leads anywhere."""
+        with suppress(FileNotFoundError):
+            return row | self.info(row["name"]) if row["type"] == "link" else row
+        return row
+
     def _type_of(self, path: str) -> str | None:
         with suppress(FileNotFoundError):
             return str(self.info(path)["type"])
         return None
+
+
+_layers.pass_refusals_of(CountdownFileSystem)
 
 
 def _info(path: str, entry: Info) -> Info:

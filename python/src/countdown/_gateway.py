@@ -4,7 +4,7 @@ import errno
 import json
 import os
 import threading
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
@@ -18,6 +18,8 @@ from countdown._http import BROKEN, SILENCE_SECONDS, Connection
 # Past this many, the idle gateway that was used least recently is stopped.
 MAX_GATEWAYS = 32
 MAX_IDLE_CONNECTIONS = 16
+# Replies that open files have begun and are not reading. A gateway has room for 1,024 in all.
+MAX_PARKED = 256
 
 
 class Reply:
@@ -30,6 +32,7 @@ class Reply:
 
     def readinto(self, buffer: memoryview) -> int:
         """Some of the body. Nothing at its end, once it is closed, or in the child of a fork."""
+        self._resume()
         connection = self._gateway.owned() and self._connection
         return connection.readinto(buffer) if connection else 0
 
@@ -45,13 +48,25 @@ class Reply:
             self.close()
         return bytes(body)
 
+    def park(self) -> None:
+        """Until it is read again, it may be closed to make room for others."""
+        if self._connection and self._connection.unread:
+            connection, self._connection = self._connection, None
+            self._gateway.park(self, connection)
+        else:
+            self.close()
+
     def close(self) -> None:
         """Keeps the connection if the body was read. Otherwise hangs up, which stops the cost."""
+        self._resume()
         connection, self._connection = self._connection, None
         if connection and connection.unread == 0 and self._gateway.owned():
             self._gateway.keep(connection)
         elif connection:
             connection.close()
+
+    def _resume(self) -> None:
+        self._connection = self._connection or self._gateway.parked.pop(self, None)
 
 
 class Gateway:
@@ -60,6 +75,8 @@ class Gateway:
     def __init__(self, device: Device, cap: str) -> None:
         self._owner = os.getpid()
         self._idle: list[Connection] = []
+        # Oldest first. Whoever takes a connection out owns it, so this needs no lock.
+        self.parked: OrderedDict[Reply, Connection] = OrderedDict()
         self._process: Future[Process] = Future()
         self._url: Future[SplitResult] = Future()
         self._parent_thread = threading.Thread(
@@ -94,6 +111,12 @@ class Gateway:
             self._idle.append(connection)
         else:
             connection.close()
+
+    def park(self, reply: Reply, connection: Connection) -> None:
+        """Holds the connection of a reply that nobody is reading."""
+        self.parked[reply] = connection
+        if len(self.parked) > MAX_PARKED:
+            self.parked.popitem(last=False)[1].close()
 
     def owned(self) -> bool:
         """False in the child of a fork, which must leave the sockets to its parent."""

@@ -2,10 +2,12 @@
 
 import json
 import threading
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote
 
+from countdown._callers import ABSENCE, hides_os_errors
 from countdown._device import Device
 from countdown._errors import refusal
 from countdown._gateway import GATEWAYS, Gateway, Reply
@@ -19,12 +21,19 @@ class Requests:
     def __init__(self, device: Device) -> None:
         self.device = device
 
-    def gateway(self, path: str) -> AbstractContextManager[Gateway]:
+    @contextmanager
+    def gateway(self, path: str) -> Iterator[Gateway]:
         """Keeps the gateway of ``CAP/path`` for a block that waits for nothing else."""
         cap = path.partition("/")[0]
         if not cap:
             raise ValueError("a path starts with a capability's id: countdown://CAP/path")
-        return GATEWAYS.using(self.device, cap)
+        try:
+            with GATEWAYS.using(self.device, cap) as gateway:
+                yield gateway
+        except OSError as error:
+            if not isinstance(error, ABSENCE) and hides_os_errors():
+                raise RuntimeError(f"cannot read {path!r}: {error}") from error
+            raise
 
     def get(self, path: str, query: str = "", span: str | None = None) -> Reply:
         """Asks for ``CAP/path``, and raises a refusal.
