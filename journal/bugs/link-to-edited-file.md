@@ -18,7 +18,7 @@ The first name is opened and hashed, and the link is made to that descriptor. If
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::a_further_name_is_not_linked_to_what_the_user_has_just_saved` in `tests/cli`. The finder's script showed it before the fix, and not after.
 
 ## Cost
 

@@ -18,4 +18,4 @@ Those that the version cannot use go first: always with `--delete`, and otherwis
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::the_part_of_a_replaced_file_makes_room_for_the_next` in `tests/cli`. The finder's script showed it before the fix, and not after.

@@ -18,4 +18,4 @@ It is.
 
 ## Test
 
-None in the repository yet.
+`copies::disks::a_mode_that_a_kept_file_gets_is_synced` in `tests/cli`. It sees the sync, and cuts no power. The finder's script needs btrfs-progs, and was not run again.

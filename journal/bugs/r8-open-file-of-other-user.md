@@ -18,4 +18,4 @@ Another user's file of which the kernel says nothing counts as found: it is kept
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::what_another_user_saves_in_a_file_that_they_had_open_is_kept` in `tests/cli`. It needs root. The finder's script showed it before the fix, and not after.

@@ -18,4 +18,4 @@ A name stays if a wanted one folds to it, can be looked up, and is not in the fo
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::a_name_that_changed_only_in_case_stays_on_a_disk_that_ignores_it` in `tests/cli`. It needs root and a loop device. The finder's script showed it before the fix, and not after.

@@ -18,4 +18,4 @@ Where two names differ only in case, the folder is probed. If it ignores case, n
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::two_names_that_such_a_disk_takes_for_one_fail_the_copy` in `tests/cli`. It needs root and a loop device. The finder's script showed it before the fix, and not after.

@@ -14,8 +14,8 @@ Printing the version's line to a dead terminal failed. That counted as a failure
 
 ## Fix
 
-Under `share --watch`, a failure to report a version that is published is only noted.
+Under `share --watch`, a failure to report a version that is published is only noted. `get --watch` had the same fault, until no command's output could end its work.
 
 ## Test
 
-`watching::a_watch_whose_output_is_gone_goes_on` in `tests/cli`.
+`watching::a_watch_whose_output_is_gone_goes_on` and, for `get --watch`, its namesake in `copies::trouble`, in `tests/cli`.

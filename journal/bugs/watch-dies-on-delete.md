@@ -18,4 +18,4 @@ A failure at one name is put off until the rest has arrived, and the watch tries
 
 ## Test
 
-None in the repository yet. The finder's script showed it before the fix, and not after.
+`copies::disks::a_watch_outlasts_the_deletion_of_a_folder_in_which_a_file_arrives` in `tests/cli`. The finder's script showed it before the fix, and not after.

@@ -16,6 +16,8 @@ The first version was made before the loop that retries.
 
 `share --watch` makes its first version in that loop. Its options count until that version is published.
 
+`get --watch` had the same fault, and now tries its start again too. Only a denial, bad input or a mistyped path ends it.
+
 ## Test
 
-`watching::a_watch_that_starts_in_an_outage_waits` in `tests/cli`.
+`watching::a_watch_that_starts_in_an_outage_waits` and its namesake in `copies::trouble`, in `tests/cli`.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use countdown_client::{Capability, Existing, Extras, KeptCopy, Progress, Updated};
+use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
 use countdown_model::{Backoff, Outcome, Refusal, Scope, escape};
 use futures::FutureExt;
 use indicatif::HumanBytes;
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::scope::Contents;
 use crate::context::Context;
 use crate::daemon::stop_signal;
-use crate::input::{Paths, shown};
+use crate::input::{Paths, Selection, shown};
 use crate::output::{Output, counted};
 
 /// How long `--watch` waits to try again after a failure, unless a version comes first.
@@ -48,6 +48,57 @@ pub struct Get {
 impl Get {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (asked, out) = (self.paths.read()?, context.out);
+        if self.watch {
+            return self.watch(context, &asked).await;
+        }
+        let (capability, mut copy, inventory) = self.prepare(context, &asked).await?;
+        if self.dry_run {
+            let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
+            doomed.iter().for_each(|it| out.note(format_args!("would delete `{}`", escape(it))));
+            return super::issue::print_plan(inventory.measure(), inventory.reads(), out);
+        }
+
+        let stop = stop_signal()?;
+        let updated = if self.delete {
+            drop(inventory);
+            copy.update(&capability, downloading(out), stop).await
+        } else {
+            copy.download(&capability, inventory, downloading(out), stop).await
+        };
+        let updated = complete(updated, &mut copy, out)?;
+        updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
+        let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
+        let value = if has_changes { json!(updated) } else { json!(updated.progress) };
+        out.result(&value, summary(&updated))
+    }
+
+    /// Like [`watch`], its start waits out whatever is not the fault of its command or capability.
+    async fn watch(&self, context: &Context, asked: &Selection) -> Result<()> {
+        let (stop, mut backoff) = (stop_signal()?.shared(), RETRY);
+        let start = async {
+            loop {
+                match self.prepare(context, asked).await {
+                    Err(error) if !is_final(&error) => {
+                        context.out.note(format_args!("the watch cannot start yet: {error:#}"));
+                        sleep(backoff.next_delay()).await;
+                    }
+                    started => return started,
+                }
+            }
+        };
+        let (version, copy, _) = tokio::select! {
+            () = stop.clone() => return Ok(()),
+            started = start => started?,
+        };
+        watch(copy, &self.dest, version, stop, context.out).await
+    }
+
+    /// Checks the command, and lists the newest version.
+    async fn prepare(
+        &self,
+        context: &Context,
+        asked: &Selection,
+    ) -> Result<(Capability, KeptCopy, Inventory)> {
         let capability = context.capability(&self.cap).await?.fixed().await?;
         if self.watch && capability.version().is_none() {
             let why = "this capability is pinned to one version, so --watch would see no other; ask for one that is granted with --follow";
@@ -62,39 +113,18 @@ impl Get {
         if self.replace || self.delete || self.watch || self.adopt {
             self.copy(asked.scope.clone()).recognise(&capability).await?;
         }
-        let scope = Contents::Listed(capability.clone()).resolve(&asked).await?;
+        let scope = Contents::Listed(capability.clone()).resolve(asked).await?;
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;
-        let listing = out.waiting("listing");
+        let listing = context.out.waiting("listing");
         let inventory = capability.walk(scope.as_ref().filter(|scope| **scope != held)).await?;
         drop(listing);
-        let mut copy = self.copy(scope);
+        let copy = self.copy(scope);
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
         if !self.watch || asked.scope.is_some() {
             copy.require_paths(&capability, &inventory).await?;
         }
-        if self.dry_run {
-            let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
-            doomed.iter().for_each(|it| out.note(format_args!("would delete `{}`", escape(it))));
-            return super::issue::print_plan(inventory.measure(), inventory.reads(), out);
-        }
-
-        let stop = stop_signal()?;
-        if self.watch {
-            drop(inventory);
-            return watch(copy, &self.dest, capability, stop, out).await;
-        }
-        let updated = if self.delete {
-            drop(inventory);
-            copy.update(&capability, downloading(out), stop).await
-        } else {
-            copy.download(&capability, inventory, downloading(out), stop).await
-        };
-        let updated = complete(updated, &mut copy, out)?;
-        updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
-        let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
-        let value = if has_changes { json!(updated) } else { json!(updated.progress) };
-        out.result(&value, summary(&updated))
+        Ok((capability, copy, inventory))
     }
 
     fn copy(&self, scope: Option<Scope>) -> KeptCopy {
@@ -169,6 +199,12 @@ fn complete(
         out.note(format_args!("{why}; a later --delete or --watch will need --adopt first"));
     }
     Ok(updated)
+}
+
+/// Whether a watch that meets `error` at its start was refused, or given something wrong.
+fn is_final(error: &anyhow::Error) -> bool {
+    let outcome = error.downcast_ref().map(Refusal::outcome);
+    matches!(outcome, Some(Outcome::Denied | Outcome::BadInput | Outcome::NotFound))
 }
 
 /// Ends well when it is stopped, and otherwise only at a failure that waiting cannot mend.

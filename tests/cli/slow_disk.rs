@@ -149,7 +149,7 @@ fn get_with(cluster: &Cluster, function: &str, body: &str) -> Command {
 }
 
 /// A library in which `body`, in C, is that of `function`.
-fn preloaded(cluster: &Cluster, function: &str, body: &str) -> PathBuf {
+pub fn preloaded(cluster: &Cluster, function: &str, body: &str) -> PathBuf {
     let includes =
         "#include <errno.h>\n#include <fcntl.h>\n#include <sys/stat.h>\n#include <unistd.h>";
     write(cluster.path("sync.c"), format!("{includes}\nint {function}(int file) {{ {body} }}"));

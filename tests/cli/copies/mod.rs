@@ -1,5 +1,6 @@
 //! A copy never costs its user a file, and `get` succeeds only with a true one.
 
+mod disks;
 mod random;
 mod trouble;
 mod whose;

@@ -1,7 +1,7 @@
 //! Trouble at one name is that name's alone, and is reported.
 
 use super::shared;
-use crate::common::eventually;
+use crate::common::{Process, eventually};
 use crate::living::{await_line, publish, watch};
 use crate::true_copies::shell;
 
@@ -86,6 +86,46 @@ fn a_get_gives_up_on_a_file_that_a_stopped_one_holds() {
     cluster.agent(1).refused(5, &get);
     let part = std::fs::File::open(cluster.path(shell(&cluster, "ls out/.*.part").trim())).unwrap();
     part.lock().unwrap();
-    let mut second = crate::common::Process::spawn(&mut cluster.agent(1).command(&get));
+    let mut second = Process::spawn(&mut cluster.agent(1).command(&get));
     assert_eq!(eventually("it gives up", || second.exit_code()), 6);
+}
+
+#[test]
+fn a_watch_that_starts_in_an_outage_waits() {
+    let (cluster, get) = shared("true");
+    let away = ["grantor-1", "grantor-2"];
+    away.iter().for_each(|grantor| cluster.stop(grantor));
+    let mut stopped = watch(&cluster, &get[4..]);
+    await_line(&cluster, "the watch cannot start yet");
+    assert!(stopped.stop());
+    let _watching = watch(&cluster, &get[4..]);
+    await_line(&cluster, "the watch cannot start yet");
+    away.iter().for_each(|grantor| cluster.restart(grantor));
+    await_line(&cluster, "version 1:");
+    cluster.agent(1).refused(3, &format!("{get} --watch --path typo"));
+}
+
+#[test]
+fn a_watch_whose_output_is_gone_goes_on() {
+    let (cluster, get) = shared("true");
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let _watching =
+        Process::spawn(cluster.agent(1).command(&format!("{get} --watch")).stdout(full));
+    for take in ["1", "2", "3"] {
+        publish(&cluster, &format!(": > {take}"));
+        eventually("it is copied", || cluster.path("out").join(take).exists().then_some(()));
+    }
+}
+
+#[test]
+fn gets_that_run_together_turn_links_into_folders_and_back() {
+    let (cluster, get) = shared("true");
+    let kinds = ["ln -s keep sh$n", "mkdir sh$n; echo frame > sh$n/frame"];
+    for make in kinds.iter().cycle().take(16) {
+        publish(&cluster, &format!("rm -rf sh*; for n in $(seq 30); do {make}; done"));
+        let start = |_| cluster.agent(1).command(&format!("{get} --delete")).spawn().unwrap();
+        let ended = [(); 4].map(start).map(|mut get| get.wait().unwrap().code());
+        assert_eq!(ended, [Some(0); 4]);
+        shell(&cluster, "diff -r --no-dereference reel out >&2");
+    }
 }

@@ -174,9 +174,11 @@ impl Destination {
             let open = || openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
             let opened = match open() {
                 Err(Errno::NOENT) => self.make_folder(&folder, name, above),
-                Err(Errno::LOOP | Errno::NOTDIR) if self.existing == Existing::Replace => self
-                    .free_for_folder(&folder, name, above)
-                    .and_then(|()| self.make_folder(&folder, name, above)),
+                Err(Errno::LOOP | Errno::NOTDIR) if self.existing == Existing::Replace => {
+                    let _turn = self.turn();
+                    let freed = self.free_for_folder(&folder, name, above);
+                    freed.and_then(|()| self.make_folder(&folder, name, above))
+                }
                 opened => opened.map_err(io::Error::from),
             };
             folder = Arc::new(opened.map_err(|error| match Errno::from_io_error(&error) {
@@ -188,6 +190,11 @@ impl Destination {
             })?);
         }
         Ok(folder)
+    }
+
+    /// Keeps the device's other downloads from changing a name's kind until it is dropped.
+    pub fn turn(&self) -> Option<File> {
+        self.guard.as_ref()?.turns.take()
     }
 
     fn make_folder(&self, above: &OwnedFd, name: &str, path: &str) -> io::Result<OwnedFd> {

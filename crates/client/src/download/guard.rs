@@ -1,7 +1,7 @@
 //! The one rule of a copy: it deletes only what its record says that it wrote, and only while that
 //! is still as it wrote it. What it merely found equal may give way to a new version, but is kept.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
@@ -15,9 +15,10 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
-use super::marks::{Claim, Identity, Mark, is_another_users};
+use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::Changes;
 use super::record::{Place, Record};
+use super::turns::Turns;
 use super::working::{look, open_in};
 
 /// How often a name is looked at while other downloads keep replacing what it holds.
@@ -31,6 +32,9 @@ pub(super) struct Guard {
     began: u64,
     /// A file is looked at twice before it is displaced, and this saves hashing it again.
     hashed: Mutex<HashMap<Stamp, Mark>>,
+    /// What was found to be the copy's. Another download may drop its mark while it is moved aside.
+    written: Mutex<HashSet<(Key, Key)>>,
+    pub turns: Turns,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
     /// The marks of what has been deleted.
@@ -66,8 +70,9 @@ type Stamp = (u64, u64, u64, [(i64, i64); 2]);
 impl Guard {
     pub fn new(record: Arc<Mutex<Record>>, rules: Rules, changes: Arc<Mutex<Changes>>) -> Self {
         let began = record.lock().refresh();
-        let (hashed, placed, gone, in_the_way) = Default::default();
-        Self { record, rules, began, hashed, placed, gone, in_the_way, changes }
+        let turns = Turns::new(record.lock().cache_dir());
+        let (hashed, written, placed, gone, in_the_way) = Default::default();
+        Self { record, rules, began, hashed, written, turns, placed, gone, in_the_way, changes }
     }
 
     pub fn rules(&self) -> Rules {
@@ -192,7 +197,10 @@ impl Guard {
             Claim::Listed => Claim::None,
             claim => claim,
         };
-        Ok(Seen { claim: claim.min(at_most), mark: Some(content.written(identity)), ..users })
+        let (mark, mut written) = (content.written(identity), self.written.lock());
+        written.extend((claim == Claim::Written).then_some((place.key(), mark.0)));
+        let claim = if written.contains(&(place.key(), mark.0)) { Claim::Written } else { claim };
+        Ok(Seen { claim: claim.min(at_most), mark: Some(mark), ..users })
     }
 
     /// The content of the file that is as `found`, and the most that the copy can claim of it.

@@ -25,6 +25,7 @@ mod reuse;
 mod shortfall;
 mod sweep;
 mod tidy;
+mod turns;
 mod visit;
 mod wanted;
 mod working;

@@ -102,6 +102,7 @@ impl Destination {
             )),
             error => failed(error.into()),
         };
+        let _turn = self.turn();
         if !self.has_link(path, link, last)? {
             let make = |name: &str| symlinkat(link.target(), &folder, name);
             match make(name) {

@@ -111,6 +111,11 @@ impl Record {
         record
     }
 
+    /// The device's cache, in which the records have a folder.
+    pub fn cache_dir(&self) -> Option<PathBuf> {
+        Some(self.log.as_ref()?.path.parent()?.parent()?.into())
+    }
+
     pub fn is_of(&self, identity: Identity) -> bool {
         self.identity == identity
     }
@@ -258,7 +263,7 @@ impl Log {
     }
 }
 
-fn lock(folder: &Path) -> io::Result<File> {
+pub(super) fn lock(folder: &Path) -> io::Result<File> {
     let lock = File::open(folder)?;
     for _ in 0..LOCKING.0 {
         match lock.try_lock() {

@@ -1,0 +1,132 @@
+//! Copies on disks that are small or ignore case, and what happens in the middle of a download.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Command;
+
+use super::shared;
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::full_disk::Disk;
+use crate::living::{grant_following, publish};
+use crate::slow_disk::preloaded;
+use crate::true_copies::shell;
+
+/// `line` on `agent-1`. When it first syncs a file that is arriving, `script` runs.
+fn interrupted(cluster: &Cluster, line: &str, script: &str) -> Command {
+    let body = format!(
+        r#"int system(const char *), sprintf(char *, const char *, ...);
+        char *strstr(const char *, const char *), link[64], name[4096] = {{0}};
+        sprintf(link, "/proc/self/fd/%d", file);
+        readlink(link, name, sizeof name - 1);
+        if (strstr(name, ".part") && !mkdir("once", 0700)) system("{script}");
+        return fsync(file);"#
+    );
+    let mut command = cluster.agent(1).command(line);
+    command.env("LD_PRELOAD", preloaded(cluster, "fdatasync", &body));
+    command
+}
+
+/// Runs `script` with an exFAT disk on `out`. `"$@"` is the `countdown` of `agent-1`, and `share`
+/// publishes `reel`.
+fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
+    if !rustix::process::geteuid().is_root() || !fs::exists("/dev/loop-control").unwrap() {
+        eprintln!("not run: this test needs root and loop devices");
+        return None;
+    }
+    let script = format!(
+        r#"share() {{ "{BINARY}" --home homes/admin share reel --name reel --wait >&2; }}
+        truncate -s 32M image; mkfs.exfat image >&2; mkdir out
+        device=$(losetup --find --show image); trap 'umount out; losetup --detach $device' EXIT
+        mount.exfat-fuse $device out >&2; {script}"#
+    );
+    let mut command = cluster.command("unshare");
+    command.args(["-m", "sh", "-ec", &script, "sh", BINARY, "--home", "homes/agent-1"]);
+    let ran = Ran::of(&mut command, "");
+    assert_eq!(ran.code, 0, "{ran:?}");
+    Some(String::from_utf8(ran.stdout).unwrap())
+}
+
+#[test]
+fn a_name_that_changed_only_in_case_stays_on_a_disk_that_ignores_it() {
+    let (cluster, get) = shared("echo cut > Final.MOV");
+    let get = format!(r#""$@" {get} --delete >&2"#);
+    let script =
+        format!("{get}; mv reel/Final.MOV reel/final.mov; share; {get}; cat out/final.mov");
+    assert!(on_exfat(&cluster, &script).is_none_or(|said| said == "cut\n"));
+}
+
+#[test]
+fn two_names_that_such_a_disk_takes_for_one_fail_the_copy() {
+    let (cluster, get) = shared("echo 1 > Grade; echo 2 > grade");
+    let script = format!(r#""$@" {get} --replace >&2 || echo $?; ls out"#);
+    assert!(on_exfat(&cluster, &script).is_none_or(|said| said == "2\nkeep\n"));
+}
+
+#[test]
+fn the_part_of_a_replaced_file_makes_room_for_the_next() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("cut", 40 * MIB)]);
+    let disk = Disk::mount(&cluster, "out");
+    let get = |reads| {
+        let cap = grant_following(&cluster, &format!("--reads {reads}"));
+        Ran::of(&mut disk.command("agent-1", &format!("get {cap} out --delete")), "")
+    };
+    assert_eq!(get(35).code, 5);
+    write(cluster.path("reel/cut"), noise("recut", 40 * MIB));
+    cluster.share(&[]);
+    let done = get(99);
+    assert_eq!(done.code, 0, "{done:?}");
+    assert!(fs::read(disk.outside.join("cut")).unwrap() == noise("recut", 40 * MIB));
+}
+
+#[test]
+fn a_mode_that_a_kept_file_gets_is_synced() {
+    let (cluster, get) = shared("true");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "chmod +x keep");
+    let body = r#"struct stat it; fstat(file, &it);
+        if (S_ISREG(it.st_mode) && it.st_mode & 0100) mkdir("synced", 0700);
+        return fdatasync(file);"#;
+    let mut get = cluster.agent(1).command(&format!("{get} --delete"));
+    assert_eq!(Ran::of(get.env("LD_PRELOAD", preloaded(&cluster, "fsync", body)), "").code, 0);
+    shell(&cluster, "test -x out/keep; test -d synced");
+}
+
+#[test]
+fn a_further_name_is_not_linked_to_what_the_user_has_just_saved() {
+    let (cluster, get) = shared("echo theirs > a");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "ln a b; echo new > movie");
+    let mut get = interrupted(&cluster, &get, "echo mine > saved; mv saved out/a");
+    assert_eq!(Ran::of(&mut get, "").code, 0);
+    assert_eq!(shell(&cluster, "cat out/a out/b"), "mine\ntheirs\n");
+}
+
+#[test]
+fn a_watch_outlasts_the_deletion_of_a_folder_in_which_a_file_arrives() {
+    let (cluster, get) = shared("rm keep; mkdir cache; echo new > cache/f");
+    let mut get = interrupted(&cluster, &format!("{get} --watch"), "rm -r out/cache");
+    let mut watching = Process::spawn(&mut get);
+    eventually("it is fetched again", || {
+        assert!(watching.is_running());
+        cluster.path("out/cache/f").exists().then_some(())
+    });
+    assert!(cluster.path("once").exists());
+}
+
+#[test]
+fn what_another_user_saves_in_a_file_that_they_had_open_is_kept() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can make a file for another user");
+    }
+    let (cluster, get) = shared("echo 1 > shot");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "echo 2 > shot; chown nobody ../out/shot");
+    let mut open = File::options().write(true).open(cluster.path("out/shot")).unwrap();
+    // Without this capability, the kernel says nothing of another user's writers.
+    let mut command = cluster.command("setpriv");
+    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/agent-1"]);
+    assert_eq!(Ran::of(command.args(get.split(' ')).arg("--delete"), "").code, 0);
+    open.write_all(b"my work\n").unwrap();
+    assert_eq!(shell(&cluster, "cat out/shot out/shot.kept-1"), "2\nmy work\n");
+}
