@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, write};
+use crate::common::{Cluster, Ran, write};
 
 const NAMES: [&str; 10] = [
     "p.-001.exr",
@@ -79,4 +79,31 @@ fn share_looks_only_at_the_sequence_that_is_named() {
     let files = |path| cluster.admin().json(&format!("share reel --name reel --path {path}"));
     assert_eq!(files("p.####.exr@3-9x2")["files"], NAMES.len() + 1);
     assert_eq!(files("p.####.exr")["files"], NAMES.len() + 2);
+}
+
+#[test]
+fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
+    let cluster = Cluster::new();
+    let ffmpeg = |line: String| {
+        let mut ffmpeg = cluster.command("ffmpeg");
+        let ran = Ran::of(ffmpeg.env_remove("http_proxy").arg("-xerror").args(line.split(' ')), "");
+        (ran.code == 0).then_some(ran.stdout)
+    };
+    let small = "testsrc=s=64x64 -frames:v 20";
+    let large = "nullsrc=s=1920x1080,geq=random(1)*255:128:128 -q:v 1 -frames:v 1";
+    let inputs = [("f%02d/beauty.png", small, 5), ("p.%02d.ras", small, 5), ("one.jpg", large, 1)];
+    (1..=20).for_each(|it| fs::create_dir_all(cluster.path(format!("reel/f{it:02}"))).unwrap());
+    for (name, source, _) in inputs {
+        ffmpeg(format!("-f lavfi -i {source} reel/{name}")).unwrap();
+    }
+    cluster.share(&[]);
+    for (name, _, too_few) in inputs {
+        let digest = |from: &str| ffmpeg(format!("-i {from}{name} -f md5 -"));
+        let with_count = |reads| {
+            let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(reads)));
+            digest(&gateway.first_line)
+        };
+        assert_eq!(with_count(too_few), None, "{name}");
+        assert_eq!(with_count(21).unwrap(), digest("reel/").unwrap(), "{name}");
+    }
 }

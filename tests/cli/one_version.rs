@@ -159,6 +159,8 @@ fn a_resumed_download_never_joins_two_versions() {
     for words in [&["-r", "0-999"][..], &["-r", "9-", "-H", &tag], &["-r9-", "-HIf-Match: *"]] {
         assert_eq!(status(&cluster, &[words, &[&url("longer")]].concat()), "206", "{words:?}");
     }
+    let named = ["-r", "1000-1999", "-HCountdown-Version: 2", &url("longer")];
+    assert_eq!(status(&cluster, &named), "206");
     // `aria2c -c` asks from the start before it resumes, and another program may have done so too.
     assert_eq!(status(&cluster, &["-r", "1000-1999", &url("longer")]), "428");
     assert_eq!(status(&cluster, &["-r", "1000-1999", &url("same")]), "206");
@@ -259,5 +261,37 @@ async fn a_client_with_no_home_never_goes_back_under_another_capability() {
             scope.spawn(|| futures::executor::block_on(watch));
             publish(&cluster, &format!("echo {take} > f"));
         });
+    }
+}
+
+#[test]
+fn a_pinned_gateway_whose_version_is_pruned_does_not_say_try_later() {
+    let cluster = Cluster::new();
+    cluster.share(&[("plate", 9), ("note", 9)]);
+    let gateway = cluster.agent(1).start(&format!("gateway {} --pin", grant_following(&cluster)));
+    publish(&cluster, "echo 2 > note");
+    cluster.admin().ok("prune reel --keep 1");
+    // A peer may keep a version open for a while.
+    cluster.stop("admin");
+    cluster.restart("admin");
+    for path in ["plate", "?list"] {
+        let url = format!("{}{path}", gateway.first_line);
+        eventually("it is `replaced`", || (status(&cluster, &[&url]) == "502").then_some(()));
+    }
+}
+
+#[test]
+fn one_pass_pays_for_tiles_of_every_block() {
+    const BLOCKS: usize = 1_200;
+    let cluster = Cluster::new();
+    shell(&cluster, &format!("mkdir reel; truncate -s {BLOCKS}M reel/map"));
+    cluster.share(&[]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --passes 1");
+    let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
+    let map = File::open(cluster.path("mnt/map")).unwrap();
+    for block in (0..BLOCKS).map(|step| step * 7 % BLOCKS) {
+        for tile in (1..8).rev() {
+            map.read_exact_at(&mut [0; 4096], (block * MIB + tile * MIB / 8) as u64).unwrap();
+        }
     }
 }

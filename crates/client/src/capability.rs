@@ -228,6 +228,11 @@ impl Capability {
                     Err(refusal) => refusal,
                 };
             Err(match refusal {
+                // No peer will have that version again. A file that is known may yet be carried over.
+                Refusal::NotHere if entry.is_none() && self.is_behind() => {
+                    Box::pin(self.explain_no_copy(path, Refusal::Replaced(path.clone()), started))
+                        .await
+                }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
                     Box::pin(self.explain(refusal)).await
                 }

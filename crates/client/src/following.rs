@@ -225,6 +225,13 @@ impl Capability {
         (may_pass && feed.versions.newest().number > number).then(|| self.newest(feed))
     }
 
+    /// Whether the share has a later version than the one that this handle is fixed to.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.feed()
+            .zip(self.version())
+            .is_some_and(|(feed, own)| feed.versions.newest().number > own)
+    }
+
     fn is_moving(&self) -> bool {
         self.feed().is_some() && self.named().is_none()
     }

@@ -73,6 +73,7 @@ pub use invitation::Invitation;
 pub use listing::Listed;
 pub use open_file::OpenFile;
 pub use options::{Exchange, Observer, Options};
+pub use parts::count_with_parts;
 pub use raw::RawPeer;
 pub use upkeep::ANSWER_LIMIT;
 pub use walk::Inventory;

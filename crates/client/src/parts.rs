@@ -72,6 +72,11 @@ impl Allowance {
     }
 }
 
+/// The count that pays for `reads` whole blocks, and for all the parts that it allows besides.
+pub fn count_with_parts(reads: u64) -> u64 {
+    reads.saturating_add(reads / (UNITS_FOR_A_PART - 1))
+}
+
 /// The part to fetch for `range`. It is in the same block.
 pub(crate) fn around(range: &Range<u64>) -> Range<u64> {
     range.start / ALIGNMENT * ALIGNMENT..range.end.div_ceil(ALIGNMENT).saturating_mul(ALIGNMENT)

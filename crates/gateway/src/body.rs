@@ -24,6 +24,7 @@ pub struct Pieces {
     file: OpenFile,
     queue: VecDeque<Piece>,
     delay_start: bool,
+    must_gather: bool,
     _permit: Arc<OwnedSemaphorePermit>,
 }
 
@@ -35,7 +36,7 @@ pub enum Piece {
 
 impl Pieces {
     pub fn new(file: OpenFile, pieces: Vec<Piece>, permit: Arc<OwnedSemaphorePermit>) -> Self {
-        Self { file, queue: pieces.into(), delay_start: false, _permit: permit }
+        Self { file, queue: pieces.into(), delay_start: false, must_gather: false, _permit: permit }
     }
 
     /// The length of the whole body.
@@ -63,17 +64,33 @@ impl Pieces {
         self.delay_start = true;
     }
 
+    /// Holds the whole body in memory before its first byte is sent.
+    pub fn send_all_or_nothing(&mut self) {
+        self.must_gather = true;
+    }
+
     /// A refusal breaks the connection short of the promised length.
     pub fn into_body(self) -> Body {
         Body::from_stream(futures::stream::try_unfold(self, |mut pieces| async move {
             if std::mem::take(&mut pieces.delay_start) {
                 sleep(HANG_UP_DELAY).await;
             }
-            match pieces.next().await {
+            match pieces.next_to_send().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
                 Err(refusal) => Err(break_off(pieces.file.path(), refusal).await),
             }
         }))
+    }
+
+    async fn next_to_send(&mut self) -> Result<Option<Bytes>, Refusal> {
+        if std::mem::take(&mut self.must_gather) {
+            let mut all = VecDeque::new();
+            while let Some(chunk) = self.next().await? {
+                all.push_back(Piece::Ready(chunk));
+            }
+            self.queue = all;
+        }
+        self.next().await
     }
 
     async fn next(&mut self) -> Result<Option<Bytes>, Refusal> {

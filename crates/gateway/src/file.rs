@@ -17,7 +17,7 @@ use crate::opened::Found;
 use crate::range::Wanted;
 use crate::resuming::{Reader, Sent};
 use crate::shared::Shared;
-use crate::versions::Choice;
+use crate::versions::{Choice, VERSION};
 use crate::{body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
@@ -59,7 +59,9 @@ pub async fn reply(
         return send(found, asked, permit).await;
     }
     match choice.answer(|blocks| find_and_send(shared, blocks, asked, permit)).await {
-        Err(refusal) if is_frame && frames::may_pass(&refusal) => {
+        Err(refusal)
+            if frames::may_be_probe(&path, &request.headers) && frames::may_pass(&refusal) =>
+        {
             Ok(body::broken(path, refusal).into_response())
         }
         reply => reply,
@@ -131,7 +133,8 @@ async fn send(
         // Any later date may be that of a download, and a change can arrive long after its time.
         let names_the_bytes = (since.is_some() && since == unchanged)
             || headers.typed_get::<IfMatch>().is_some()
-            || headers.contains_key(header::IF_RANGE);
+            || headers.contains_key(header::IF_RANGE)
+            || headers.contains_key(VERSION);
         let reader = wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
         let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
         sent.admit(asked_for, entry, reader.unwrap_or(plain))?;
@@ -144,6 +147,9 @@ async fn send(
     };
 
     let mut pieces = Pieces::new(blocks.file(path, entry), pieces, permit.clone());
+    if frames::is_still(asked_for, headers) && entry.size <= blocks.most_bytes() as u64 {
+        pieces.send_all_or_nothing();
+    }
     match frame {
         _ if request.method == Method::HEAD => {}
         None => pieces.prime().await?,

@@ -5,7 +5,8 @@
 //! for frames get their headers from the folder's listing, and a refusal breaks the body instead.
 //!
 //! If the listing is refused for now, the next probe may get it, and the clip would lack its first
-//! frames. So such a probe also finds a frame, whose body is broken.
+//! frames. So such a probe also finds a frame, whose body is broken. So does any refused probe of a
+//! sequence that is numbered by its folders, where a listing would double the cost of each frame.
 
 use std::time::Duration;
 
@@ -18,11 +19,14 @@ use tokio::time::Instant;
 /// ffmpeg gives up on a sequence with no end after 30 probes. They must not each wait out an outage.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(250);
 
-/// The formats of ffmpeg's image reader that sequences come in.
-const STILLS: [&str; 28] = [
-    "bmp", "dds", "dng", "dpx", "exr", "hdr", "j2c", "j2k", "jls", "jp2", "jpeg", "jpg", "jxl",
-    "pam", "pbm", "pcx", "pfm", "pgm", "png", "pnm", "ppm", "qoi", "rgb", "sgi", "tga", "tif",
-    "tiff", "webp",
+/// The endings that ffmpeg's image reader knows.
+const STILLS: &[&str] = &[
+    "bmp", "cri", "dds", "dng", "dpx", "exr", "hdr", "im1", "im24", "im32", "im8", "img", "j2c",
+    "j2k", "jls", "jp2", "jpc", "jpeg", "jpg", "jps", "jxl", "ljpg", "mng", "mpg1-img", "mpg2-img",
+    "mpg4-img", "mpo", "pam", "pbm", "pcd", "pct", "pcx", "pfm", "pgm", "pgmyuv", "phm", "pic",
+    "pict", "pix", "png", "pnm", "ppm", "ptx", "qoi", "ras", "raw", "rgb", "rs", "sgi", "sun",
+    "sunras", "svg", "svgz", "tga", "tif", "tiff", "timg", "vbn", "wbmp", "webp", "xbm", "xface",
+    "ximg", "xpm", "xwd", "y", "yuv10",
 ];
 
 /// A numbered still that ffmpeg asks for.
@@ -69,12 +73,25 @@ pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
 }
 
+/// Whether ffmpeg asks for an image, which it would decode even if it were cut short.
+pub fn is_still(path: &SharePath, headers: &HeaderMap) -> bool {
+    let ending = path.name().rsplit_once('.').filter(|_| is_ffmpeg(headers));
+    ending.is_some_and(|(_, ending)| STILLS.iter().any(|it| it.eq_ignore_ascii_case(ending)))
+}
+
+/// Whether ffmpeg may take a refusal of `path` for the end of a sequence.
+pub fn may_be_probe(path: &SharePath, headers: &HeaderMap) -> bool {
+    is_still(path, headers) && has_number(path.as_str())
+}
+
+fn has_number(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(stem, _)| stem.contains(|c: char| c.is_ascii_digit()))
+}
+
 impl Frame {
     /// `None` for any other request.
     pub fn asked_for(path: &SharePath, headers: &HeaderMap) -> Option<Self> {
-        let (stem, extension) = path.name().rsplit_once('.').filter(|_| is_ffmpeg(headers))?;
-        STILLS.iter().find(|still| still.eq_ignore_ascii_case(extension))?;
-        stem.find(|c: char| c.is_ascii_digit())?;
+        (is_still(path, headers) && has_number(path.name())).then_some(())?;
         Some(Self { previous: path.frame_after(-1) })
     }
 }

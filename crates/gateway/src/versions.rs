@@ -14,7 +14,7 @@ use countdown_model::Refusal;
 use lru::LruCache;
 use parking_lot::Mutex;
 
-const VERSION: HeaderName = HeaderName::from_static("countdown-version");
+pub const VERSION: HeaderName = HeaderName::from_static("countdown-version");
 const MAX_VERSIONS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 /// The versions that requests were last answered from.
@@ -73,7 +73,12 @@ impl Choice<'_> {
             }
             work(self.blocks.over(fixed.into_owned()))
         };
-        capability.in_one_version(in_version).await
+        match capability.in_one_version(&in_version).await {
+            Err(Refusal::Replaced(_)) if self.has_hash && self.wanted.is_some() => {
+                self.blocks.capability().in_one_version(&in_version).await
+            }
+            reply => reply,
+        }
     }
 
     /// Names the version in a reply. A refusal has one too, since absence is a fact of a version.
