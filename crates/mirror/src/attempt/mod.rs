@@ -1,7 +1,6 @@
 //! One attempt to bring one copy up to date. It may be cut off anywhere and made again.
 
 mod caps;
-mod earlier;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,18 +11,19 @@ use std::time::Duration;
 use countdown_client::{Capability, Inventory};
 use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress, Suspects};
 use countdown_model::command::Version;
-use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
+use countdown_model::mirror::{Appointment, Claim, CopyReport, CopyState, Missing};
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::caps::HeldCap;
 use crate::allowance::Allowance;
+use crate::earlier::Earlier;
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Freed, Replicator, blocking, later_work, offers, tree, while_awaited};
+use crate::{Freed, Replicator, blocking, later_work, manifests, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -123,7 +123,7 @@ impl<'a> Attempt<'a> {
         self.replicator.record_share(share).await?;
         let suspects = self.suspects().await;
         if let Err(refusal) = self.require_not_ahead().await {
-            return self.check_earlier(suspects, false).await.and(Err(refusal));
+            return self.earlier().check(suspects, false).await.and(Err(refusal));
         }
         // First, since a full disk may be why it was asked for.
         let freed = self.prune().await?;
@@ -142,7 +142,7 @@ impl<'a> Attempt<'a> {
             copied = self.copy_newest().await;
         }
         let may_repair = suspects.is_some() && copied.is_ok();
-        self.check_earlier(suspects, copied.is_ok()).await?;
+        self.earlier().check(suspects, copied.is_ok()).await?;
         // Whoever has asked for a verification waits for its repairs.
         if may_repair && must_verify {
             self.repair_earlier().await?;
@@ -189,6 +189,42 @@ impl<'a> Attempt<'a> {
                 tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
             }
         }
+    }
+
+    /// What a check of the earlier versions should read. Ask before any copying, which clears the
+    /// notes of withdrawn files. `None` if this attempt builds on one that has made the check.
+    async fn suspects(&self) -> Option<Suspects> {
+        let (library, share) = (self.replicator.library.clone(), self.appointment.share.clone());
+        if self.seen.lock().looked_at.is_some() {
+            return None;
+        }
+        Some(blocking(move || library.suspects(&share)).await.ok().flatten().unwrap_or_default())
+    }
+
+    fn earlier(&self) -> Earlier<'_> {
+        let (Replicator { client, home, library, .. }, appointment) =
+            (self.replicator, self.appointment);
+        Earlier { client, home, library, appointment, bytes_done: &self.bytes_done }
+    }
+
+    async fn repair_earlier(&self) -> Result<(), Refusal> {
+        self.earlier().repair(|to, claim, rotten| self.repair(to, claim, rotten)).await
+    }
+
+    async fn repair(
+        &self,
+        appointment: Appointment,
+        Claim { number, version, .. }: Claim,
+        rotten: Suspects,
+    ) -> Result<bool, Refusal> {
+        let bytes_done = self.bytes_done.clone();
+        let attempt = Attempt { bytes_done, rotten, ..Attempt::new(self.replicator, &appointment) };
+        let copied = attempt.copy(version.root, Some(version)).await;
+        attempt.revoke(|_| true).await?;
+        if let Err(refusal) = &copied {
+            tracing::warn!(share = %appointment.share, "cannot repair version {number}: {refusal}");
+        }
+        Ok(copied.is_ok())
     }
 
     async fn copy_newest(&self) -> Result<(), Refusal> {
@@ -394,7 +430,7 @@ impl<'a> Attempt<'a> {
                 };
                 // A capability leads only to the peers of its own paths.
                 let (client, share) = (&self.replicator.client, &self.appointment.share);
-                offers::ask_mirrors(client, share, root, earlier).await.ok_or(refusal)
+                manifests::ask_mirrors(client, share, root, earlier).await.ok_or(refusal)
             }
         }
     }

@@ -2,40 +2,36 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use countdown_content::{Pass, Suspects};
+use countdown_client::Client;
+use countdown_content::{Library, Pass, Suspects};
 use countdown_model::mirror::{Appointment, Claim, Claims, Finding};
 use countdown_model::{Hash, Refusal};
+use countdown_wire::Home;
 
-use super::Attempt;
+use crate::blocking;
 use crate::claims::{Look, find_damage, reported};
-use crate::{Replicator, blocking};
 
 /// After so many repairs have failed, an attempt tries no more. One lost file can be in every version.
 const MOST_FAILURES: usize = 8;
 
-impl Attempt<'_> {
-    /// What a check of the earlier versions should read. Ask before any copying, which clears the
-    /// notes of withdrawn files. `None` if this attempt builds on one that has made the check.
-    pub(super) async fn suspects(&self) -> Option<Suspects> {
-        let (library, share) = (self.replicator.library.clone(), self.appointment.share.clone());
-        if self.seen.lock().looked_at.is_some() {
-            return None;
-        }
-        Some(blocking(move || library.suspects(&share)).await.ok().flatten().unwrap_or_default())
-    }
+pub(crate) struct Earlier<'a> {
+    pub client: &'a Client,
+    pub home: &'a Home,
+    pub library: &'a Arc<Library>,
+    pub appointment: &'a Appointment,
+    pub bytes_done: &'a Arc<AtomicU64>,
+}
 
+impl Earlier<'_> {
     /// Tells the ledger which are not whole. `has_newest` says that the newest was just found whole.
-    pub(super) async fn check_earlier(
-        &self,
-        suspects: Option<Suspects>,
-        has_newest: bool,
-    ) -> Result<(), Refusal> {
+    pub async fn check(&self, suspects: Option<Suspects>, has_newest: bool) -> Result<(), Refusal> {
         let Some(suspects) = suspects else { return Ok(()) };
         let reads_all = has_newest && self.appointment.must_verify;
         let suspects = if reads_all { Suspects::everything() } else { suspects };
-        for claims in self.replicator.client.claims(self.appointment.share.clone()).await? {
+        for claims in self.client.claims(self.appointment.share.clone()).await? {
             let claims = reported(&claims, false);
             let (damaged, _) = self.find_damage(claims, suspects.clone(), has_newest).await?;
             self.report_claims(damaged.iter().map(|it| (it, Finding::Damaged))).await?;
@@ -43,9 +39,13 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Fetches what the damaged versions lack. The newest must be whole.
-    pub(super) async fn repair_earlier(&self) -> Result<(), Refusal> {
-        let (Replicator { client, library, .. }, mut failures) = (self.replicator, 0);
+    /// Fetches what the damaged versions lack. The newest must be whole. `copy` is given an appointment with
+    /// the claim's paths and the files to hash again, and says whether it has succeeded.
+    pub async fn repair<Copying: Future<Output = Result<bool, Refusal>>>(
+        &self,
+        copy: impl Fn(Appointment, Claim, Suspects) -> Copying,
+    ) -> Result<(), Refusal> {
+        let (Self { client, library, .. }, mut failures) = (self, 0);
         for claims in client.claims(self.appointment.share.clone()).await? {
             let Claims { scope, versions } = reported(&claims, true);
             if versions.is_empty() {
@@ -61,15 +61,15 @@ impl Attempt<'_> {
             let appointment = Appointment { scope: scope.clone(), ..self.appointment.clone() };
             let (mut repaired, mut left) = (Vec::new(), Vec::new());
             for claim in damaged {
-                let is_repaired =
-                    failures < MOST_FAILURES && self.repair(&appointment, claim, &rotten).await?;
+                let is_repaired = failures < MOST_FAILURES
+                    && copy(appointment.clone(), claim, rotten.clone()).await?;
                 failures += usize::from(!is_repaired);
                 if is_repaired { repaired.push(claim) } else { left.push(claim) }
             }
             left.extend(read(repaired).await?.0);
 
             let left = HashSet::<Hash>::from_iter(left.iter().map(|it| it.version.root));
-            let (library, share) = (library.clone(), self.appointment.share_id);
+            let (library, share) = (Arc::clone(library), self.appointment.share_id);
             let stored =
                 HashSet::<Hash>::from_iter(blocking(move || library.versions(share)).await?);
             let finding = |it: &Claim| match left.contains(&it.version.root) {
@@ -81,30 +81,13 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// `appointment` has the paths of the claim, which may be fewer than the mirror has now.
-    async fn repair(
-        &self,
-        appointment: &Appointment,
-        Claim { number, version, .. }: Claim,
-        rotten: &Suspects,
-    ) -> Result<bool, Refusal> {
-        let (bytes_done, rotten) = (self.bytes_done.clone(), rotten.clone());
-        let attempt = Attempt { bytes_done, rotten, ..Attempt::new(self.replicator, appointment) };
-        let copied = attempt.copy(version.root, Some(version)).await;
-        attempt.revoke(|_| true).await?;
-        if let Err(refusal) = &copied {
-            tracing::warn!(share = %appointment.share, "cannot repair version {number}: {refusal}");
-        }
-        Ok(copied.is_ok())
-    }
-
     async fn find_damage(
         &self,
         claims: Claims,
         suspects: Suspects,
         trusts_newest: bool,
     ) -> Result<(Vec<Claim>, Suspects), Refusal> {
-        let (Replicator { home, library, .. }, done) = (self.replicator, self.bytes_done.clone());
+        let (Self { home, library, .. }, done) = (self, self.bytes_done.clone());
         let look = Look { suspects, trusts_newest, pass: Pass::Fast };
         let progress = move |bytes| _ = done.fetch_add(bytes, Relaxed);
         find_damage((home, library), self.appointment, claims, look, progress).await
@@ -118,6 +101,6 @@ impl Attempt<'_> {
         if findings.is_empty() {
             return Ok(());
         }
-        self.replicator.client.report_claims(self.appointment.share.clone(), findings).await
+        self.client.report_claims(self.appointment.share.clone(), findings).await
     }
 }
