@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Replicator, Wanted, nudge, wait_for_copies};
+use countdown_mirror::{Replicator, Wanted, nudge, unreached, wait_for_copies};
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::query::KeptVersion;
 use countdown_model::upkeep::Held;
@@ -26,8 +27,6 @@ use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
 use crate::output::{Output, counted, number, table, word};
 use crate::reach::answers;
-
-const NOT_SERVING: &str = "it is not serving";
 
 #[derive(clap::Subcommand)]
 pub enum MirrorCommand {
@@ -116,7 +115,7 @@ pub async fn prompt(client: &Client, share: &Name, chosen: impl Fn(&Name) -> boo
     mirrors.retain(|mirror| chosen(&mirror.peer) && !mirror.is_complete());
     let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
     for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
-        out.note(format_args!("{} is not serving; it will copy when it starts", mirror.peer));
+        out.note(format_args!("{} {}", mirror.peer, unreached(mirror.endpoint.as_ref(), "copy")));
     }
 }
 
@@ -265,6 +264,13 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     context.out.lines(&rows, table(&heading[..columns], cells))
 }
 
+fn silence(endpoint: &Option<Endpoint>) -> &'static str {
+    match endpoint {
+        None => "it is not serving",
+        Some(_) => "it is out of this device's reach or not serving",
+    }
+}
+
 /// One line of `mirror list`.
 #[derive(Serialize)]
 struct Row<'a> {
@@ -302,6 +308,7 @@ impl<'a> Row<'a> {
         let report = mirror.current_report();
         let (state, reason) = match report.map(|report| &report.state) {
             Some(CopyState::Complete) => (State::Complete, None),
+            Some(CopyState::Unpruned(reason)) => (State::Complete, Some(reason.as_str())),
             Some(CopyState::Copying { .. }) if serving => (State::Copying, None),
             Some(CopyState::Failed(reason)) => (State::Failing, Some(reason.as_str())),
             _ => (State::Behind, Some("it has yet to check its copy")),
@@ -317,7 +324,7 @@ impl<'a> Row<'a> {
             versions_behind: mirror.versions_behind,
             missing_files: missing.map(|missing| missing.files),
             missing_bytes: missing.map(|missing| missing.bytes),
-            reason: if serving { reason } else { Some(NOT_SERVING) }.map(Into::into),
+            reason: if serving { reason } else { Some(silence(&mirror.endpoint)) }.map(Into::into),
             cache: None,
         }
     }
@@ -329,7 +336,7 @@ impl<'a> Row<'a> {
     ) -> Self {
         let serving = *held != Err(Refusal::NoPeer);
         let reason = |why: &Refusal| {
-            if serving { escape(&why.to_string()).into() } else { NOT_SERVING.into() }
+            if serving { escape(&why.to_string()).into() } else { silence(&mirror.endpoint).into() }
         };
         Self {
             share,

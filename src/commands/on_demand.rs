@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_mirror::ask_what_is_held;
+use countdown_mirror::{ask_what_is_held, unreached};
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::upkeep::Held;
 use countdown_model::{Name, Refusal, Scope};
@@ -65,13 +65,13 @@ pub async fn refresh<'a>(
     out: Output,
 ) -> Vec<&'a Name> {
     let mut absent = Vec::new();
-    for (OnDemandMirror { peer, .. }, held) in
+    for (OnDemandMirror { peer, endpoint, .. }, held) in
         mirrors.iter().zip(ask(client, share, mirrors, true).await)
     {
         match held {
             Ok(_) => {}
             Err(Refusal::NoPeer) => {
-                out.note(format_args!("{peer} is not serving; it will {task} when it starts"));
+                out.note(format_args!("{peer} {}", unreached(endpoint.as_ref(), task)));
                 absent.push(peer);
             }
             Err(why) => out.note(format_args!(

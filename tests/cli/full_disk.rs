@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
@@ -220,6 +221,24 @@ fn a_cache_that_cannot_be_deleted_is_named_and_goes_later() {
     assert!(ran.stderr.contains("peer-1 has yet to delete what it holds"), "{ran:?}");
     disk.remount("rw");
     eventually("the cache is empty", || (files() == 0).then_some(()));
+}
+
+#[test]
+fn prune_makes_room_where_not_even_the_next_record_fits_and_keeps_the_unchanged_files() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    cluster.share(&[("plate", MIB)]);
+    admin.ok("prune reel --keep 1");
+    let tree = disk.outside.join("mirrors/reel/newest");
+    let inode = || tree.join("plate").metadata().unwrap().ino();
+    let plate = inode();
+    disk.leave(0);
+    write(cluster.path("reel/shot"), vec![1; 19 * MIB]);
+    admin.run("share reel --name reel --allow-unmirrored");
+    let mut prune = Process::spawn(&mut admin.command("prune reel --keep 1"));
+    assert_eq!(eventually("prune has ended", || prune.exit_code()), 0);
+    assert_same_folders(&cluster.path("reel"), &tree);
+    assert_eq!(inode(), plate);
 }
 
 /// Has `peer-1` mirror a shot of 20 MiB onto a small disk.

@@ -75,23 +75,20 @@ impl Ledger {
         // What it has held it may copy again, so it gains no version that it could not copy now.
         let is_open = version_number >= progress.next_version.min(target.version_number);
         let mut report = report.clone();
-        match &mut report.state {
-            CopyState::Complete => {
-                // The mirror may read from this version on, so its own word never lowers it.
-                let floor = if may_go_back { 0 } else { progress.next_version };
-                progress.next_version = version_number.saturating_add(1).max(floor);
-            }
-            CopyState::Failed(reason) => {
-                *reason = escape(reason).chars().take(MAX_REASON_CHARS).collect();
-            }
-            CopyState::Copying { .. } => {}
+        if let CopyState::Failed(reason) | CopyState::Unpruned(reason) = &mut report.state {
+            *reason = escape(reason).chars().take(MAX_REASON_CHARS).collect();
+        }
+        if report.state.is_whole() {
+            // The mirror may read from this version on, so its own word never lowers it.
+            let floor = if may_go_back { 0 } else { progress.next_version };
+            progress.next_version = version_number.saturating_add(1).max(floor);
+            self.added.to_verify.remove(&(share_id, call.by));
         }
         if report.state == CopyState::Complete {
-            self.added.to_verify.remove(&(share_id, call.by));
             self.added.pruning.due.remove(&(share_id, call.by));
         }
         progress.report = Some(report.clone());
-        if is_open || believes_all || report.state != CopyState::Complete {
+        if is_open || believes_all || !report.state.is_whole() {
             self.note_held(share_id, call.by, &report);
         }
         if report.state == CopyState::Complete && self.is_ended(share_id) {
@@ -123,7 +120,7 @@ impl Ledger {
             return;
         };
         match (&report.state, report.missing) {
-            (CopyState::Complete, _) => self.hold(share, peer, &scope.clone(), edition),
+            (state, _) if state.is_whole() => self.hold(share, peer, &scope.clone(), edition),
             (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
                 self.unhold(share, peer, edition.version.root);
             }

@@ -27,6 +27,19 @@ pub struct Freed {
     pub bytes: u64,
     /// Whether something stayed because it may be the last copy.
     pub has_withheld: bool,
+    /// Whether a version or a fetched file went, and not only working files.
+    pub has_deleted: bool,
+}
+
+/// What the gate is told besides what the library knows.
+#[derive(Default)]
+pub(crate) struct Circumstances {
+    /// The versions that the ledger keeps.
+    pub kept: Vec<Hash>,
+    /// The sizes and hashes in the newest version, if the disk has no room even for its record.
+    pub coming: Option<HashSet<(u64, Hash)>>,
+    /// The newest version, if this device has published it, and so no longer tends its tree.
+    pub published: Option<Hash>,
 }
 
 /// Deletes what this device keeps only for the versions `roots` of the share `name`, whose number is
@@ -43,38 +56,69 @@ pub fn forget(
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
+    forget_in(&Circumstances::default(), home, library, (name, share), scope, roots, leave)
+}
+
+pub(crate) fn forget_in(
+    Circumstances { kept, coming, published }: &Circumstances,
+    home: &Home,
+    library: &Library,
+    (name, share): (&Name, ShareId),
+    scope: &Scope,
+    roots: &[Hash],
+    leave: Leave,
+) -> Result<Freed, Refusal> {
     set_later_work_aside(home, name)?;
     let (folder, versions) = (Store(home).share(name), library.versions(share)?);
     let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
     let adopted = Store(home).all_adopted(None)?;
-    let takes_all = versions.iter().all(|root| roots.contains(root));
+    let takes_all = coming.is_none() && versions.iter().all(|root| roots.contains(root));
     let has_files = has_files(&folder).map_err(local)?;
+    let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
+    let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
+    let withheld = Freed { has_withheld: true, ..Freed::default() };
+    // Such a version may use any file, as when the library is older than the store.
+    let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
+    let is_unrecorded =
+        |root: &Hash| !recorded.contains(root) && folder.join(root.to_string()).exists();
+    if spares && has_files && kept.iter().any(is_unrecorded) {
+        return Ok(withheld);
+    }
     if takes_all && (leave == Leave::Everything || !has_files) {
         // The files first: a repeat needs the records, to show again that another copy is whole.
-        freed = sweep(&folder, &[], &Needed::default(), false, &adopted).map_err(local)?;
+        freed =
+            sweep(&folder, &[], &Needed::default(), &HashSet::new(), &adopted).map_err(local)?;
     } else if has_files && (leave == Leave::None || takes_all) {
         // One that is not whole just now may lack only a file, or a disk that is not mounted.
         let whole = versions.iter().position(|root| library.holds(share, *root, scope));
-        let Some(whole) = whole else { return Ok(Freed { bytes: 0, has_withheld: true }) };
+        let Some(whole) = whole else { return Ok(withheld) };
         let (count, staying) = (roots.len(), HashSet::<_>::from_iter(&versions[..=whole]));
         roots.retain(|root| !staying.contains(root));
         freed.has_withheld = roots.len() < count;
     }
-    let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
-    let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
+    if let Some(newest) = published {
+        give_up_tree(&folder, *newest, leave)?;
+    }
     let sweep = |needed: &Needed| {
-        let kept = library.versions(share)?;
+        let mut staying = library.versions(share)?;
         // Another process may have deleted the versions that were to stay.
-        if kept.is_empty() {
+        if staying.is_empty() && coming.is_none() {
             return Ok(0);
         }
-        let swept = sweep(&folder, &kept, needed, spares, &adopted);
+        staying.extend(kept);
+        let lacking = needed.bytes.iter().filter(|_| spares).chain(coming.iter().flatten());
+        let swept = sweep(&folder, &staying, needed, &lacking.collect(), &adopted);
         let swept = swept.map_err(|error| LibraryError::from(local(error)))?;
         freed.has_withheld |= swept.has_withheld;
+        freed.has_deleted |= swept.has_deleted;
         Ok(swept.bytes)
     };
     let bytes = library.forget(name, share, &roots, elsewhere, sweep)?;
-    Ok(Freed { bytes: freed.bytes + bytes, ..freed })
+    Ok(Freed {
+        bytes: freed.bytes + bytes,
+        has_deleted: freed.has_deleted || !roots.is_empty(),
+        ..freed
+    })
 }
 
 /// Deletes a mirror's tree, which may be its only whole version, to make room for the version
@@ -83,13 +127,13 @@ pub(crate) fn give_up_tree(folder: &Path, newest: Hash, leave: Leave) -> Result<
     Ok([Leave::LastCopy, Leave::Elsewhere(newest)].contains(&leave) && tree::delete(folder)?)
 }
 
-/// The folders of `kept` versions stay whole, as a download may be under way in them. With `spares`,
-/// so do the files that have needed bytes. None goes for a copy that has not been read.
+/// The folders of `kept` versions stay whole, as a download may be under way in them. So do the
+/// files with `lacking` bytes. None goes for a copy that has not been read.
 fn sweep(
     folder: &Path,
     kept: &[Hash],
     needed: &Needed,
-    spares: bool,
+    lacking: &HashSet<&(u64, Hash)>,
     adopted: &[PathBuf],
 ) -> io::Result<Freed> {
     let folder = match folder.canonicalize() {
@@ -106,8 +150,9 @@ fn sweep(
     }
     // Releases before 0.5 let another share adopt a folder in here.
     waiting.retain(|_| !adopted.contains(&folder));
-    let lacking = needed.bytes.iter().filter(|_| spares);
-    let sizes: HashSet<_> = lacking.chain(needed.stored.keys()).map(|(size, _)| *size).collect();
+    let sizes =
+        lacking.iter().copied().chain(needed.stored.keys()).map(|(size, _)| *size).collect();
+    let is_wanted = |it: &(u64, Hash)| lacking.contains(it) || needed.stored.contains_key(it);
     let (mut freed, mut folders) = (Freed::default(), vec![folder]);
     while let Some(path) = waiting.pop() {
         let found = deep::look(&path)?;
@@ -121,25 +166,26 @@ fn sweep(
             folders.push(path);
             continue;
         }
-        let content = match found.is_file() && !needed.spent.contains(&path) {
-            true => content_among(&path, found.len(), &sizes, |content| needed.wants(content)),
+        let content = match found.is_file() && needed.gone.get(&path).is_none_or(is_wanted) {
+            true => content_among(&path, found.len(), &sizes, is_wanted),
             false => Ok(None),
         };
         let is_spare = match content {
             Ok(Some(content)) => match needed.stored.get(&content) {
                 Some(place) if adopted.iter().any(|it| place.starts_with(it)) => false,
                 Some(place) => mend(place, content, &path).is_ok(),
-                None => !spares,
+                None => false,
             },
             Ok(None) => true,
             // One that cannot be read just now may have any bytes.
-            Err(_) => !spares,
+            Err(_) => lacking.is_empty(),
         };
         if !is_spare {
             freed.has_withheld = true;
             continue;
         }
         deep::remove_file(&path)?;
+        freed.has_deleted = true;
         freed.bytes += if found.nlink() == 1 { found.blocks() * 512 } else { 0 };
     }
     // Only those that are empty by now go.

@@ -1,16 +1,18 @@
 //! Carrying out a `prune` or an `unshare`.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use countdown_client::Client;
-use countdown_content::Library;
+use countdown_content::{Library, Manifest};
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::{Check, Leave};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 
 use crate::forget::give_up_tree;
 use crate::permits::Permits;
+use crate::pruning::prune_for;
 use crate::store::Store;
 use crate::{Freed, blocking, while_awaited};
 
@@ -27,11 +29,11 @@ impl Freeing<'_> {
     /// Asks the publisher only if something may be the last copy.
     pub async fn prune(&self) -> Result<Freed, Refusal> {
         let given = self.permits.given(self.appointment);
-        let mut freed = self.prune_with(given).await?;
+        let mut freed = self.prune_with(given, None).await?;
         if freed.has_withheld && given == Leave::None {
             let found = self.find_leave().await;
             if found != Leave::None {
-                let more = self.prune_with(found).await?;
+                let more = self.prune_with(found, None).await?;
                 freed = Freed { bytes: freed.bytes + more.bytes, ..more };
             }
         }
@@ -44,17 +46,21 @@ impl Freeing<'_> {
     }
 
     /// For a disk that has no room for both the newest version and one that was pruned, whose files
-    /// the tree holds on to. False if nothing went.
-    pub async fn make_room(&self) -> Result<bool, Refusal> {
-        let Appointment { share, newest, .. } = self.appointment;
+    /// the tree holds on to. `unstored` is the newest's manifest, if even that has no room. False if
+    /// nothing went.
+    pub async fn make_room(&self, unstored: Option<Manifest>) -> Result<bool, Refusal> {
+        let Appointment { share, newest, scope, .. } = self.appointment;
         let leave = match self.permits.given(self.appointment) {
             Leave::LastCopy => Leave::LastCopy,
             Leave::Elsewhere(root) if root == newest.root => Leave::Elsewhere(root),
             _ => self.find_leave().await,
         };
-        let (freed, root) = (self.prune_with(leave).await?, newest.root);
+        let coming = unstored.filter(|_| leave != Leave::None).map(|manifest| {
+            manifest.entries(scope).filter_map(|(_, it)| Some(it.kind.file()?.content())).collect()
+        });
+        let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
         let folder = Store(self.home).share(share);
-        Ok(freed.bytes > 0 || blocking(move || give_up_tree(&folder, root, leave)).await?)
+        Ok(freed.has_deleted || blocking(move || give_up_tree(&folder, root, leave)).await?)
     }
 
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on
@@ -76,11 +82,23 @@ impl Freeing<'_> {
         if is_found { leave } else { Leave::None }
     }
 
-    async fn prune_with(&self, leave: Leave) -> Result<Freed, Refusal> {
+    async fn prune_with(
+        &self,
+        leave: Leave,
+        coming: Option<HashSet<(u64, Hash)>>,
+    ) -> Result<Freed, Refusal> {
         let Self { client, library, home, .. } = *self;
         let Appointment { share, share_id, scope, .. } = self.appointment;
-        crate::prune(client, home, Arc::clone(library), (share, *share_id), scope.clone(), leave)
-            .await
+        prune_for(
+            coming,
+            client,
+            home,
+            Arc::clone(library),
+            (share, *share_id),
+            scope.clone(),
+            leave,
+        )
+        .await
     }
 }
 

@@ -40,7 +40,7 @@ pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};
 pub use upkeep::ask_what_is_held;
-pub use wait::{Wanted, nudge, wait_for_copies};
+pub use wait::{Wanted, nudge, unreached, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

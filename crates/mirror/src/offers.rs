@@ -62,7 +62,11 @@ pub async fn offer(
     }
     // After a restore a mirror with later work takes no offer, and waits for this publication.
     let Some((peer, why)) = failure.filter(|_| share.unconfirmed.is_none()) else { return Ok(()) };
-    let why = if why == Refusal::NoPeer { "it is not serving".into() } else { why.to_string() };
+    let why = if why == Refusal::NoPeer {
+        "it does not answer this device".into()
+    } else {
+        why.to_string()
+    };
     Err(Refusal::Unavailable(format!(
         "no mirror of `{}` took the new version (`{peer}`: {why}), so even its unchanged files \
          could be read only while this device serves; nothing was published. Start a mirror, or \

@@ -1,5 +1,6 @@
 //! Deletes from a device the versions that the ledger no longer keeps.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
@@ -11,7 +12,9 @@ use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::{Freed, blocking, forget, local};
+use crate::forget::{Circumstances, forget_in};
+use crate::store::Store;
+use crate::{Freed, blocking, local};
 
 const LOCKS: &str = "publishing";
 
@@ -19,6 +22,20 @@ const LOCKS: &str = "publishing";
 /// `leave` allows. `scope` is what it should hold. Safe to kill and to repeat.
 /// [`crate::ShareRecords::record`] comes first.
 pub async fn prune(
+    client: &Client,
+    home: &Home,
+    library: Arc<Library>,
+    (name, share): (&Name, ShareId),
+    scope: Scope,
+    leave: Leave,
+) -> Result<Freed, Refusal> {
+    prune_for(None, client, home, library, (name, share), scope, leave).await
+}
+
+/// With the sizes and hashes that are `coming` in the newest version, which must be safe elsewhere,
+/// the last version that was fetched goes too, but for those bytes.
+pub(crate) async fn prune_for(
+    coming: Option<HashSet<(u64, Hash)>>,
     client: &Client,
     home: &Home,
     library: Arc<Library>,
@@ -35,7 +52,11 @@ pub async fn prune(
     let mut kept: Vec<Hash> = versions.iter().map(|version| version.root).collect();
     // The share may have been published again since the leave was given.
     let leave = if leave == Leave::Everything && !kept.is_empty() { Leave::None } else { leave };
-    let is_awaited = kept.is_empty() && is_awaited(client, name).await?;
+    let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+    let published = Some(view.newest.root).filter(|_| view.publisher == myself.name);
+    let is_awaited =
+        kept.is_empty() && published.is_some() && !client.mirrors(name.clone()).await?.is_empty();
+    let known = Circumstances { kept: kept.clone(), coming, published };
     let (home, name) = (home.clone(), name.clone());
     blocking(move || {
         let _alone = alone;
@@ -45,20 +66,17 @@ pub async fn prune(
         // The next version builds on this one, and a killed `share` may yet have published it.
         // After an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
         if !kept.is_empty() || is_awaited {
-            kept.extend(library.newest(share)?.map(|version| version.root));
+            let is_fetched =
+                |root: &Hash| Store(&home).share(&name).join(root.to_string()).exists();
+            let last = library.newest(share)?.map(|version| version.root);
+            kept.extend(last.filter(|root| known.coming.is_none() || !is_fetched(root)));
         }
         kept.sort_unstable();
         let mut roots = library.versions(share)?;
         roots.retain(|root| kept.binary_search(root).is_err());
-        forget(&home, &library, (&name, share), &scope, &roots, leave)
+        forget_in(&known, &home, &library, (&name, share), &scope, &roots, leave)
     })
     .await
-}
-
-/// Whether this device is the publisher of a share that still has mirrors.
-async fn is_awaited(client: &Client, name: &Name) -> Result<bool, Refusal> {
-    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    Ok(share.publisher == myself.name && !client.mirrors(name.clone()).await?.is_empty())
 }
 
 /// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is

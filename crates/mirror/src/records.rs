@@ -124,6 +124,8 @@ impl<'a> ShareRecords<'a> {
         }
         if Some(&record) != earlier.as_ref() {
             self.save(name, &record)?;
+        } else if !self.0.path().join(second_file(name)).exists() {
+            self.0.save(&second_file(name), &record).ok();
         }
         if is_new_store {
             fs::create_dir(marker(self.0, name, group)).ok();
@@ -293,12 +295,24 @@ impl<'a> ShareRecords<'a> {
         blocking(move || lock(&folder)).await.map_err(local)
     }
 
+    /// Nothing else has a record's facts, so it is kept twice.
     fn load(&self, name: &Name) -> Result<Option<Record>, Refusal> {
-        self.0.load(&format!("{FOLDER}/{name}.json")).map_err(local)
+        self.0.load(&first_file(name)).or_else(|error| {
+            let Ok(Some(record)) = self.0.load(&second_file(name)) else {
+                return Err(local(error));
+            };
+            tracing::warn!("uses the second copy of {error}");
+            self.0.save(&first_file(name), &record).ok();
+            Ok(Some(record))
+        })
     }
 
+    /// The second copy goes first, so that it is never the older.
     fn save(&self, name: &Name, record: &Record) -> Result<(), Refusal> {
-        self.0.save(&format!("{FOLDER}/{name}.json"), record).map_err(local)
+        [second_file(name), first_file(name)]
+            .iter()
+            .try_for_each(|file| self.0.save(file, record))
+            .map_err(local)
     }
 
     fn folder(&self) -> PathBuf {
@@ -343,6 +357,14 @@ async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<V
         Err(refusal) => return Err(refusal),
     }
     Ok(roots.iter().copied().filter(|root| !known.contains(root)).collect())
+}
+
+fn first_file(name: &Name) -> String {
+    format!("{FOLDER}/{name}.json")
+}
+
+fn second_file(name: &Name) -> String {
+    format!("{FOLDER}/{name}.copy")
 }
 
 fn lock(folder: &Path) -> io::Result<File> {

@@ -88,6 +88,18 @@ impl Store<'_> {
         self.0.save(COPIES_FILE, &copies).map_err(local)
     }
 
+    /// Has the place that an adopted `folder` now leads to count too. It waits for that disk.
+    pub fn follow_adopted(&self, share: &Name, folder: &Path) -> Result<(), Refusal> {
+        let Some(place) = folder.canonicalize().ok().filter(|place| place != folder) else {
+            return Ok(());
+        };
+        let mut copies = self.copies()?;
+        if is_a_mirrors_own(self.0, &place) || !copies.earlier.insert((share.clone(), place)) {
+            return Ok(());
+        }
+        self.0.save(COPIES_FILE, &copies).map_err(local)
+    }
+
     /// Durably puts what was kept for `share` out of reach of that name. Deletes nothing.
     pub fn set_aside(&self, share: &Name) -> Result<(), Refusal> {
         let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use countdown_client::Client;
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
 use countdown_model::{Backoff, Hash, Name, Refusal};
 use futures::future::join_all;
@@ -28,9 +29,20 @@ pub enum Wanted<'a> {
     Pruned(&'a [Name]),
 }
 
-/// Asks a mirror to look at the ledger now. Fails with [`Refusal::NoPeer`] if it is not serving.
+/// Asks a mirror to look at the ledger now. Fails with [`Refusal::NoPeer`] if it does not answer.
 pub async fn nudge(client: &Client, mirror: &Appointment) -> Result<(), Refusal> {
     client.nudge(mirror.endpoint.as_ref().ok_or(Refusal::NoPeer)?).await
+}
+
+/// What can be said of a mirror that has not answered this device. One that was killed still has an
+/// `endpoint`, and so has one behind a firewall.
+pub fn unreached(endpoint: Option<&Endpoint>, task: &str) -> String {
+    match endpoint {
+        None => format!("is not serving, and will {task} when `countdown serve` starts there"),
+        Some(_) => format!(
+            "is out of this device's reach or not serving, and will {task} by itself if it runs"
+        ),
+    }
 }
 
 /// Returns once each mirror has checked its disk since it was last appointed and since the share
@@ -71,8 +83,9 @@ pub async fn wait_for_copies(
                 pending.remove(&mirror.peer);
                 let task = if mirror.must_prune { "free its disk" } else { "copy" };
                 faults.push(format!(
-                    "{} is not serving, and will {task} when `countdown serve` starts there",
-                    mirror.peer
+                    "{} {}",
+                    mirror.peer,
+                    unreached(mirror.endpoint.as_ref(), task)
                 ));
             }
             next_nudge = Instant::now() + NUDGE_INTERVAL;
@@ -138,7 +151,8 @@ impl Watch {
             self.failed = self.failed.filter(|(_, before)| lacking >= *before);
             match state {
                 CopyState::Complete => return Ok(true),
-                CopyState::Failed(reason) => {
+                CopyState::Unpruned(_) if !matches!(wanted, Wanted::Pruned(_)) => return Ok(true),
+                CopyState::Failed(reason) | CopyState::Unpruned(reason) => {
                     let (since, _) = *self.failed.get_or_insert((now, lacking));
                     if now - since >= FAILURE_LIMIT {
                         return Err(format!("keeps trying, but reports: {reason}"));

@@ -70,6 +70,15 @@ pub enum CopyState {
     Complete,
     /// The last attempt failed for this reason. The mirror keeps trying.
     Failed(String),
+    /// Complete, but what was pruned could not be deleted, for this reason. The mirror keeps trying.
+    Unpruned(String),
+}
+
+impl CopyState {
+    /// Whether every file of the appointment is on the mirror's disk and is served.
+    pub fn is_whole(&self) -> bool {
+        matches!(self, Self::Complete | Self::Unpruned(_))
+    }
 }
 
 /// Files that a mirror has yet to fetch.

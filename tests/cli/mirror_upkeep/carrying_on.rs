@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::mirrored;
+use crate::common::{Cluster, write};
 use crate::true_copies::shell;
 
 #[test]
@@ -30,7 +31,7 @@ fn the_longest_paths_are_in_the_tree_and_are_pruned() {
 #[test]
 fn a_small_record_that_is_damaged_is_made_again() {
     let cluster = mirrored(&[("f", 1)]);
-    for (size, name) in (2..).zip(["library/bound/0-newest", "sponsors.json"]) {
+    for (size, name) in (2..).zip(["library/bound/0-newest", "sponsors.json", "titles/reel.json"]) {
         let record = cluster.path("homes/peer-1").join(name);
         cluster.kill("peer-1");
         fs::File::options().write(true).truncate(true).open(&record).unwrap();
@@ -39,4 +40,44 @@ fn a_small_record_that_is_damaged_is_made_again() {
         cluster.admin().ok("share reel --name reel --wait");
         assert!(record.metadata().unwrap().len() > 0, "{name}");
     }
+}
+
+#[test]
+fn a_prune_that_fails_is_reported_and_stops_no_copy() {
+    let cluster = mirrored(&[("f", 1)]);
+    let (admin, blocker) =
+        (cluster.admin(), cluster.path("homes/peer-1/library/shares/reel/9999.trees"));
+    fs::create_dir(&blocker).unwrap();
+    assert!(admin.refused(6, "prune reel --keep 1").contains("cannot free its disk"));
+    cluster.share(&[("f", 2)]);
+    admin.ok("share reel --name reel --wait");
+    let row = admin.json("mirror list")[0].take();
+    assert!(
+        row["state"] == "complete" && row["reason"].to_string().contains("9999.trees"),
+        "{row}"
+    );
+
+    fs::remove_dir(blocker).unwrap();
+    admin.ok("prune reel --keep 1");
+    assert!(admin.json("mirror list")[0]["reason"].is_null());
+}
+
+#[test]
+fn a_mirror_that_does_not_answer_is_not_said_to_be_stopped() {
+    let cluster = mirrored(&[("f", 1)]);
+    cluster.kill("peer-1");
+    let said = cluster.admin().refused(6, "mirror verify reel");
+    assert!(said.contains("peer-1 is out of this device's reach or not serving"), "{said}");
+}
+
+#[test]
+fn an_adopted_folder_is_served_in_place_through_a_link_to_its_new_disk() {
+    let cluster = Cluster::with(1, 0);
+    ["reel/plate", "adopted/plate"].iter().for_each(|file| write(cluster.path(file), "plate"));
+    cluster.share(&[]);
+    cluster.device("peer-1").ok("mirror adopt reel adopted");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    shell(&cluster, "cp -r adopted larger; rm -r adopted; ln -s larger adopted");
+    cluster.admin().ok("mirror verify reel");
+    shell(&cluster, "test -z \"$(find homes/peer-1/mirrors -name plate)\"");
 }

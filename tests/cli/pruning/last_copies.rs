@@ -225,3 +225,37 @@ fn a_late_prune_keeps_a_version_whose_adopted_folder_is_away() {
     assert!(admin.refused(6, "mirror verify reel").contains("keeps trying"));
     assert!(has(&cluster, "homes/peer-1", "comp"));
 }
+
+#[test]
+fn prune_keeps_the_files_of_a_kept_version_that_the_library_has_forgotten() {
+    let cluster = show();
+    let admin = cluster.admin();
+    shell(&cluster, "cp -a homes/peer-1/library backup");
+    cluster.share(&[("approved", MIB)]);
+    admin.ok("share reel --name reel --wait");
+    cluster.grant(10);
+    write(cluster.path("reel/approved"), "an experiment");
+    admin.ok("share reel --name reel --wait");
+    cluster.stop("peer-1");
+    // Nobody is left with that version's manifest either.
+    let forgetful = "rm -r homes/peer-1/library homes/admin/library/{shares,bound}; mv backup homes/peer-1/library";
+    shell(&cluster, &format!("bash -c '{forgetful}'"));
+    admin.ok("share reel --name reel --allow-unmirrored");
+    admin.refused(6, "prune reel --keep 16");
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    assert!(has(&cluster, "homes/peer-1", "approved"));
+}
+
+#[test]
+fn prune_frees_the_tree_of_a_mirror_that_has_become_the_publisher() {
+    let cluster = show();
+    let server = cluster.device("peer-1");
+    cluster.admin().ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel work");
+    server.ok("share work --name reel --wait");
+    write(cluster.path("work/one/cut"), noise("recut", MIB));
+    server.ok("share work --name reel --wait");
+    server.ok("prune reel --keep 1");
+    assert!(!has(&cluster, "homes/peer-1", "one/cut") && has(&cluster, "homes/admin", "two/cut"));
+}

@@ -13,11 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_host::durable;
-use countdown_model::{Hash, Name, ShareId, SharePath};
+use countdown_model::{Hash, Name, ShareId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
-use super::copy::FileCopy;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
 use super::stored_folder::{Place, StoredFolder};
 use super::stored_version::StoredVersion;
@@ -41,8 +40,8 @@ pub struct Needed {
     pub bytes: HashSet<(u64, Hash)>,
     /// Where in the store their records have each size and hash. The file may have rotted since.
     pub stored: HashMap<(u64, Hash), Arc<Path>>,
-    /// Files that only the deleted versions used, for bytes that no other version has.
-    pub spent: HashSet<PathBuf>,
+    /// The size and hash that the deleted versions' records had for their files.
+    pub gone: HashMap<PathBuf, (u64, Hash)>,
 }
 
 impl Library {
@@ -110,7 +109,10 @@ impl Library {
                 store.as_ref().map(|_| StoredVersion::open(share_dir.clone(), root))
             {
                 let files = version.files(0, |_, address| address.is_new(&mut seen)).flatten();
-                files.for_each(|(path, copy)| marks.needed.note_gone(&path, copy));
+                let copies = files.filter_map(|(path, copy)| {
+                    copy.map(|it| (it.place(&path), it.entry.content()))
+                });
+                marks.needed.gone.extend(copies);
             }
             let version = share_dir.version(root);
             fs::remove_file(&version).map_err(LibraryError::store(&version))?;
@@ -122,18 +124,6 @@ impl Library {
         let Needed { bytes, stored, .. } = &mut marks.needed;
         bytes.retain(|it| !marks.elsewhere.contains(it) && !stored.contains_key(it));
         Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
-    }
-}
-
-impl Needed {
-    /// Whether a remaining version has these bytes, and may have no other copy.
-    pub fn wants(&self, content: &(u64, Hash)) -> bool {
-        self.bytes.contains(content) || self.stored.contains_key(content)
-    }
-
-    fn note_gone(&mut self, path: &SharePath, copy: Option<FileCopy>) {
-        let spent = copy.filter(|copy| !self.wants(&copy.entry.content()));
-        self.spent.extend(spent.map(|copy| copy.place(path)));
     }
 }
 

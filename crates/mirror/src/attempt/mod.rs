@@ -82,11 +82,15 @@ impl<'a> Attempt<'a> {
         if is_unknown && self.replicator.holds_newest(self.appointment).await {
             *self.missing.lock() = Some(Missing::default());
         }
-        let state = match &result {
-            Ok(()) => CopyState::Complete,
-            Err(refusal) => CopyState::Failed(refusal.to_string()),
+        // Again, for what the copy was built on.
+        let is_due = result.is_ok() && !self.appointment.ended;
+        let pruned = if is_due { self.with_reports(self.prune()).await.map(drop) } else { Ok(()) };
+        let state = match (&result, &pruned) {
+            (Ok(()), Ok(())) => CopyState::Complete,
+            (Ok(()), Err(why)) => CopyState::Unpruned(format!("it cannot free its disk: {why}")),
+            (Err(refusal), _) => CopyState::Failed(refusal.to_string()),
         };
-        result.and(self.report(state).await)
+        result.and(pruned).and(self.report(state).await)
     }
 
     /// A version that cannot be had, as when its owner has overwritten a file since, leaves the
@@ -125,10 +129,10 @@ impl<'a> Attempt<'a> {
         if let Err(refusal) = self.require_not_ahead().await {
             return self.earlier().check(suspects, false).await.and(Err(refusal));
         }
-        // First, since a full disk may be why it was asked for.
-        let freed = self.prune().await?;
+        // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
+        let freed = self.prune().await;
         if self.appointment.ended {
-            return freeing::require_all_gone(share, freed);
+            return freeing::require_all_gone(share, freed?);
         }
         self.find_caps().await?;
         // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
@@ -165,9 +169,7 @@ impl<'a> Attempt<'a> {
         copied?;
         self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
         // The next attempt carries on with the capabilities that are left.
-        self.revoke(|cap| has_copied_missed || cap.root == newest.root).await?;
-        // Again, for what the copy was built on.
-        self.prune().await.map(drop)
+        self.revoke(|cap| has_copied_missed || cap.root == newest.root).await
     }
 
     async fn require_not_ahead(&self) -> Result<(), Refusal> {
@@ -266,7 +268,12 @@ impl<'a> Attempt<'a> {
     async fn make_room(&self) -> Result<bool, Refusal> {
         let Some(freeing) = self.freeing().await? else { return Ok(false) };
         self.start_afresh();
-        freeing.make_room().await
+        let Appointment { share_id, newest, .. } = *self.appointment;
+        let unstored = match self.replicator.has_version(share_id, newest.root).await {
+            true => None,
+            false => Some(self.manifest(newest.root, Some(newest)).await?),
+        };
+        freeing.make_room(unstored).await
     }
 
     /// `None` unless an owner has asked for a deletion.
@@ -454,9 +461,13 @@ impl<'a> Attempt<'a> {
             Folder::Adopted(at) => (false, at),
             Folder::Fetched(at) => (true, at),
         };
-        let adopted = Store(&self.replicator.home).all_adopted(Some(&share))?;
+        let home = self.replicator.home.clone();
         let suspects = self.rotten.clone();
         let adopt = move || {
+            if !is_downloaded {
+                Store(&home).follow_adopted(&share, &at)?;
+            }
+            let adopted = Store(&home).all_adopted(Some(&share))?;
             let (name, manifest, scope) = (&share, &manifest, &scope);
             let (share, adopted, suspects) = (share_id, Some(&*adopted), &suspects);
             let adoption = Adoption {
@@ -469,7 +480,7 @@ impl<'a> Attempt<'a> {
                 adopted,
                 suspects,
             };
-            library.take_up(adoption, at, progress)
+            library.take_up(adoption, at, progress).map_err(Refusal::from)
         };
         let adopted = blocking(adopt).await?;
         if is_downloaded && !is_earlier {
