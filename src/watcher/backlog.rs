@@ -75,7 +75,8 @@ impl Backlog {
         (*since + Duration::from_secs(60 * UNFINISHED_TOO_LONG_MINUTES) <= now).then(|| {
             format!(
                 "cannot publish `{path}`, which has been unfinished for over \
-                 {UNFINISHED_TOO_LONG_MINUTES} minutes; close it, or exclude it"
+                 {UNFINISHED_TOO_LONG_MINUTES} minutes; close it, `touch` it if nobody has it open, or \
+                 exclude it"
             )
         })
     }

@@ -19,10 +19,10 @@ use rustix::io::Errno;
 
 use super::anchor::Anchor;
 use super::hints::Hints;
-use super::writes::{FileKey, Write, Writes};
+use super::writes::{FileKey, Writes};
 use crate::input::shown;
 
-/// The least time between two walks. A long walk is followed by a rest [`REST_FACTOR`] times as long.
+/// A walk is followed by a rest [`REST_FACTOR`] times as long, and by this unless the next is wanted.
 const WALK_EVERY: Duration = Duration::from_secs(10);
 const REST_FACTOR: u32 = 100;
 /// As many as the kernel queues by default. A flood of events holds up the other work no longer.
@@ -37,6 +37,11 @@ const EVENTS: WatchFlags = WatchFlags::CREATE
     .union(WatchFlags::ONLYDIR)
     .union(WatchFlags::DONT_FOLLOW)
     .union(WatchFlags::EXCL_UNLINK);
+/// Only for a file that is being written. On a folder they would come for every read in it.
+const OPENS: WatchFlags = WatchFlags::OPEN
+    .union(WatchFlags::CLOSE_NOWRITE)
+    .union(WatchFlags::DONT_FOLLOW)
+    .union(WatchFlags::MASK_CREATE);
 
 /// Paths here are as they are spelled on disk, and start below the top folder.
 pub struct Folders {
@@ -67,8 +72,10 @@ struct Folder {
 
 struct Walk {
     waiting: Vec<PathBuf>,
-    /// When the next may begin.
-    next: Instant,
+    /// When the rest that the last one has earned is over.
+    rested: Instant,
+    /// Whether a file with other names has changed, of which no event tells.
+    is_wanted: bool,
 }
 
 impl Folders {
@@ -90,7 +97,7 @@ impl Folders {
             watches: HashMap::new(),
             writes: Writes::default(),
             watched: Watched::new(),
-            walk: Walk { waiting: Vec::new(), next: Instant::now() + WALK_EVERY },
+            walk: Walk { waiting: Vec::new(), rested: Instant::now(), is_wanted: false },
         };
         folders.watch_all_in(PathBuf::new());
         folders.hints = Hints::default();
@@ -109,8 +116,8 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
-        for ((watch, name), write) in self.writes.iter() {
-            let files = if write == Write::Open { &mut watched.open } else { &mut watched.closed };
+        for ((watch, name), is_open) in self.writes.iter() {
+            let files = if is_open { &mut watched.open } else { &mut watched.closed };
             files.extend(self.folder_of(*watch).and_then(|folder| path_of(&folder.join(name))));
         }
         watched
@@ -131,6 +138,7 @@ impl Folders {
         {
             let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
             self.interpret((event.wd(), name.into()), event.events(), event.cookie());
+            self.end_spent_counters();
             count += 1;
         }
     }
@@ -156,26 +164,33 @@ impl Folders {
             inotify::remove_watch(&self.inotify, watch).ok();
         }
         self.writes.tidy(Instant::now(), |watch| self.watches.contains_key(&watch));
+        self.end_spent_counters();
     }
 
     /// Visits the next folder of the walk, if one is due. The walk finds the changes that have no
     /// event: those of other NFS clients, and those made through a hard link.
     pub fn walk_on(&mut self) -> bool {
         let started = Instant::now();
-        if self.walk.waiting.is_empty() && self.walk.next <= started {
-            self.walk = Walk { waiting: vec![PathBuf::new()], next: started + WALK_EVERY };
+        let pause = if self.walk.is_wanted { Duration::ZERO } else { WALK_EVERY };
+        if self.walk.waiting.is_empty() && self.walk.rested + pause <= started {
+            self.walk = Walk { waiting: vec![PathBuf::new()], rested: started, is_wanted: false };
         }
         let Some(on_disk) = self.walk.waiting.pop() else { return false };
         let below = self.visit(on_disk);
         self.walk.waiting.extend(below);
-        self.walk.next += started.elapsed() * REST_FACTOR;
+        self.walk.rested += started.elapsed() * REST_FACTOR;
         true
     }
 
     fn interpret(&mut self, file: FileKey, events: ReadFlags, cookie: u32) {
-        if events.contains(ReadFlags::QUEUE_OVERFLOW) {
-            self.writes = Writes::default();
-            return self.start_afresh();
+        match events {
+            ReadFlags::OPEN => return self.writes.count_open(file.0),
+            ReadFlags::CLOSE_NOWRITE => return self.writes.count_close(file.0, false),
+            ReadFlags::QUEUE_OVERFLOW => {
+                self.writes.forget_all();
+                return self.start_afresh();
+            }
+            _ => {}
         }
         let folder = self.folder_of(file.0).map(Path::to_owned);
         if events.contains(ReadFlags::IGNORED) {
@@ -209,27 +224,41 @@ impl Folders {
         events: ReadFlags,
         cookie: u32,
     ) {
+        let place = on_disk.map(|it| self.anchor.top.join(it));
         let is = |test: fn(&Metadata) -> bool| {
-            let metadata = on_disk.and_then(|it| self.anchor.top.join(it).symlink_metadata().ok());
-            metadata.is_some_and(|it| test(&it))
+            place.as_ref().is_some_and(|it| it.symlink_metadata().is_ok_and(|it| test(&it)))
         };
-        let is_open = match events {
-            ReadFlags::MOVED_FROM => return self.writes.moved_from(&file, cookie),
-            ReadFlags::MOVED_TO => return self.writes.moved_to(file, cookie),
-            ReadFlags::CLOSE_WRITE => {
-                return self.writes.set(file, Some(Write::Closed(Instant::now())));
-            }
+        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB) && !self.walk.is_wanted {
+            self.walk.is_wanted = is(|it| it.is_file() && it.nlink() > 1);
+        }
+        match events {
+            ReadFlags::MOVED_FROM => self.writes.moved_from(&file, cookie),
+            ReadFlags::MOVED_TO => self.writes.moved_to(file, cookie),
+            ReadFlags::CLOSE_WRITE => self.writes.closed(file, Instant::now()),
             // A new link is never closed.
-            ReadFlags::CREATE => is(|it| it.is_file() && it.len() == 0 && it.nlink() == 1),
-            // Nor is a file that was only given a date. A write gives it two equal times.
-            ReadFlags::MODIFY => {
-                self.writes.is_open(&file)
-                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
+            ReadFlags::CREATE if is(|it| it.is_file() && it.len() == 0 && it.nlink() == 1) => {
+                self.writes.written(file, None);
             }
-            ReadFlags::DELETE => false,
-            _ => return,
-        };
-        self.writes.set(file, is_open.then_some(Write::Open));
+            // Nor is a file that was only given a date. A write gives it two equal times.
+            ReadFlags::MODIFY
+                if self.writes.is_open(&file)
+                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec())) =>
+            {
+                // The writer's own open may yet be told while the file is empty.
+                let is_due =
+                    !self.writes.is_counted(&file) && is(|it| it.is_file() && it.len() > 0);
+                let count = |place| inotify::add_watch(&self.inotify, place, OPENS).ok();
+                self.writes.written(file, place.as_ref().filter(|_| is_due).and_then(count));
+            }
+            ReadFlags::CREATE | ReadFlags::MODIFY | ReadFlags::DELETE => self.writes.forget(&file),
+            _ => {}
+        }
+    }
+
+    fn end_spent_counters(&mut self) {
+        for counter in self.writes.take_spent() {
+            inotify::remove_watch(&self.inotify, counter).ok();
+        }
     }
 
     fn start_afresh(&mut self) {
@@ -323,5 +352,27 @@ fn cannot_watch(folder: &Path, error: Errno) -> String {
     match error {
         Errno::NOSPC | Errno::MFILE => format!("cannot watch `{}`; {way_out}", shown(folder)),
         _ => format!("cannot watch `{}`: {error}", shown(folder)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_change_under_one_name_of_a_file_is_sought_under_its_others() {
+        let top = tempfile::tempdir().unwrap();
+        let [one, other] = ["one", "other/name"].map(|name| top.path().join(name));
+        fs::create_dir(other.parent().unwrap()).unwrap();
+        fs::write(&one, "first").unwrap();
+        fs::hard_link(&one, &other).unwrap();
+        let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
+        fs::write(&one, "second").unwrap();
+        folders.note_write((0, "one".into()), Some("one".as_ref()), ReadFlags::CLOSE_WRITE, 0);
+        while folders.walk_on() {}
+        let (hinted, _) = folders.hints.take_quiet(Instant::now() + Watched::QUIET);
+        assert!(hinted.contains(&"other".parse().unwrap()), "{hinted:?}");
     }
 }

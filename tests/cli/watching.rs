@@ -439,3 +439,43 @@ fn the_working_files_of_a_download_are_left_out_and_named() {
     let shared = cluster.admin().json("share show --name show");
     assert!(shared["files"] == 1 && shared["left_out"][0].is_string(), "{shared}");
 }
+
+/// A watch that gets no lease on the files of `nobody`. Only root can make such a file.
+fn watch_without_leases(cluster: &Cluster, options: &[&str]) -> Option<Process> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root can make a file for another user");
+        return None;
+    }
+    let mut command = cluster.command("setpriv");
+    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
+    Some(Process::start(command.args(WATCH.split(' ')).args(options)))
+}
+
+#[test]
+fn a_close_by_another_process_does_not_finish_a_file() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    let Some(watch) = watch_without_leases(&cluster, &[]) else { return };
+    let frame = half_written(&cluster, "reel/frame");
+    shell(&cluster, "chown nobody reel/frame");
+    catch_up(&cluster);
+    shell(&cluster, "touch reel/frame; cat reel/frame");
+    catch_up(&cluster);
+    assert_eq!(published(&cluster, "frame"), None);
+    finish(frame);
+    await_bytes(&cluster, "frame", "half and half");
+    eventually("only the folder is watched", || (watches(&watch) == 1).then_some(()));
+}
+
+#[test]
+fn a_file_that_is_shortened_by_name_settles_in_the_stated_time() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    write(cluster.path("reel/edit"), "keep drop");
+    let Some(_watch) = watch_without_leases(&cluster, &["--settle", "1"]) else { return };
+    shell(
+        &cluster,
+        "chown nobody reel/edit; python3 -c 'import os; os.truncate(\"reel/edit\", 4)'",
+    );
+    await_bytes(&cluster, "edit", "keep");
+}

@@ -124,7 +124,7 @@ impl<'a> Writers<'a> {
                 standing = (status.stamp, Instant::now());
             }
             let signs = self.signs(path, file, standing.1.elapsed())?;
-            let (is_watched, settle) = (self.watched.is_some(), self.settle.unwrap_or(SETTLE));
+            let (is_watched, settle) = (self.watched.is_some(), self.settle);
             let Err(why) = signs.judge(is_watched, settle, || self.lookout.has_writer(file)) else {
                 return Ok(Ok(status));
             };
@@ -160,11 +160,11 @@ impl<'a> Writers<'a> {
 }
 
 impl Signs {
-    /// `has_writer` asks the kernel.
+    /// `stated` is the owner's time to settle. `has_writer` asks the kernel.
     fn judge(
         self,
         is_watched: bool,
-        settle: Duration,
+        stated: Option<Duration>,
         has_writer: impl FnOnce() -> Option<bool>,
     ) -> Result<(), Unfinished> {
         let pause = match self.is_open {
@@ -179,11 +179,14 @@ impl Signs {
             return Err(Unfinished::BeingWritten);
         }
         match (has_writer(), self.is_open) {
-            (Some(true), _) | (None, Some(true)) => return Err(Unfinished::BeingWritten),
+            (Some(true), _) => return Err(Unfinished::BeingWritten),
+            // A file that was shortened by its name has a write's event, and is never closed.
+            (None, Some(true)) if stated.is_none() => return Err(Unfinished::BeingWritten),
             (Some(false), _) => return Ok(()),
             (None, _) => {}
         }
         // Elsewhere a close is only that of this machine, and a date is by another's clock.
+        let settle = stated.unwrap_or(SETTLE);
         let is_believed = self.is_local || self.stood >= GRACE;
         let looks_done = self.is_open == Some(false) || self.dated.is_ok_and(|age| age >= settle);
         let has_settled = self.stood >= settle || (is_believed && looks_done);
@@ -205,7 +208,7 @@ mod tests {
             [Duration::ZERO, Watched::QUIET, GRACE, SETTLE, 9 * SETTLE].into_iter().find(|&stood| {
                 let dated = Ok(stood + skew);
                 let signs = Signs { is_local, has_coarse_times: false, dated, stood, is_open };
-                signs.judge(true, SETTLE, || kernel).is_ok()
+                signs.judge(true, None, || kernel).is_ok()
             })
         })
     }
@@ -225,7 +228,7 @@ mod tests {
             let (dated, stood) = (Ok(age), Duration::ZERO);
             let signs =
                 Signs { is_local: true, has_coarse_times: true, dated, stood, is_open: None };
-            signs.judge(false, SETTLE, || Some(false)).is_ok()
+            signs.judge(false, None, || Some(false)).is_ok()
         };
         assert_eq!([Duration::from_secs(2), GRACE].map(is_finished), [false, true]);
     }
