@@ -28,10 +28,21 @@ The device has one, and so has each of the last 16 folders that it published fro
 
 | Who | Goes by |
 |---|---|
-| A plain `share`, if this device published the newest version | The device's. Moving a project, or switching between two folders, is ordinary work |
-| A watch, or a `share` after another owner's version | The folder's, or the device's if the folder has none |
+| A plain `share`, if this home published the newest version | The device's. Moving a project, or switching between two folders, is ordinary work |
+| A watch, a `share` after any other version, or a folder that is overtaken | The folder's, or the device's if the folder has none |
 
-So a person can still undo their own work by sharing an old folder by hand. A watch cannot.
+The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device goes on from somebody else's version in another folder, even if it was only ever refused.
+So a person can still undo their own work by sharing an old folder by hand, and another's only from a folder that `share` has never seen.
+
+## What a base cannot tell
+
+Three kinds of change are also looked up in the last 16 versions, as far as some running peer holds them. From a peer only the folders of those paths are listed.
+
+| The change | Is refused if |
+|---|---|
+| Adds a name for which there is [no base](#with-no-base) | A version had those bytes there |
+| Is allowed by the base | A version since the base had the path so, and other owners then changed it. The folder has fetched what was taken back |
+| Lets in what was excluded | Another owner changed the file, and no version since had it so |
 
 ## With no base
 

@@ -5,7 +5,7 @@ use std::fs;
 use countdown_client::Client;
 use countdown_content::{Excludes, Library, ShareOptions};
 
-use crate::common::{BINARY, Cluster, eventually, write};
+use crate::common::{BINARY, Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
 
@@ -227,4 +227,36 @@ fn new_names_wait_until_every_owner_has_handed_in_its_excludes() {
     admin.ok(&format!("{SHARE} --exclude budget"));
     other.ok("share copy --name reel");
     assert_eq!(names(&cluster, ""), "good new shot/");
+}
+
+#[test]
+fn an_exception_among_the_options_does_not_undo_a_line_of_the_ignore_file() {
+    let cluster = with_secrets();
+    shell(&cluster, "touch reel/b.key reel/c.pem");
+    cluster.admin().ok(&format!("{SHARE} --exclude *.* --exclude !*.key --allow-exposure"));
+    write(cluster.path("reel/.countdownignore"), "/a.key\n");
+    let ran = cluster.admin().run(SHARE);
+    assert!(ran.code == 0 && ran.stderr.contains("left out `a.key`"), "{ran:?}");
+    assert_eq!(names(&cluster, ""), "b.key budget good");
+}
+
+#[test]
+fn a_line_that_is_added_while_the_folder_is_read_is_obeyed() {
+    let cluster = with_secrets();
+    // The run takes this lock between reading its rules and reading the folder.
+    let path = cluster.path("homes/admin/library/shares/reel/lock").canonicalize().unwrap();
+    let lock = fs::File::open(&path).unwrap();
+    lock.lock().unwrap();
+    let mut share = Process::spawn(&mut cluster.admin().command(SHARE));
+    // Only the run opens it for writing.
+    let is_waiting = |it: &fs::DirEntry| {
+        let is_for_writing = it.metadata().is_ok_and(|it| !it.permissions().readonly());
+        is_for_writing && fs::read_link(it.path()).is_ok_and(|it| it == path)
+    };
+    let open = || fs::read_dir(format!("/proc/{}/fd", share.pid())).unwrap().flatten();
+    eventually("it waits for the lock", || open().find(is_waiting));
+    write(cluster.path("reel/.countdownignore"), "budget\n");
+    drop(lock);
+    assert_eq!(eventually("it ends", || share.exit_code()), 6);
+    assert_eq!(names(&cluster, ""), "good");
 }

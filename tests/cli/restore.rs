@@ -125,6 +125,29 @@ fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
 }
 
 #[test]
+fn an_older_ignore_file_does_not_replace_the_one_that_a_backup_has() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 201);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    let list = |folder: &str, text| write(sandbox.path(folder).join(".countdownignore"), text);
+    ["own", "other"].into_iter().for_each(|folder| list(folder, "*.tmp\n"));
+    admin.ok("share own --name reel");
+    admin.ok("owners reel --add partner");
+    partner.ok("share other --name reel --allow-revert");
+    list("own", "*.tmp\n*.bid\n");
+    admin.ok("share own --name reel --allow-revert");
+    group.copy_a_folder();
+
+    group.restore(" --trust partner", &[&partner]);
+    admin.ok("share own --name reel");
+    write(sandbox.path("other/studio.bid"), "secret");
+    let share = "share other --name reel --allow-revert --allow-unmirrored";
+    assert!(partner.refused(2, share).contains("another `.countdownignore`"));
+    list("other", "*.tmp\n*.bid\n");
+    assert_eq!(partner.json(share)["files"], 1);
+}
+
+#[test]
 fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 111);

@@ -242,3 +242,101 @@ fn a_path_waits_for_the_devices_own_mirror() {
     cluster.restart("peer-1");
     assert_eq!(second.once_available(&share).code, 0);
 }
+
+/// `peer-1` has changed `a/plate`, and `reel` lacks that.
+fn with_a_stale_folder() -> Cluster {
+    let cluster = two_owners();
+    cluster.device("peer-1").ok(SECOND);
+    write(cluster.path("copy/a/plate"), "fixed");
+    cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+    cluster
+}
+
+#[test]
+fn a_path_through_a_link_deletes_nothing() {
+    let cluster = two_owners();
+    shell(&cluster, "mv reel/b disk && ln -s $PWD/disk reel/b");
+    let told = cluster.admin().refused(2, &format!("{FIRST} --path b/plate"));
+    assert!(told.contains("through the link `b`"), "{told}");
+    assert_eq!(names(&cluster, "b"), "plate");
+    cluster.admin().ok(&format!("{FIRST} --path a"));
+}
+
+#[test]
+fn an_exact_copy_is_no_licence_for_a_stale_folder() {
+    let cluster = with_a_stale_folder();
+    let (admin, never_published) = (cluster.admin(), "share stick --name reel");
+    shell(&cluster, "cp -a reel stick && cp -a copy exact");
+    admin.refused(2, never_published);
+    admin.ok("share exact --name reel");
+    for stale in [FIRST, never_published] {
+        assert!(admin.refused(2, stale).contains("to `a/plate` in"));
+    }
+
+    shell(&cluster, "mv exact moved && echo own > moved/kept");
+    admin.ok("share moved --name reel");
+    shell(&cluster, "cp -a moved/. reel");
+    admin.ok(FIRST);
+    assert_eq!(newest(&cluster, "a/plate"), "fixed");
+}
+
+#[test]
+fn a_home_that_was_put_back_does_not_undo_what_came_since() {
+    let cluster = two_owners();
+    let (admin, bases) = (cluster.admin(), "homes/admin/library/shares/reel/bases");
+    shell(&cluster, &format!("mkdir snapshot && cp -a reel {bases} snapshot"));
+    cluster.device("peer-1").ok(SECOND);
+    write(cluster.path("copy/a/plate"), "fixed");
+    cluster.device("peer-1").ok(SECOND);
+    shell(&cluster, "cp -a copy/. reel");
+    admin.ok(FIRST);
+    shell(&cluster, &format!("cp -a snapshot/reel . && cp snapshot/bases {bases}"));
+    for options in ["", " --path a", " --watch"] {
+        assert!(admin.refused(2, &format!("{FIRST}{options}")).contains("to `a/plate` in"));
+    }
+}
+
+#[test]
+fn what_another_owner_took_back_does_not_return_from_a_folder_that_fetched_it() {
+    for is_a_mirror in [true, false] {
+        let cluster = Cluster::with(2, 1);
+        let (first, second) = (cluster.admin(), cluster.device("peer-1"));
+        cluster.share(&[("a/plate", 9), ("a/other", 9), ("b/plate", 9), ("kept", 9)]);
+        first.ok("owners reel --add peer-1");
+        first.ok("mirror add reel --to peer-2");
+        shell(&cluster, "cp -a reel copy && cp -a reel good");
+        second.ok(&format!("{SECOND} --wait"));
+        first.ok(&format!("{FIRST} --wait"));
+        if !is_a_mirror {
+            first.ok("mirror remove reel --to peer-1");
+        }
+        let bad = "echo bad > a/plate && mkdir bids && touch bids/bid && rm b/plate";
+        shell(&cluster, &format!("for it in reel copy; do (cd $it && {bad}); done"));
+        first.ok(&format!("{FIRST} --wait"));
+        shell(&cluster, "cp -a good/. reel && rm -r reel/bids");
+        first.ok(&format!("{FIRST} --wait"));
+        let told = second.refused(2, SECOND);
+        assert!(told.contains("to `a/plate`, `b/plate`, `bids/bid` in"), "{told}");
+
+        // An owner may take back its own change, whoever has published since.
+        shell(&cluster, "cp -a good/. copy && rm -r copy/bids && touch copy/own");
+        second.ok(&format!("{SECOND} --wait"));
+        shell(&cluster, "touch reel/own");
+        first.ok(&format!("{FIRST} --wait"));
+        shell(&cluster, "rm copy/own");
+        second.ok(SECOND);
+    }
+}
+
+#[test]
+fn a_stale_file_does_not_get_in_by_being_excluded_for_a_while() {
+    let cluster = with_a_stale_folder();
+    let admin = cluster.admin();
+    admin.ok(&format!("{FIRST} --exclude /a/plate --exclude kept --allow-shrink"));
+    write(cluster.path("reel/kept"), "changed meanwhile");
+    admin.ok(&format!("{FIRST} --unexclude kept"));
+    let end = format!("{FIRST} --unexclude /a/plate");
+    assert!(admin.refused(2, &end).contains("changed `a/plate` before"));
+    shell(&cluster, "cp copy/a/plate reel/a");
+    admin.ok(&end);
+}

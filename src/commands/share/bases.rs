@@ -32,7 +32,10 @@ pub(super) async fn settle(
     } else if bases.is_empty() && (!bases.is_damaged() || share.owners.len() == 1) {
         let file = format!("published-{name}.json");
         let Seen { mut parts, is_behind } = home.load(&file)?.unwrap_or_default();
-        if share.publisher == myself.name && !is_behind {
+        // A home that was put back may be older than its device's last version.
+        let made_it =
+            share.owners.len() == 1 || library.catalog(share.id, share.newest.root).is_ok();
+        if share.publisher == myself.name && made_it && !is_behind {
             parts = vec![(Scope::everything(), share.newest.root)];
         }
         block_in_place(|| library.import_bases(name, &parts, 0))?;

@@ -20,6 +20,8 @@ use super::doubts::{Doubts, is_mark};
 use crate::input::shown;
 use crate::output::Output;
 
+const MAX_OUTGROWN: usize = 1_024;
+
 /// What a home remembers of the excludes that it last published a share with.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Remembered {
@@ -28,6 +30,9 @@ struct Remembered {
     group: Option<GroupId>,
     #[serde(default)]
     ignore_texts: Vec<String>,
+    /// The hashes of earlier texts that leave out no more than those do. A backup may name one.
+    #[serde(default)]
+    outgrown: Vec<Hash>,
 }
 
 /// The excludes of one publication.
@@ -36,6 +41,10 @@ pub(super) struct Rules {
     /// The same, for the ledger.
     pub published: ShareExcludes,
     pub doubts: Doubts,
+    /// Whether the options may let in what was left out.
+    pub may_end_some: bool,
+    /// The text of the ignore file.
+    listed: String,
     /// The `--exclude` patterns and the ignore texts that were in force before.
     earlier: (Vec<String>, Vec<String>),
     file: String,
@@ -62,8 +71,14 @@ impl Share {
         );
         let before: Remembered = home.load(&file)?.unwrap_or_default();
         let earlier_patterns = before.patterns_in_force(group, basis);
+        let is_restored = before.group.is_some_and(|it| it != group);
         let earlier_texts = match &basis.excludes {
-            _ if before.group.is_some_and(|it| it != group) => Some(before.ignore_texts.clone()),
+            published if is_restored => {
+                // The publisher of the newest version has gone on from all texts that it was made with.
+                let is_news = live.is_some_and(|(share, myself)| share.publisher != *myself);
+                let hashes = published.iter().filter(|_| is_news).flat_map(|it| &it.ignore_texts);
+                before.texts_with(hashes, &listed)
+            }
             Some(published) => before.texts_of(&published.ignore_texts, &listed),
             None if basis.newest.is_none() => Some(Vec::new()),
             None => self.has_ignore_file_of(newest)?.then(|| vec![as_in_release_0_3(&listed)]),
@@ -72,7 +87,11 @@ impl Share {
             _ if first && self.allow_exposure => Vec::new(),
             texts => texts.ok_or_else(|| self.unknown_text())?,
         };
-        former.retain(|text| !leaves_out_all_of(&listed, text));
+        let mut outgrown = before.outgrown.clone();
+        outgrown.retain(|_| !(first && self.allow_exposure));
+        let covered = former.extract_if(.., |text| leaves_out_all_of(&listed, text));
+        outgrown.extend(covered.filter(|text| *text != listed).map(|text| hash(&text)));
+        outgrown.drain(..outgrown.len().saturating_sub(MAX_OUTGROWN));
         let mut patterns = earlier_patterns.clone();
         if first {
             self.change_patterns(&mut patterns, basis)?;
@@ -80,10 +99,9 @@ impl Share {
         let meant = Vec::from_iter(former.iter().map(|text| as_meant(text)));
         let excludes = Arc::new(Excludes::new(&as_meant(&listed), &patterns, &meant));
         let ignore_texts: Vec<_> =
-            former.into_iter().chain([listed]).filter(|text| !text.is_empty()).collect();
-        let knows_its_own = before.group.is_some_and(|it| it != group);
+            former.into_iter().chain([listed.clone()]).filter(|text| !text.is_empty()).collect();
         let doubts = match live.filter(|_| !(first && self.allow_exposure)) {
-            Some((share, myself)) => Doubts::of(share, basis, myself, knows_its_own),
+            Some((share, myself)) => Doubts::of(share, basis, myself, is_restored),
             None => Doubts::default(),
         };
         let hashes = ignore_texts.iter().map(|text| hash(text));
@@ -92,9 +110,20 @@ impl Share {
             ignore_texts: hashes.chain(doubts.marks(self.paths.is_empty())).collect(),
         };
         published.require_within_limits()?;
-        let after = Remembered { patterns, group: Some(group), ignore_texts };
+        let after = Remembered { patterns, group: Some(group), ignore_texts, outgrown };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
-        Ok(Rules { excludes, published, doubts, earlier, file, before, after })
+        let may_end_some = first && (self.allow_exposure || !self.unexcludes.is_empty());
+        Ok(Rules {
+            excludes,
+            published,
+            doubts,
+            may_end_some,
+            listed,
+            earlier,
+            file,
+            before,
+            after,
+        })
     }
 
     fn change_patterns(&self, patterns: &mut Vec<String>, basis: &Basis) -> Result<(), Refusal> {
@@ -170,6 +199,17 @@ impl Rules {
         Excludes::new("", &self.earlier.0, &self.earlier.1)
     }
 
+    /// Once `folder` has been read: a line that came meanwhile may be older than a file that was taken.
+    pub fn require_current(&self, folder: &Path) -> Result<(), Refusal> {
+        if Excludes::read(folder)? == self.listed {
+            return Ok(());
+        }
+        Err(Refusal::Unavailable(format!(
+            "nothing was published, as `{}` changed while the folder was read; share it again",
+            Excludes::FILE
+        )))
+    }
+
     /// Before publishing, so that the ledger never names a text that a kill has lost.
     pub fn keep_texts(&self, home: &Home) -> Result<()> {
         let new =
@@ -202,6 +242,18 @@ impl Remembered {
         let published = basis.excludes.as_ref().map_or(&[][..], |it| &it.patterns);
         own.retain(|pattern| !published.contains(pattern));
         [&own, published].concat()
+    }
+
+    /// This home's texts, and those with a restored group's `hashes` that they do not stand for.
+    fn texts_with<'a>(
+        &self,
+        hashes: impl Iterator<Item = &'a Hash>,
+        listed: &str,
+    ) -> Option<Vec<String>> {
+        let hashes = Vec::from_iter(hashes.filter(|it| !self.outgrown.contains(it)).copied());
+        let mut texts = self.texts_of(&hashes, listed)?;
+        texts.retain(|text| !self.ignore_texts.contains(text));
+        Some([self.ignore_texts.clone(), texts].concat())
     }
 
     /// `None` if this device has never seen one of them.

@@ -3,6 +3,7 @@
 mod bases;
 mod doubts;
 mod excludes;
+mod history;
 mod options;
 mod publish;
 mod reverts;

@@ -123,7 +123,7 @@ impl Share {
             let candidate = Candidate {
                 share,
                 newest: start.catalog.as_ref(),
-                is_by_another: start.is_by_another(),
+                myself: &start.myself.name,
                 root: version.root,
                 folder: &std::path::absolute(&self.folder)?,
                 is_watched: self.watch,
@@ -135,6 +135,7 @@ impl Share {
             }
             candidate.require_no_exposure(context, client, library).await?;
         }
+        block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
         self.announce(context, client, library, &start, version).await?;
         start.rules.remember(&context.home)?;
@@ -272,6 +273,14 @@ impl Share {
             block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));
         drop(progress);
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
+        // A link that the watch covers is a change of its own, and has its own event.
+        let is_outside = |link: &&SharePath| round.only.as_ref().is_some_and(|it| !it.covers(link));
+        if let Some(link) = shared.links_on_the_way.iter().find(is_outside) {
+            bail!(Refusal::BadInput(format!(
+                "nothing was published, as --path leads through the link `{link}`, and no link is \
+                 followed; put the folder in its place, or mount it there"
+            )));
+        }
         if !shared.withheld.is_empty() {
             let (paths, file) = (named(&shared.withheld), Excludes::FILE);
             let why = format!(

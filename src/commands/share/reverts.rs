@@ -1,7 +1,8 @@
 //! Refuses a version that would undo work that its folder has not seen, or expose what was left out.
 //!
 //! Each path is compared three ways: in the new version, in the share's newest, and in the base,
-//! which has it as it was when this device last published it.
+//! which has it as it was when this folder last published it. What passes is then looked up in the
+//! share's recent versions.
 
 use std::path::Path;
 
@@ -9,23 +10,22 @@ use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_content::{Base, Bases, Catalog, Kind, Library};
 use countdown_model::query::ShareView;
-use countdown_model::{Hash, Refusal, Scope, SharePath};
+use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 
 use super::excludes::Rules;
+use super::history::{History, Recent, Suspect, Suspicion, is_same};
 use super::wording::{Entries, deepest, folders_above, named};
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;
-
-/// How many earlier versions are searched for a file that this device has never published.
-const VERSIONS_SEARCHED: usize = 16;
 
 /// A new version, and the one that it would replace.
 pub(super) struct Candidate<'a> {
     pub share: &'a ShareView,
     /// The newest version, if this device has it.
     pub newest: Option<&'a Catalog>,
-    pub is_by_another: bool,
+    /// This device.
+    pub myself: &'a Name,
     pub root: Hash,
     /// Absolute.
     pub folder: &'a Path,
@@ -71,12 +71,15 @@ impl Candidate<'_> {
         library: &Library,
         bases: &Bases,
     ) -> Result<()> {
-        // A person who runs `share` may go on from the device's last version in any folder.
-        let folder = (self.is_watched || self.is_by_another).then_some(self.folder);
-        if self.has_seen_all(bases, folder) {
+        let ShareView { name, publisher, .. } = self.share;
+        // A person who runs `share` may go on from the device's own work in any folder.
+        let is_own_work = !self.is_by_another() && self.follows_own(bases);
+        let may_switch = is_own_work && !self.is_watched && !bases.is_overtaken(self.folder);
+        let folder = (!may_switch).then_some(self.folder);
+        let has_seen_all = self.follows_own(bases) && bases.is_in_step(folder);
+        if has_seen_all && !self.rules.may_end_some {
             return Ok(());
         }
-        let ShareView { name, publisher, .. } = self.share;
         let Some(mut newest) = self.newest_entries(context, client).await? else { return Ok(()) };
         let mine = library.unbound_catalog(name, self.root)?.entries(self.scope)?;
         // A folder on the way may take the place of a file that the scope does not show.
@@ -84,17 +87,44 @@ impl Candidate<'_> {
             let kind = self.newest.map(|newest| newest.kind_of(path)).transpose()?.flatten();
             newest.extend(kind.map(|kind| (path.clone(), kind)));
         }
-        let changed = self.changed(&mine, &newest);
-        let having = |wanted: Change, base: Option<&Base>| -> Vec<SharePath> {
-            let is_wanted = |path: &&&SharePath| self.judge(path, &mine, &newest, base) == wanted;
-            changed.iter().filter(is_wanted).map(|path| (*path).clone()).collect()
-        };
+        let (mut changed, returning) = self.changed(&mine, &newest);
+        changed.retain(|_| !has_seen_all);
         let base = bases.of(folder);
-        let mut reverted = having(Change::Revert, base.as_ref());
-        if reverted.is_empty() {
-            let unknown = having(Change::Unknown, base.as_ref());
-            let files = unknown.iter().map(|it| (it, &mine[it])).filter(|it| !it.1.is_folder());
-            reverted = self.published_before(context, client, &Vec::from_iter(files)).await?;
+        let having = |wanted: Change| {
+            let is_wanted =
+                |path: &&SharePath| self.judge(path, &mine, &newest, base.as_ref()) == wanted;
+            Vec::from_iter(changed.iter().copied().filter(is_wanted))
+        };
+        let mut reverted = Vec::from_iter(having(Change::Revert).into_iter().cloned());
+        if reverted.is_empty() && !(changed.is_empty() && returning.is_empty()) {
+            let history = History::of(client, self.share, self.myself).await?;
+            // Of a part, the base is taken to be as recent as the device's last version.
+            let is_in_base = |it: &Recent| {
+                base.as_ref().is_some_and(|base| base.root() == it.root)
+                    || (it.is_own && !self.scope.covers(&SharePath::root()))
+            };
+            for (suspicion, paths) in [
+                (Suspicion::Deleted, having(Change::Unknown)),
+                (Suspicion::TakenBack, having(Change::Safe)),
+                (Suspicion::Stale, returning),
+            ] {
+                let all = paths.into_iter().map(|path| Suspect { path, own: mine.get(path) });
+                let has_folder = |it: &Suspect| {
+                    [it.own, newest.get(it.path)].into_iter().flatten().any(Kind::is_folder)
+                };
+                let suspects = all.filter(|it| !has_folder(it)).collect();
+                let is_known = |it: &Recent| suspicion == Suspicion::TakenBack && is_in_base(it);
+                let undone = history.undone((context, client), suspicion, suspects, is_known).await;
+                if suspicion == Suspicion::Stale && !undone.is_empty() {
+                    bail!(Refusal::BadInput(format!(
+                        "nothing was published, as another owner changed {} before `{name}` left it \
+                         out, and this folder has something else; copy that owner's here, or add \
+                         --allow-revert",
+                        named(&undone)
+                    )));
+                }
+                reverted.extend(undone);
+            }
         }
         if reverted.is_empty() {
             return Ok(());
@@ -105,11 +135,11 @@ impl Candidate<'_> {
             named(&deepest(reverted))
         );
         let device = bases.of(None).filter(|_| self.is_watched && base.is_some());
-        let is_own_work = |path: &&SharePath| {
+        let is_from_elsewhere = |path: &&SharePath| {
             let by = |base: &Option<Base>| self.judge(path, &mine, &newest, base.as_ref());
             (by(&base), by(&device)) == (Change::Revert, Change::Safe)
         };
-        if changed.iter().any(is_own_work) {
+        if changed.iter().any(is_from_elsewhere) {
             let why = format!(
                 "{undone}, which this device published from another folder; watch that one, or go \
                  back to this one by sharing it once without --watch"
@@ -117,33 +147,48 @@ impl Candidate<'_> {
             return Err(anyhow::Error::from(Refusal::BadInput(why)).context(Moved));
         }
         bail!(Refusal::BadInput(format!(
-            "{undone}, from `{publisher}`, which this device has not published as it is there; share \
-             an exact copy of that before you change it, share only your own work with --path, or \
-             add --allow-revert"
+            "{undone}, from `{publisher}`; make this folder an exact copy of that and share it before \
+             you change it, share only your own work with --path, or add --allow-revert"
         )))
     }
 
-    /// Whether the newest version came whole from `folder`, or was replaced by one that did before
-    /// the group was restored.
-    fn has_seen_all(&self, bases: &Bases, folder: Option<&Path>) -> bool {
-        bases.in_step_after(folder).is_some_and(|follows| {
-            !self.is_by_another
+    fn is_by_another(&self) -> bool {
+        self.share.publisher != *self.myself
+    }
+
+    /// Whether the newest version is the last that this home knows to have published, or was replaced
+    /// by that before the group was restored. The publisher's name does not tell: a home can go back.
+    fn follows_own(&self, bases: &Bases) -> bool {
+        bases.last().is_some_and(|(root, follows)| {
+            root == self.share.newest.root
                 || (self.share.unconfirmed.is_some() && follows >= self.share.number)
         })
     }
 
-    /// The paths that differ, but for those that the excludes account for.
-    fn changed<'e>(&self, mine: &'e Entries, newest: &'e Entries) -> Vec<&'e SharePath> {
+    /// The paths that differ, and apart from them those that were excluded until now. Those that are
+    /// excluded from now on are in neither.
+    fn changed<'e>(
+        &self,
+        mine: &'e Entries,
+        newest: &'e Entries,
+    ) -> (Vec<&'e SharePath>, Vec<&'e SharePath>) {
         let earlier_excludes = self.rules.earlier();
-        let all = newest.iter().chain(mine.iter().filter(|(it, _)| !newest.contains_key(*it)));
-        let is_changed = |(path, kind): &(&SharePath, &Kind)| {
-            let (own, theirs) = (mine.get(*path), newest.get(*path));
-            let excludes = if own.is_some() { &earlier_excludes } else { &*self.rules.excludes };
+        let (mut changed, mut returning) = (Vec::new(), Vec::new());
+        let added = mine.iter().filter(|(it, _)| !newest.contains_key(*it));
+        for (path, kind) in newest.iter().chain(added) {
+            let (own, theirs) = (mine.get(path), newest.get(path));
             let is_a_new_way = theirs.is_none() && !self.scope.covers(path);
-            let is_no_change = path.is_root() || is_same(own, theirs) || is_a_new_way;
-            !is_no_change && !excludes.hide(path, kind.is_folder())
-        };
-        all.filter(is_changed).map(|(path, _)| path).collect()
+            if path.is_root() || is_same(own, theirs) || is_a_new_way {
+                continue;
+            }
+            let excludes = if own.is_some() { &earlier_excludes } else { &*self.rules.excludes };
+            if !excludes.hide(path, kind.is_folder()) {
+                changed.push(path);
+            } else if own.is_some() {
+                returning.push(path);
+            }
+        }
+        (changed, returning)
     }
 
     /// `path` differs between `mine` and `newest`.
@@ -194,52 +239,10 @@ impl Candidate<'_> {
              published ({error}); --allow-revert replaces that version unseen"
         )))
     }
-
-    /// Those of `files` whose bytes a recent version had, as after a copy that kept no dates.
-    async fn published_before(
-        &self,
-        context: &Context,
-        client: &Client,
-        files: &[(&SharePath, &Kind)],
-    ) -> Result<Vec<SharePath>> {
-        if files.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (name, everything) = (&self.share.name, Selection::default());
-        let search = async |version: &Contents| {
-            let entries = version.entries(self.scope).await?;
-            let old = files.iter().filter(|(path, own)| is_same(Some(own), entries.get(*path)));
-            Ok(old.map(|(path, _)| (*path).clone()).collect::<Vec<_>>())
-        };
-        for earlier in client.versions(name.clone()).await?.iter().skip(1).take(VERSIONS_SEARCHED) {
-            let root = Some(earlier.version.root);
-            // A version that no running peer holds cannot be searched.
-            let old = as_owner(context, client, name, root, &everything, &search).await;
-            if let Some(old) = old.ok().filter(|old| !old.is_empty()) {
-                return Ok(old);
-            }
-        }
-        Ok(Vec::new())
-    }
 }
 
 impl std::fmt::Display for Moved {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("the share has moved")
-    }
-}
-
-/// Times do not count, as many a copy loses them. Versions before release 0.3 have no modes.
-fn is_same(one: Option<&Kind>, other: Option<&Kind>) -> bool {
-    match (one, other) {
-        (Some(Kind::File(one)), Some(Kind::File(other))) => {
-            let [one_has, other_has] = [one, other].map(|it| it.attributes);
-            let lacks_a_mode = one_has.modified.is_none() || other_has.modified.is_none();
-            one.content() == other.content()
-                && (lacks_a_mode || one_has.executable == other_has.executable)
-        }
-        (Some(Kind::Link(one)), Some(Kind::Link(other))) => one.target() == other.target(),
-        (Some(Kind::Folder(_)), Some(Kind::Folder(_))) | (None, None) => true,
-        _ => false,
     }
 }

@@ -17,7 +17,7 @@ const FILE_LINES: usize = 1_000_000;
 /// Decides which paths a version leaves out.
 #[derive(Debug, Default)]
 pub struct Excludes {
-    /// From `--exclude`. These have the last word.
+    /// From `--exclude`. An exception here undoes none of the ignore file's patterns.
     given: Patterns,
     listed: Patterns,
     /// Earlier texts of the ignore file.
@@ -29,6 +29,8 @@ pub struct Excludes {
 pub(super) enum Choice {
     Shared,
     Excluded,
+    /// The ignore file leaves it out, against an exception among the given patterns.
+    Disputed,
     /// Only an earlier text of the ignore file leaves it out.
     Withheld,
 }
@@ -37,7 +39,7 @@ impl Excludes {
     /// The file in a share's top folder that holds its patterns.
     pub const FILE: &str = ".countdownignore";
 
-    /// The patterns in `folder`'s [`Self::FILE`], and then `given`.
+    /// The patterns in `folder`'s [`Self::FILE`], and `given`.
     pub fn of(folder: &Path, given: &[String]) -> Result<Self, LibraryError> {
         Ok(Self::new(&Self::read(folder)?, given, &[]))
     }
@@ -97,7 +99,8 @@ impl Excludes {
         match self.given.leaves_out(path, is_folder) {
             Some(true) => Choice::Excluded,
             None if leaves_out(&self.listed) => Choice::Excluded,
-            None if self.former.iter().any(leaves_out) => Choice::Withheld,
+            Some(false) if leaves_out(&self.listed) => Choice::Disputed,
+            _ if self.former.iter().any(leaves_out) => Choice::Withheld,
             _ => Choice::Shared,
         }
     }

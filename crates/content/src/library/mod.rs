@@ -89,6 +89,8 @@ pub struct Shared {
     pub skipped: Vec<Unshareable>,
     /// What only an earlier text of the ignore file left out. See [`Excludes::new`].
     pub withheld: Vec<SharePath>,
+    /// Links that [`ShareOptions::only`] leads through. The version lacks what lies behind them.
+    pub links_on_the_way: Vec<SharePath>,
     /// The first item of [`ShareOptions::only`] that is not on disk and was not in the share.
     pub unmatched: Option<String>,
     /// The files that stay as they were, as they are being written. Empty without

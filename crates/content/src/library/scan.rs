@@ -26,6 +26,7 @@ pub(super) struct Scan {
     pub left_out: Vec<LeftOut>,
     pub unshareable: Vec<Unshareable>,
     pub withheld: Vec<SharePath>,
+    pub links_on_the_way: Vec<SharePath>,
 }
 
 pub(super) struct ScannedFolder {
@@ -62,6 +63,7 @@ enum Seen {
     LeftOut(LeftOut),
     Unshareable(Unshareable),
     Withheld(SharePath),
+    LinkOnTheWay(SharePath),
     Nothing,
 }
 
@@ -112,6 +114,7 @@ impl Scanner<'_> {
                         Seen::LeftOut(left_out) => scan.left_out.push(left_out),
                         Seen::Unshareable(unshareable) => scan.unshareable.push(unshareable),
                         Seen::Withheld(path) => scan.withheld.push(path),
+                        Seen::LinkOnTheWay(path) => scan.links_on_the_way.push(path),
                         Seen::Nothing => {}
                     }
                 }
@@ -197,12 +200,17 @@ impl Scanner<'_> {
         match self.excludes.choose(Path::new(path.as_str()), is_folder) {
             Choice::Shared => {}
             Choice::Excluded => return Ok(Seen::Nothing),
+            Choice::Disputed => {
+                let what = "listed in `.countdownignore`, which no exception of --exclude undoes";
+                return Ok(Seen::LeftOut(LeftOut { path, what }));
+            }
             Choice::Withheld => return Ok(Seen::Withheld(path)),
         }
         let status = status?;
         // A file or a link with the name of a folder on the way is outside the scope.
         if !is_folder && !self.only.covers(&path) {
-            return Ok(Seen::Nothing);
+            let is_link = status.kind == FileType::Symlink;
+            return Ok(if is_link { Seen::LinkOnTheWay(path) } else { Seen::Nothing });
         }
         let link = match status.kind {
             _ if is_a_working_name(name) => Err("a working file of `countdown get`"),
@@ -263,7 +271,7 @@ fn is_folder(dir: &File, name: &CStr) -> bool {
     Status::within(dir, name).is_ok_and(|status| status.kind == FileType::Directory)
 }
 
-/// Something in a shared folder that no share can hold.
+/// Something in a shared folder that no share can hold, or that its excludes disagree on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LeftOut {
     pub path: SharePath,

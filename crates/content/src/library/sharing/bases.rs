@@ -48,7 +48,15 @@ struct Publication {
     follows: u64,
     device: Stored,
     /// The latest comes last.
-    folders: Vec<(PathBuf, Stored)>,
+    folders: Vec<KnownFolder>,
+}
+
+#[derive(Clone)]
+struct KnownFolder {
+    path: PathBuf,
+    base: Stored,
+    /// Whether the device's base has somebody else's work that this one may lack.
+    is_overtaken: bool,
 }
 
 /// Where a base is.
@@ -87,7 +95,7 @@ impl Library {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let mut bases = Bases::load(&share_dir);
-        let mut device = Stored { root: Hash::default(), address: None };
+        let mut device = Stored::NONE;
         for (scope, root) in parts {
             let version = StoredVersion::open(share_dir.clone(), *root).ok();
             let version = version.filter(|version| !version.is_in_format_1());
@@ -128,16 +136,24 @@ impl Bases {
         self.pending.iter().rev().map(|it| (it.root, it.follows))
     }
 
-    /// If all of the version that this device last published came from `folder`, the number of the
-    /// version that it replaced. Without `folder`, any of the device's will do.
-    pub fn in_step_after(&self, folder: Option<&Path>) -> Option<u64> {
-        let last = self.last.as_ref()?;
-        (last.base(folder).root == last.root).then_some(last.follows)
+    /// The version that this device last published, and the number of the one that it replaced.
+    pub fn last(&self) -> Option<(Hash, u64)> {
+        self.last.as_ref().map(|last| (last.root, last.follows))
+    }
+
+    /// Whether all of that version came from `folder`. Without one, any of the device's will do.
+    pub fn is_in_step(&self, folder: Option<&Path>) -> bool {
+        self.last.as_ref().is_some_and(|last| last.base(folder).root == last.root)
+    }
+
+    /// Whether the device has gone on from somebody else's version in other folders than `folder`.
+    pub fn is_overtaken(&self, folder: &Path) -> bool {
+        self.last.as_ref().is_some_and(|last| last.known(folder).is_some_and(|it| it.is_overtaken))
     }
 
     /// If `root` is the version that this device last published, the number of the one that it replaced.
     pub fn replaced_by(&self, root: Hash) -> Option<u64> {
-        self.last.as_ref().filter(|last| last.root == root).map(|last| last.follows)
+        self.last().filter(|(last, _)| *last == root).map(|(_, follows)| follows)
     }
 
     /// The base of `folder`, or else the device's.
@@ -178,11 +194,12 @@ impl Bases {
     }
 
     /// Adds the bases that go with `version`. That is `reading` of `folder` laid over `earlier`, if
-    /// that is given. [`Self::save`] them once `builder` is committed.
+    /// that is given. It is to replace `newest`, which has the number `follows`. [`Self::save`] them
+    /// once `builder` is committed.
     pub(super) fn propose(
         &mut self,
         (version, earlier): (Top, Option<Hash>),
-        follows: u64,
+        (newest, follows): (Option<Hash>, u64),
         (folder, reading): (&Path, &Reading),
         builder: &mut Builder,
     ) -> Result<(), LibraryError> {
@@ -199,11 +216,24 @@ impl Bases {
         let is_alike = old_own.map(|it| it.root) == old_device.map(|it| it.root);
         let own = if is_alike { device } else { next(old_own)? };
 
+        let is_overtaking = newest.is_some() && newest != self.last_root();
+        let is_overtaken = own.root != device.root && (is_overtaking || self.is_overtaken(folder));
+
         let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
-        if let Some(at) = last.and_then(|last| last.position(folder)) {
+        if is_overtaking {
+            // A folder that was refused must not pass on what another is about to publish.
+            for tried in self.pending.iter().flat_map(|it| &it.folders) {
+                if position(&folders, &tried.path).is_none() {
+                    let base = old_device.unwrap_or(Stored::NONE);
+                    folders.push(KnownFolder { base, ..tried.clone() });
+                }
+            }
+            folders.iter_mut().for_each(|it| it.is_overtaken = true);
+        }
+        if let Some(at) = position(&folders, folder) {
             folders.remove(at);
         }
-        folders.push((folder.into(), own));
+        folders.push(KnownFolder { path: folder.into(), base: own, is_overtaken });
         folders.drain(..folders.len().saturating_sub(MAX_FOLDERS));
         self.pending.retain(|it| it.root != version.root);
         self.pending.push(Publication { root: version.root, follows, device, folders });
@@ -238,6 +268,11 @@ impl Bases {
 }
 
 impl Base {
+    /// That of a version, if the folder held all of it.
+    pub fn root(&self) -> Hash {
+        self.0.root
+    }
+
     /// What the folder had at `path`. `None` if that was never read, or cannot be recalled.
     pub fn seen_at(&self, path: &SharePath) -> Option<Option<Kind>> {
         let top = self.0.top(Wait::Yes).ok()?;
@@ -254,20 +289,15 @@ impl Base {
 
 impl Publication {
     fn base(&self, folder: Option<&Path>) -> Stored {
-        folder.and_then(|it| self.position(it)).map_or(self.device, |at| self.folders[at].1)
+        folder.and_then(|it| self.known(it)).map_or(self.device, |it| it.base)
     }
 
-    /// A folder is known by its name, as a link to it may be changed, or else by where that leads.
-    fn position(&self, folder: &Path) -> Option<usize> {
-        let names = || self.folders.iter().map(|(name, _)| name);
-        names().rposition(|name| name == folder).or_else(|| {
-            let place = folder.canonicalize().ok()?;
-            names().rposition(|name| name.canonicalize().is_ok_and(|it| it == place))
-        })
+    fn known(&self, folder: &Path) -> Option<&KnownFolder> {
+        position(&self.folders, folder).map(|at| &self.folders[at])
     }
 
     fn bases(&self) -> impl Iterator<Item = Stored> {
-        self.folders.iter().map(|(_, base)| *base).chain([self.device])
+        self.folders.iter().map(|it| it.base).chain([self.device])
     }
 
     fn write(&self, out: &mut Vec<u8>) {
@@ -275,22 +305,28 @@ impl Publication {
         out.extend(self.follows.to_le_bytes());
         self.device.write(out);
         out.push(self.folders.len() as u8);
-        for (folder, base) in &self.folders {
-            write_text(folder.as_os_str().as_bytes(), out);
-            base.write(out);
+        for folder in &self.folders {
+            write_text(folder.path.as_os_str().as_bytes(), out);
+            folder.base.write(out);
+            out.push(folder.is_overtaken.into());
         }
     }
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {
         let (root, follows, device) = (Hash(body.array()?), body.u64()?, Stored::read(body)?);
         let folders = (0..body.u8()?)
-            .map(|_| Ok((OsStr::from_bytes(body.text()?).into(), Stored::read(body)?)))
+            .map(|_| {
+                let (path, base) = (OsStr::from_bytes(body.text()?).into(), Stored::read(body)?);
+                Ok(KnownFolder { path, base, is_overtaken: body.u8()? != 0 })
+            })
             .collect::<Result<_, Truncated>>()?;
         Ok(Self { root, follows, device, folders })
     }
 }
 
 impl Stored {
+    const NONE: Self = Self { root: Hash([0; 32]), address: None };
+
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.root.0);
         out.push(self.address.is_some().into());
@@ -304,6 +340,14 @@ impl Stored {
         let (root, has_address) = (Hash(body.array()?), body.u8()? != 0);
         Ok(Self { root, address: has_address.then(|| Address::read(body)).transpose()? })
     }
+}
+
+/// A folder is known by its name, as a link to it may be changed, or else by where that leads.
+fn position(known: &[KnownFolder], folder: &Path) -> Option<usize> {
+    known.iter().rposition(|it| it.path == folder).or_else(|| {
+        let place = folder.canonicalize().ok()?;
+        known.iter().rposition(|it| it.path.canonicalize().is_ok_and(|it| it == place))
+    })
 }
 
 fn decode(bytes: &[u8]) -> Option<(Option<Publication>, Vec<Publication>)> {

@@ -142,7 +142,7 @@ impl Library {
                 std::path::absolute(&folder).map_err(LibraryError::unreadable(&run.folder))?;
             bases.propose(
                 (top, under.map(|it| it.root)),
-                number,
+                (options.newest.map(|it| it.root), number),
                 (&given, &reading),
                 &mut builder,
             )?;
@@ -157,12 +157,13 @@ impl Library {
         if options.number.is_some() {
             bases.save()?;
         }
-        let Scan { left_out, unshareable: skipped, withheld, .. } = scan;
+        let Scan { left_out, unshareable: skipped, withheld, links_on_the_way, .. } = scan;
         Ok(Shared {
             version: Version { root: top.root, files: totals.files, bytes: totals.bytes },
             left_out,
             skipped,
             withheld,
+            links_on_the_way,
             unmatched,
             unfinished,
             hashed_bytes,
