@@ -177,13 +177,10 @@ impl Dates {
         if !is_known && !self.looks_like_opened(path, file, date.0) {
             self.record_anew(key, Record { content, modified: date.0, date: date.0, used: 0 }, now);
         }
-        self.on_read(now);
     }
 
     pub fn on_read(&mut self, now: Modified) {
-        if now > self.last_read() {
-            self.record(LAST_READ, Record { used: now.0, ..Record::default() });
-        }
+        self.record(LAST_READ, Record { used: now.0.max(self.last_read().0), ..Record::default() });
     }
 
     fn date_of_change(

@@ -52,6 +52,12 @@ impl History {
         Ok(Self { folder, inner: Mutex::new((dates, log)), loaded: Mutex::new(loaded) })
     }
 
+    /// Notes that the device reads now. A file's time may be finer than [`now`], and an edit from
+    /// earlier in this tick must not look as if it came after.
+    pub fn on_read(&self) {
+        self.with(|dates, _| dates.on_read(modified(SystemTime::now())));
+    }
+
     /// Learns what the device's other mounts have shown and read meanwhile.
     pub fn take_in_others(&self) {
         let ((dates, log), loaded) = (&mut *self.inner.lock(), &mut *self.loaded.lock());
@@ -61,7 +67,7 @@ impl History {
             tracing::warn!(
                 "the other mounts' records cannot be read, so every change is late: {error}"
             );
-            dates.on_read(now());
+            dates.on_read(modified(SystemTime::now()));
         }
     }
 
@@ -186,6 +192,18 @@ fn warn(error: &io::Error) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_edit_just_before_a_read_is_never_after_it() {
+        let top = tempfile::tempdir().unwrap();
+        let (history, file) = (History::open(top.path().into()).unwrap(), top.path().join("f"));
+        for _ in 0..100 {
+            fs::write(&file, "edit").unwrap();
+            let edited = modified(file.metadata().unwrap().modified().unwrap());
+            history.on_read();
+            assert!(edited <= history.with(|dates, _| dates.last_read()));
+        }
+    }
 
     #[test]
     fn logs_stay_small_and_those_of_ended_mounts_are_merged() {

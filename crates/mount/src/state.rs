@@ -224,14 +224,14 @@ impl State {
         self.note_delivered(&view, &path, &Kind::File(entry));
         history::await_date(date, entry.attributes.modified).await;
         self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
-        self.has_read.store(true, Ordering::Relaxed);
+        self.note_read();
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
     }
 
     /// A job goes on making things from what it has read for as long as it keeps its mount.
     pub fn on_end(&self) {
         if self.has_read.load(Ordering::Relaxed) {
-            self.history.with(|dates, now| dates.on_read(now));
+            self.history.on_read();
         }
     }
 
@@ -364,7 +364,7 @@ impl State {
 
     /// Something may be made from what the mount gives now.
     fn note_read(&self) {
-        self.history.with(|dates, now| dates.on_read(now));
+        self.history.on_read();
         self.has_read.store(true, Ordering::Relaxed);
     }
 
