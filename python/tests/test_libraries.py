@@ -145,3 +145,11 @@ def test_a_mapping_finds_a_key_in_either_spelling(share, fs):
     mapping = fs.get_mapper(share({"e\u0301": b"1"}))
     for key in ("e\u0301", "\u00e9"):
         assert mapping.getitems([key], on_error="return") == {key: b"1"}
+
+
+@pytest.mark.xfail(reason="fsspec's mapping omits every error: see zarr2-swallows-refusal.md")
+def test_a_mapping_of_references_omits_no_refused_key(spent, fs):
+    references = {name: [f"countdown://{spent}/{name}", 0, 1] for name in "fg"}
+    mapping = fsspec.filesystem("reference", fo=references, fs=fs).get_mapper()
+    with pytest.raises((ExhaustedError, RuntimeError)):
+        mapping.getitems(["f", "g"], on_error="omit")

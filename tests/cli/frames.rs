@@ -107,3 +107,20 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
         assert_eq!(with_count(21).unwrap(), digest("reel/").unwrap(), "{name}");
     }
 }
+
+/// Expected to fail: see `journal/bugs/ffmpeg-xerror-succeeds.md`.
+#[test]
+#[should_panic(expected = "a short clip")]
+fn ffmpeg_fails_at_a_gateways_refusal_of_an_hls_segment() {
+    let cluster = Cluster::new();
+    let ffmpeg = |line: &str| {
+        let mut ffmpeg = cluster.command("ffmpeg");
+        Ran::of(ffmpeg.env_remove("http_proxy").arg("-xerror").args(line.split(' ')), "").code
+    };
+    fs::create_dir(cluster.path("reel")).unwrap();
+    let segments = "-c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0 reel/clip.m3u8";
+    assert_eq!(ffmpeg(&format!("-f lavfi -i testsrc=s=64x64:d=2 {segments}")), 0);
+    cluster.share(&[]);
+    let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(5)));
+    assert_ne!(ffmpeg(&format!("-i {}clip.m3u8 -f null -", gateway.first_line)), 0, "a short clip");
+}
