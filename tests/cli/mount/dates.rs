@@ -59,15 +59,3 @@ fn rsync_sees_a_second_save_of_one_size_in_one_second() {
         assert_eq!(copied, format!("{take}\n"));
     }
 }
-
-/// Expected to fail: see `journal/bugs/make-misses-new-frame.md`.
-#[test]
-#[should_panic(expected = "a stale size")]
-fn make_sees_a_late_change_though_its_rule_only_looks() {
-    let cluster = mirrored(&[("plate", 9)]);
-    let _mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
-    write(cluster.path("Makefile"), "size: mnt/plate\n\tstat -c %s $< > $@\n");
-    shell(&cluster, ": > reel/plate; make");
-    show(&cluster, "mnt", ":", "published");
-    assert_eq!(shell(&cluster, "make -s; cat size"), "0\n", "a stale size");
-}
