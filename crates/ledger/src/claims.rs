@@ -75,14 +75,4 @@ impl Ledger {
         self.own_copies(share, peer)
             .find_map(|it| Some((it.versions.get(root)?.version, &it.scope)))
     }
-
-    /// Drops the marks of the versions that the share's mirrors are no longer said to hold.
-    pub(crate) fn trim_damaged(&mut self, share: ShareId) {
-        let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());
-        for mark in Vec::from_iter(self.format6.damaged.range(all).copied()) {
-            if self.claim(share, mark.1, mark.2).is_none() {
-                self.format6.damaged.remove(&mark);
-            }
-        }
-    }
 }

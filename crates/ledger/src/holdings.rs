@@ -104,6 +104,16 @@ impl Ledger {
         latest.chain(narrower.flat_map(|((_, peer), all)| all.iter().map(|copy| (*peer, copy))))
     }
 
+    /// Drops the marks of the versions that the share's mirrors are no longer said to hold.
+    fn trim_damaged(&mut self, share: ShareId) {
+        let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());
+        for mark in Vec::from_iter(self.format6.damaged.range(all).copied()) {
+            if !self.own_copies(share, mark.1).any(|copy| copy.has(mark.2)) {
+                self.format6.damaged.remove(&mark);
+            }
+        }
+    }
+
     /// Goes in the order of [`Self::own_copies`].
     fn retain_copies(
         &mut self,
