@@ -46,6 +46,12 @@ pub struct Selection {
     padded: Vec<String>,
 }
 
+impl From<Scope> for Selection {
+    fn from(scope: Scope) -> Self {
+        Self { scope: Some(scope), padded: Vec::new() }
+    }
+}
+
 impl Paths {
     /// The scope is `None` if neither option was given. An empty path or list is refused, so that
     /// a script's unset variable never stands for the whole share.

@@ -1,9 +1,10 @@
 //! `grant`, `delegate` and `top-up`.
 
 use anyhow::Result;
+use countdown_client::Client;
 use countdown_content::Measure;
 use countdown_model::command::Issue;
-use countdown_model::{CapId, Name, Refusal, limits};
+use countdown_model::{CapId, Hash, Name, Refusal, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
@@ -77,22 +78,49 @@ struct Wanted {
 
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
+        let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let root = match &self.version {
             Some(name) => Some(name.resolve(&client, &self.share).await?),
             None => None,
         };
+        let granted = self.grant(context, &client, issue.clone(), root, &asked).await;
+        let may_be_in_parts = asked.scope.is_none()
+            && !self.follow
+            && matches!(
+                granted.as_ref().map_err(|it| it.downcast_ref()),
+                Err(Some(Refusal::Unavailable(_)))
+            );
+        if may_be_in_parts
+            && let Some((root, parts)) =
+                scope::held_in_parts(context, &client, &self.share, root).await
+        {
+            context.out.note(
+                "no one peer holds it all, so this names the mirrors' paths, which have every file",
+            );
+            return self.grant(context, &client, issue, Some(root), &parts.into()).await;
+        }
+        granted
+    }
+
+    async fn grant(
+        &self,
+        context: &Context,
+        client: &Client,
+        mut issue: Issue,
+        root: Option<Hash>,
+        asked: &Selection,
+    ) -> Result<()> {
         let mut measure = None;
         if self.wanted.needs_sizes() {
-            let (scope, size) = scope::measure(context, &client, &self.share, root, &asked).await?;
+            let (scope, size) = scope::measure(context, client, &self.share, root, asked).await?;
             (issue.scope, measure) = (scope, Some(size));
         } else {
-            issue.scope = scope::check_grant(context, &client, &self.share, root, &asked).await?;
+            issue.scope = scope::check_grant(context, client, &self.share, root, asked).await?;
         }
         let grant = async |issue| match root {
-            Some(root) => client.grant_version(self.share, root, issue).await,
-            None if self.follow => client.grant_following(self.share, issue).await,
-            None => client.grant(self.share, issue).await,
+            Some(root) => client.grant_version(self.share.clone(), root, issue).await,
+            None if self.follow => client.grant_following(self.share.clone(), issue).await,
+            None => client.grant(self.share.clone(), issue).await,
         };
         self.wanted.conclude(issue, measure, grant, context.out).await
     }

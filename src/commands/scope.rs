@@ -71,6 +71,35 @@ pub async fn measure(
     .await
 }
 
+/// The paths of the share's mirrors, if together they have every file of the version `root`, or else
+/// of the newest, which is then named. The ledger cannot tell, as it sees no names.
+pub async fn held_in_parts(
+    context: &Context,
+    client: &Client,
+    name: &Name,
+    root: Option<Hash>,
+) -> Option<(Hash, Scope)> {
+    let (share, mirrors) =
+        tokio::try_join!(client.share(name.clone()), client.mirrors(name.clone())).ok()?;
+    let version = match root {
+        None => Some(share.newest).filter(|_| share.unconfirmed.is_none())?,
+        Some(root) => {
+            let kept = client.kept_versions(name.clone()).await.ok()?;
+            kept.iter().find(|it| it.root == root)?.view?.version
+        }
+    };
+    let parts = || mirrors.iter().map(|it| &it.scope).filter(|it| **it != Scope::everything());
+    let paths = parts().flat_map(Scope::paths).cloned().collect();
+    let all = Scope::new(paths, parts().flat_map(Scope::frames).cloned().collect()).ok()?;
+    let count = async |contents: &Contents| match contents {
+        Contents::Local(_) => Ok(contents.measure(&all).await?.files),
+        Contents::Listed(capability) => Ok(capability.walk(None).await?.measure().files),
+    };
+    let files =
+        as_owner(context, client, name, Some(version.root), &all.clone().into(), count).await;
+    (files.ok()? == version.files).then_some((version.root, all))
+}
+
 /// An owner that has no copy of the share lists it, under a capability that lasts as long as `work`.
 pub async fn as_owner<T>(
     context: &Context,

@@ -41,12 +41,20 @@ struct Record {
 #[derive(Clone)]
 pub struct Turns {
     shared: Arc<Semaphore>,
+    checks: Arc<Semaphore>,
     own: Arc<Mutex<BTreeMap<DeviceId, Arc<Semaphore>>>>,
 }
 
 impl Turns {
     pub fn new() -> Self {
-        Self { shared: Arc::new(Semaphore::new(SHARED_TURNS)), own: Arc::default() }
+        let places = |count| Arc::new(Semaphore::new(count));
+        Self { shared: places(SHARED_TURNS), checks: places(SHARED_TURNS), own: Arc::default() }
+    }
+
+    /// For a look at a copy that should be whole, before it asks for a turn. So at a start only a few
+    /// of those are ahead of a new version.
+    pub async fn queue_check(&self) -> Option<OwnedSemaphorePermit> {
+        self.checks.clone().acquire_owned().await.ok()
     }
 
     /// An owner with a limit has only its own turn, so that two copies never count on the same room.

@@ -186,8 +186,21 @@ impl Replicator {
         start: Start,
         mut common: Common,
     ) -> (Name, Ended) {
-        let _turn = common.turns.take(&appointment.sponsor).await;
         let (share, version) = (appointment.share.clone(), appointment.newest.root);
+        // They are in the order of their shares' numbers, and thousands of tasks may be asking.
+        let has_moved_on = |all: &Vec<Appointment>| {
+            let own = all.binary_search_by_key(&appointment.share_id, |it| it.share_id);
+            own.is_ok_and(|at| all[at].target.revision > appointment.target.revision)
+        };
+        let _check = match start {
+            Start::MayBeWhole => tokio::select! {
+                biased;
+                place = common.turns.queue_check() => place,
+                _ = common.latest.wait_for(has_moved_on) => return (share, Ended::default()),
+            },
+            _ => None,
+        };
+        let _turn = common.turns.take(&appointment.sponsor).await;
         let mut attempt = Attempt::new(&self, &appointment);
         if let Start::From(seen) = start {
             attempt.build_on(seen);
@@ -202,10 +215,8 @@ impl Replicator {
         let is_asked_anew = |it: &Appointment| {
             it.share == share && it.must_verify && it.target.revision > appointment.target.revision
         };
-        let (mut latest, target) = (common.latest.clone(), appointment.target);
-        let has_moved_on =
-            |it: &Appointment| it.share == share && it.target.revision > target.revision;
-        let moved_on = async { drop(latest.wait_for(|all| all.iter().any(has_moved_on)).await) };
+        let mut latest = common.latest.clone();
+        let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
         let result = tokio::select! {
             biased;
             result = attempt.run(moved_on) => result,

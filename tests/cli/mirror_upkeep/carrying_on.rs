@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::mirrored;
-use crate::common::{Cluster, write};
+use crate::common::{Cluster, assert_same_folders, eventually, write};
 use crate::true_copies::shell;
 
 #[test]
@@ -80,4 +80,50 @@ fn an_adopted_folder_is_served_in_place_through_a_link_to_its_new_disk() {
     shell(&cluster, "cp -r adopted larger; rm -r adopted; ln -s larger adopted");
     cluster.admin().ok("mirror verify reel");
     shell(&cluster, "test -z \"$(find homes/peer-1/mirrors -name plate)\"");
+}
+
+#[test]
+fn a_new_version_does_not_wait_for_the_checks_at_a_start() {
+    let cluster = Cluster::with(1, 0);
+    let admin = cluster.admin();
+    write(cluster.path("reel/f"), "first");
+    for share in (0..18).map(|number| format!("slow-{number}")).chain(["reel".into()]) {
+        admin.ok(&format!("share reel --name {share}"));
+        admin.ok(&format!("mirror add {share} --to peer-1 --no-wait"));
+    }
+    eventually("all are copied", || {
+        let rows = admin.json("mirror list");
+        rows.as_array()?.iter().all(|row| row["state"] == "complete").then_some(())
+    });
+    cluster.stop("peer-1");
+    // Whoever opens a pipe waits, as on a disk that hangs.
+    shell(
+        &cluster,
+        "for f in homes/peer-1/library/shares/slow-*/*.folders; do rm $f; mkfifo $f; done",
+    );
+    cluster.restart("peer-1");
+    write(cluster.path("reel/f"), "second");
+    let ran = admin.run("share reel --name reel --wait");
+    cluster.kill("peer-1");
+    assert_eq!(ran.code, 0, "{ran:?}");
+}
+
+#[test]
+fn mirrors_of_single_folders_add_up_to_a_grant_of_the_share_only_if_they_have_every_file() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, owner) = (cluster.admin(), cluster.device("peer-3"));
+    ["one/cut", "two/cut"].iter().for_each(|file| write(cluster.path("reel").join(file), file));
+    for share in ["reel", "half"] {
+        owner.ok(&format!("share reel --name {share}"));
+        owner.ok(&format!("mirror add {share} --to peer-1 --path one"));
+    }
+    owner.ok("mirror add reel --to peer-2 --path two");
+    cluster.stop("peer-3");
+    admin.ok("remove peer-3 --transfer-to admin");
+
+    admin.refused(6, "grant half --to agent-1 --reads 100");
+    admin.refused(6, "grant reel --to agent-1 --reads 100 --follow");
+    let cap = admin.ok("grant reel --to agent-1 --passes 1");
+    cluster.agent(1).ok(&format!("get {cap} out"));
+    assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
 }
