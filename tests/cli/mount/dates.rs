@@ -59,3 +59,18 @@ fn rsync_sees_a_second_save_of_one_size_in_one_second() {
         assert_eq!(copied, format!("{take}\n"));
     }
 }
+
+/// Expected to fail: see `journal/bugs/make-misses-new-frame.md`.
+#[test]
+#[should_panic(expected = "a stale size")]
+fn a_script_sees_a_late_change_though_it_only_looks() {
+    const RULE: &str = "test size -nt mnt/plate || stat -c %s mnt/plate > size; cat size";
+    let cluster = mirrored(&[("plate", 9)]);
+    let _mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
+    shell(
+        &cluster,
+        &format!(": > reel/plate; until test later -nt reel/plate; do touch later; done; {RULE}"),
+    );
+    show(&cluster, "mnt", ":", "published");
+    assert_eq!(shell(&cluster, RULE), "0\n", "a stale size");
+}
