@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::failover::Failover;
 use crate::peers::Request;
-use crate::routes::Route;
+use crate::routes::{Route, Table};
 use crate::timing::{FETCH_LIMIT, FETCH_ROUTING_LIMIT};
 use crate::{Capability, Client, unexpected};
 
@@ -94,15 +94,35 @@ impl Fetcher {
         on_direct: impl FnOnce(),
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
-        let started = Instant::now();
+        let mut on_direct = Some(on_direct);
+        loop {
+            let on_direct = || on_direct.take().into_iter().for_each(|tell| tell());
+            let once =
+                self.fetch_once((reader, root), is_for_a_mirror, &operation, on_direct, &verify);
+            if let Some(fetched) = once.await.transpose() {
+                return fetched;
+            }
+        }
+    }
+
+    /// `None` if it failed by another reader's routes, which turned out to be past renewing.
+    async fn fetch_once<T>(
+        &self,
+        (reader, root): (CapId, Hash),
+        is_for_a_mirror: bool,
+        operation: &Operation,
+        on_direct: impl FnOnce(),
+        verify: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<Option<T>, Refusal> {
+        let (started, operation) = (Instant::now(), operation.clone());
         let path = operation.path().ok_or(Refusal::NotHere)?.clone();
         let routing = async {
-            tokio::try_join!(self.route(reader, is_for_a_mirror, &path), self.leaves.any())
+            tokio::try_join!(self.route((reader, root), is_for_a_mirror, &path), self.leaves.any())
         };
         let ((capability, route), any) = timeout(FETCH_ROUTING_LIMIT, routing)
             .await
             .unwrap_or_else(|_| Err(self.client.second_link().why_late()))?;
-        if route.peers.is_empty() {
+        if route.peers.is_empty() && route.table.routes.wider.is_none() {
             capability.route_cache().refresh(&route.table, true, started);
             return Err(Refusal::NoPeer);
         }
@@ -111,11 +131,12 @@ impl Fetcher {
         } else {
             0
         };
-        if (0..route.peers.len()).all(|index| route.role(index) == Role::Publisher) {
+        let is_direct = (0..route.peers.len()).all(|index| route.role(index) == Role::Publisher);
+        if is_direct && route.table.routes.wider.is_none() {
             on_direct();
         }
         let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
-        let deadline = Instant::now() + FETCH_LIMIT;
+        let (deadline, table) = (Instant::now() + FETCH_LIMIT, route.table.clone());
         let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);
         // A source that is merely slow would be no quicker for the reader.
         failover.patience = FETCH_LIMIT;
@@ -123,14 +144,18 @@ impl Fetcher {
         if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted)) {
             self.leaves.renew();
         }
-        fetched
+        let is_borrowed = capability.id() != reader;
+        if fetched.is_err() && is_borrowed && capability.route_cache().is_refused(&table) {
+            return Ok(None);
+        }
+        fetched.map(Some)
     }
 
-    /// Any reader's routes serve for all that its paths cover, so a crowd that reads the same shots
+    /// Any reader's routes serve for all that its paths cover in its versions, so a crowd that reads the same shots
     /// asks for them about once.
     async fn route(
         &self,
-        reader: CapId,
+        (reader, root): (CapId, Hash),
         is_for_a_mirror: bool,
         path: &SharePath,
     ) -> Result<(Capability, Arc<Route>), Refusal> {
@@ -144,8 +169,13 @@ impl Fetcher {
         trim(&mut self.folders.lock(), MAX_FOLDERS);
         if earlier != reader {
             let capability = self.reader(earlier);
+            let serves = |table: &Table| {
+                table.terms().scope.covers(path)
+                    && (table.named().is_some() || table.terms().root == root)
+                    && !capability.route_cache().is_refused(table)
+            };
             match capability.route(path).await {
-                Ok(route) if route.table.terms().scope.covers(path) => {
+                Ok(route) if serves(&route.table) => {
                     return Ok((capability, route));
                 }
                 _ => drop(self.folders.lock().put(folder, reader)),

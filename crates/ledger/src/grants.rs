@@ -114,7 +114,8 @@ impl Ledger {
         let live = in_force.iter().filter(|slot| !self.caps.is_revoked(**slot));
         let mut ids = Vec::from_iter(live.map(|slot| self.caps.id(*slot)));
         let wanted = (total.max(1) as usize).saturating_sub(ids.len());
-        let more = wanted.min(sources.saturating_sub(in_force.len())).min(LEAVES_AT_ONCE);
+        let placed = in_force.iter().filter(|slot| !self.is_left_at_former_sources(**slot));
+        let more = wanted.min(sources.saturating_sub(placed.count())).min(LEAVES_AT_ONCE);
         if more + ids.len() == 0 {
             let fault = "this mirror's earlier fetches still have units out; try later";
             return Err(Refusal::Unavailable(fault.into()));
@@ -135,5 +136,19 @@ impl Ledger {
             ids.extend(self.issue(call, AuditAction::GrantedFetches, &model, COUNT, &holders));
         }
         Ok(Done::Issued(ids))
+    }
+
+    /// Whether a revoked leaf has units only at peers that are no longer appointed. Their places went
+    /// with them, and a dead one never gives its units back.
+    fn is_left_at_former_sources(&self, leaf: Slot) -> bool {
+        if self.replays_format5() || !self.caps.is_revoked(leaf) {
+            return false;
+        }
+        let (share, mut holders) = (self.caps[leaf].share, self.receipt(&[leaf]).held_by);
+        let on_demand = self.format5.on_demand.of(share).appointments;
+        let is_source =
+            |peer| self.shares.appointment(share, peer).is_some() || on_demand.contains_key(&peer);
+        holders.retain(|it| it.units > 0);
+        !holders.is_empty() && !holders.iter().any(|it| self.member(it.device).is_ok_and(is_source))
     }
 }

@@ -10,14 +10,15 @@ use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::habits::{Guess, Habits, REGION_PIECES};
 
 /// The most misses of one leaf that cause a fetch, beyond the reads that it was served.
 const UNSERVED_MISSES: usize = 16;
-/// A miss whose fetch has ended takes about this long at most to get its unit and be served.
-const TO_BE_SERVED: Duration = Duration::from_millis(500);
+/// While no fetch for a leaf is under way, one of those is forgiven this often. A job that was killed
+/// never pays for its misses, and must not shut its capability out.
+const FORGIVING: Duration = Duration::from_secs(1);
 /// Each unit that a leaf spends lets a region be read ahead for it. It can save up this many pieces.
 const MAX_EARNED: u64 = 32 * REGION_PIECES;
 /// The most guesses about one leaf that are acted on at once.
@@ -41,6 +42,8 @@ struct State {
     owed: usize,
     /// Those of them whose fetch has yet to end.
     under_way: usize,
+    /// When a fetch last ended, or a miss was last forgiven.
+    idle_since: Option<Instant>,
     earned: u64,
     habits: Habits,
 }
@@ -73,26 +76,36 @@ impl Readers {
 
 impl Reader {
     /// Waits until the leaf may cause another fetch. Dropping the permit gives that back. Fails if
-    /// its holder seems to have given up the misses that it owes for, or if those find no source.
+    /// the misses that it owes for find no source.
     pub async fn permit(&self) -> Result<SemaphorePermit<'_>, Refusal> {
-        let given_up = async {
+        let forgiving = async {
             loop {
-                let was_idle = self.state.lock().under_way == 0;
-                sleep(TO_BE_SERVED).await;
-                if was_idle && self.state.lock().under_way == 0 {
-                    break;
-                }
+                sleep_until(self.forgive(Instant::now())).await;
             }
         };
         tokio::select! {
             biased;
             () = self.stranded.notified() => Err(Refusal::NoPeer),
+            never = forgiving => never,
             permit = self.misses.acquire() => Ok(permit.expect("it is never closed")),
-            () = given_up => Err(Refusal::NotHere),
         }
     }
 
-    /// A fetch has begun. Only a served read, or its failure, gives its permit back.
+    /// Forgives what is due, and says when more may be.
+    fn forgive(&self, now: Instant) -> Instant {
+        let state = &mut *self.state.lock();
+        let Some(mut since) = state.idle_since.filter(|_| state.under_way == 0) else {
+            return now + FORGIVING;
+        };
+        while state.owed > 0 && since + FORGIVING <= now {
+            self.repay_in(state);
+            since += FORGIVING;
+        }
+        state.idle_since = Some(since);
+        if state.owed > 0 { since + FORGIVING } else { now + FORGIVING }
+    }
+
+    /// A fetch has begun. Only a served read, its failure or time gives its permit back.
     pub fn charge(&self, permit: SemaphorePermit) {
         permit.forget();
         let state = &mut *self.state.lock();
@@ -102,7 +115,7 @@ impl Reader {
     /// A fetch that has failed has pushed nothing out of the cache, and so is free.
     pub fn on_fetched(&self, fetched: &Result<(), Refusal>) {
         let state = &mut *self.state.lock();
-        state.under_way -= 1;
+        (state.under_way, state.idle_since) = (state.under_way - 1, Some(Instant::now()));
         if let Err(refusal) = fetched {
             if refusal.outcome() == Outcome::Unavailable {
                 self.stranded.notify_waiters();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Instant;
 
 use countdown_client::RawPeer;
 use countdown_model::group::Endpoint;
@@ -165,10 +166,11 @@ async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) ->
 }
 
 #[tokio::test]
-async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
+async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches_and_one_a_second() {
     const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
-    let (mirror, cap) = (with_pieces(&cluster, 4 * ASKED), cluster.grant(1_000));
+    let (mirror, cap) = (with_pieces(&cluster, 5 * ASKED), cluster.grant(1_000));
+    let began = Instant::now();
     for round in 0.. {
         // No fetch ends until the holder has gone.
         cluster.pause("admin");
@@ -185,7 +187,17 @@ async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
     }
     let served = cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
     let pieces = cache_of(&cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
-    assert!(pieces <= 16 + served, "{pieces} pieces for {served} reads");
+    let seconds = began.elapsed().as_secs();
+    assert!(pieces <= 16 + served + seconds, "{pieces} pieces for {served} reads in {seconds} s");
+
+    // It is not shut out for that.
+    for _ in 0..20 {
+        let mut peer = ask(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
+        if !matches!(peer.next().await.unwrap().0, FromPeer::Refused { .. }) {
+            return;
+        }
+    }
+    panic!("the mirror fetches nothing more for it");
 }
 
 #[tokio::test]

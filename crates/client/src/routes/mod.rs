@@ -13,7 +13,7 @@ mod table;
 use std::sync::{Arc, OnceLock};
 
 use countdown_model::query::{Answer, Breadth, Query, Routes};
-use countdown_model::{Backoff, CapId, DeviceId, Refusal, Scope, SharePath};
+use countdown_model::{Backoff, CapId, DeviceId, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use score::Home;
@@ -97,6 +97,11 @@ impl RouteCache {
         let slots = self.slots.lock();
         let slot = slots.peek(&table.about).filter(|_| !table.is_replaced())?;
         slot.failure.clone().or_else(|| slot.asking.as_ref().map(|_| self.group.why_late()))
+    }
+
+    /// Whether the group has refused to renew `table`, as it does once it has forgotten the capability.
+    pub fn is_refused(&self, table: &Table) -> bool {
+        self.failure(table).is_some_and(|refusal| refusal.outcome() != Outcome::Unavailable)
     }
 
     fn ask_again(

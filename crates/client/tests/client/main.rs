@@ -4,6 +4,7 @@
 mod blocks;
 mod downloads;
 mod failover;
+mod fetching;
 mod homes;
 mod listings;
 mod mixed;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_client::{Capability, Client, Options};
 use countdown_content::{MemorySource, Source, Unserved, Wait};
-use countdown_model::command::Holding;
+use countdown_model::command::{Done, Holding};
 use countdown_model::following::Named;
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::query::{
@@ -56,6 +56,8 @@ pub struct State {
     /// Makes the grantor name only the peers that cover the path asked about, as for a share with
     /// too many mirrors for one answer.
     pub partial_routes: bool,
+    /// A capability whose record has been collected.
+    pub forgotten: Option<CapId>,
     pub route_queries: u64,
     pub status_queries: u64,
 }
@@ -175,6 +177,15 @@ impl World {
                     if self.state().no_majority && !matches!(query, Query::Routes { .. }) =>
                 {
                     FromGrantor::Reply { id, position: 1, result: Err(Refusal::NoMajority) }
+                }
+                ToGrantor::Call { id, call: Call::Query(Query::Routes { cap, .. }) }
+                    if self.state().forgotten == Some(cap) =>
+                {
+                    FromGrantor::Reply { id, position: 1, result: Err(Refusal::Revoked) }
+                }
+                ToGrantor::Call { id, call: Call::Command { .. } } => {
+                    let result = Ok(Reply::Done(Done::Issued(vec![CAP])));
+                    FromGrantor::Reply { id, position: 1, result }
                 }
                 ToGrantor::Call { id, call: Call::Query(query) } => {
                     let result = Ok(Reply::Answer(self.answer(query)));

@@ -142,6 +142,18 @@ fn no_mirror_gets_more_than_a_window_for_each_source_or_passes_a_leaf_on() {
 }
 
 #[test]
+fn a_dead_source_that_was_dismissed_keeps_no_mirror_from_its_leaves() {
+    let (mut world, leaves) = with_a_cache();
+    world.refill("p0", report(leaves[0], 0, 0, 8));
+    PEERS.iter().for_each(|peer| drop(world.ok("owner", dismiss(peer))));
+    world.ok("owner", appoint("cache", scope(&["a"])));
+    assert!(world.show(leaves[0]).units.outstanding > 0);
+    // The publisher is its only source now.
+    let fresh = world.issued("cache", take_leaves(64));
+    assert!(fresh.len() == 1 && !leaves.contains(&fresh[0]));
+}
+
+#[test]
 fn a_mirror_with_both_appointments_fetches_the_paths_of_both_until_they_change() {
     let mut world = World::new();
     world.appoint("p0", &["a"]);
