@@ -51,7 +51,7 @@ class Node:
         self.cluster, self.name, self.ip = cluster, name, cluster.new_ip()
         self.home, self.runtime = cluster.folder / name, cluster.folder / "runtime" / name
         self.process, self.role, self.log = None, [], cluster.folder / f"{name}.log"
-        self.lies, self.is_hidden = "", False
+        self.lies, self.is_hidden, self.is_paused = "", False, False
         self.key = self.must("id")["key"]
 
     @property
@@ -94,8 +94,12 @@ class Node:
     def start(self):
         """Starts the process, or wakes it."""
         if self.process:
+            if self.is_paused:
+                self.cluster.note("wake", node=self.name)
+            self.is_paused = False
             return self.process.send_signal(signal.SIGCONT)
-        self.cluster.note("start", node=self.name)
+        self.is_paused = False
+        self.cluster.note("start", node=self.name, ip=self.ip)
         with open(self.log, "a") as log:
             if self.lies:
                 self.process = self.lie(self.lies, f"{self.ip}:7400", CACHE_BYTES)
@@ -119,23 +123,24 @@ class Node:
 
     def pause(self):
         if self.process:
-            self.process.send_signal(signal.SIGSTOP)
             self.cluster.note("pause", node=self.name)
+            self.process.send_signal(signal.SIGSTOP)
+            self.is_paused = True
 
     def kill(self):
         if self.process:
             if (code := self.process.poll()) is not None:
                 self.cluster.note("crash", node=self.name, code=code)
+            self.cluster.note("kill", node=self.name)
             self.process.kill()
             self.process.wait()
             self.process = None
-            self.cluster.note("kill", node=self.name)
 
     def terminate(self):
+        self.cluster.note("terminate", node=self.name)
         self.process.terminate()
         until(f"{self.name} to stop", lambda: self.process.poll() is not None)
         self.process = None
-        self.cluster.note("terminate", node=self.name)
 
     def power_off(self):
         self.kill()
@@ -227,8 +232,8 @@ class Cluster:
         links = {link for one, other in pairs_of_sides for link in product(one, other)}
         links |= {(b, a) for a, b in links if both_ways}
         elements = ", ".join(f"{a} . {b}" for a, b in links if a != b)
-        nft(f"add element ip audit cuts {{ {elements} }}")
         self.note("cut", links=sorted(links))
+        nft(f"add element ip audit cuts {{ {elements} }}")
 
     def reconnect(self):
         nft("flush set ip audit cuts")

@@ -4,6 +4,7 @@ import zlib
 
 import judge
 import mirror_judge
+from reason_judge import SECOND, refusals_are_true
 from verdict import CHECKS
 
 CACHE = judge.CACHES[0]
@@ -25,7 +26,7 @@ def read(outcome="Served", content=CONTENT, start=0, **fields):
 
 
 def issue(cap, parent=None, start=0, share="reel", pinned=False):
-    terms = {"reads": 100, "parent": parent, "share": share, "pinned": pinned}
+    terms = {"reads": 100, "parent": parent, "share": share, "pinned": pinned, "pooled": False}
     return line("issue", start, cap=cap, holder="agent", **terms)
 
 
@@ -74,6 +75,10 @@ def tree(state="revoked", served=64, returned=36, kind="tree", **fields):
     return line(kind, 90, caps=[view | {"version": "reel"} | fields])
 
 
+def late(seconds: int, outcome: str, **fields) -> dict:
+    return read(outcome, start=seconds * SECOND, **fields)
+
+
 SOUND = [
     issue("a"),
     issue("child", "a"),
@@ -116,6 +121,19 @@ SOUND = [
     line("moved", cap="mover"),
     line("listing", names=["plate"]),
     line("last_copy", command="unshare", published="bytes", read="bytes"),
+    line("healed", 90),
+    line("kill", 10 * SECOND, node="grantor-1"),
+    line("no_majority", 10 * SECOND, peers=range(judge.PEERS)) | {"end": 20 * SECOND},
+    line("healed", 20 * SECOND),
+    late(11, "Overloaded"),
+    late(15, "NoMajority"),
+    line("pause", 30 * SECOND, node="peer-1"),
+    line("healed", 40 * SECOND),
+    late(35, "WindowHeld"),
+    late(35, "NoPeer"),
+    tree(id="mover", served=100, returned=0),
+    late(50, "Exhausted", cap="mover"),
+    line("topped_up", 60 * SECOND, cap="mover", reads=1),
 ]
 LIES = [line("lie", 5, lie=lie, to=to) for lie, to in judge.LIES]
 APPOINTED = line("appointed")
@@ -143,10 +161,18 @@ SPOILED = [
     (judge.versions_were_named, [issue("second", share="show"), read(cap="follower", root="late")]),
     (judge.versions_were_named, [tree(id="follower", version="late")]),
     (judge.versions_never_go_back, [opened("first", 9)]),
-    (judge.refusals_are_true, [read("Replaced")]),
-    (judge.refusals_are_true, [read("Replaced", start=7, root="last")]),
-    (judge.refusals_are_true, [read("Revoked")]),
-    (judge.refusals_are_true, [read("NoSuchPath")]),
+    (refusals_are_true, [read("Replaced")]),
+    (refusals_are_true, [read("Replaced", start=7, root="last")]),
+    (refusals_are_true, [read("Revoked")]),
+    (refusals_are_true, [read("NoSuchPath")]),
+    (refusals_are_true, [read("Exhausted", start=-5, cap="mover")]),
+    (refusals_are_true, [late(61, "Exhausted", cap="mover")]),
+    (refusals_are_true, [late(15, "Overloaded")]),
+    (refusals_are_true, [late(15, "WindowHeld")]),
+    (refusals_are_true, [late(35, "NoMajority")]),
+    (refusals_are_true, [late(35, "Corrupt")]),
+    (refusals_are_true, [late(50, "NoPeer")]),
+    (refusals_are_true, [late(50, "NotHere")]),
     (judge.nothing_crashes, [line("crash", node="grantor", code=101)]),
     (judge.batches_were_merged, [line("merger_fault")]),
     (judge.batches_were_merged, [line("merger_fault"), line("merged", batches=0)]),

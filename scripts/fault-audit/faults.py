@@ -228,6 +228,33 @@ class Round:
             self.wait()
 
     @kind
+    def no_majority_beside_the_leader_twice(self) -> None:
+        """It goes on answering, and no peer fails."""
+        for _ in range(2):
+            self.find_leader()
+            self.stop(self.followers[: self.minority + 1], [Node.kill, Node.pause])
+            with self.without_majority(self.peers):
+                time.sleep(5)
+            self.cluster.heal()
+            time.sleep(2)
+
+    @kind
+    def bursts_follow_top_ups(self) -> None:
+        """Each count has run out at the peer that then gets the burst."""
+        caps, peer = self.load.issue(20), self.random.randrange(len(self.cluster.copies))
+        for cap in caps:
+            self.load.order(cap, peer, *RUSH)
+        for cap in caps:
+            until("the end of a count", lambda cap=cap: self.load.is_spent(cap))
+            time.sleep(0.3)
+            self.load.order(cap, peer, 0, 0)
+            time.sleep(0.3)
+            self.load.top_up(cap, 1000)
+            self.load.order(cap, peer, 400, 500)
+        self.load.counted += caps
+        time.sleep(1)
+
+    @kind
     def power_cut_with_bad_disks(self):
         bad = self.random.sample(self.cluster.grantors, self.minority)
         for node in bad:

@@ -233,25 +233,6 @@ def versions_never_go_back(record: Record) -> Iterator[str]:
                 yield f"{who} went back from version {newest[who]} to {place}, under {cap}"
 
 
-def refusals_are_true(record):
-    """No fault may make a capability look revoked, used up or unknown, or its file look missing."""
-    for read in record.lines["read"]:
-        end = read["end"]
-        if read["outcome"] in ("UnknownCapability", "NotYours", "NoSuchPath", "Denied") or (
-            read["outcome"] == "Revoked" and record.asked_to_revoke(read["cap"]) >= end
-        ):
-            yield f"{read['cap']} was refused as {read['outcome']}"
-        if read["outcome"] == "Replaced" and record.overwritten_at(read["root"], "start") > end:
-            yield f"{read['cap']} was refused as Replaced in the newest version"
-    used_up = {read["cap"] for read in record.lines["read"] if read["outcome"] == "Exhausted"}
-    alone = {it["cap"]: it["reads"] for it in record.lines["issue"] if not it["parent"]}
-    for _, view in record.views():
-        spent = view["served"] + view["forfeited"]
-        is_alone = view["id"] in alone and view["id"] not in record.parents.values()
-        if is_alone and view["id"] in used_up and spent < alone[view["id"]]:
-            yield f"{view['id']} was refused as Exhausted, but only {spent} units were spent"
-
-
 def nothing_crashes(record):
     for line in record.lines["crash"] + record.lines["reader_ended"]:
         if line["code"] != 0:

@@ -38,6 +38,7 @@ class Load:
         words = ["delegate", parent.id] if parent else ["grant", share]
         terms = {"reads": reads, "share": share, "pinned": "--pin" in options}
         terms |= {"parent": parent and parent.id, "start": time.monotonic_ns()}
+        terms["pooled"] = "--pooled" in options
         rows = issuer.must(*words, "--to", *to, "--reads", reads, *options)
         for row in rows:
             self.cluster.note("issue", cap=row["id"], holder=row["holder"], **terms)
@@ -122,9 +123,16 @@ class Load:
         self.revoke_all(caps)
         if caps:
             self.look("look", caps[-1], self.cluster.agents[caps[-1].holder])
-        cap, reads = self.counted[1], self.random.randint(1, 100)
+        self.top_up(self.counted[1], self.random.randint(1, 100))
+
+    def top_up(self, cap: Cap, reads: int) -> None:
         self.cluster.note("top_up", cap=cap.id, reads=reads)
-        self.cluster.admin.call("top-up", cap.id, "--reads", reads)
+        if self.cluster.admin.call("top-up", cap.id, "--reads", reads)[0]:
+            self.cluster.note("topped_up", cap=cap.id, reads=reads)
+
+    def is_spent(self, cap: Cap) -> bool:
+        [view] = self.cluster.admin.must("tree", cap.id)
+        return view["free"] + view["outstanding"] == 0
 
     def look(self, kind: str, cap: Cap, asker: Node) -> list[dict]:
         """Records the figures of a subtree, as a grantor tells them to `asker`."""

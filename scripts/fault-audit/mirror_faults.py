@@ -193,12 +193,8 @@ class MirrorRound(Round):
             self.load.order(cap, first, 1, 10**6)
             self.load.order(cap, second, *RUSH)
 
-        def is_spent(cap: Cap) -> bool:
-            [view] = self.cluster.admin.must("tree", cap.id)
-            return view["free"] + view["outstanding"] == 0
-
         for cap in caps:
-            until("the end of a count", lambda cap=cap: is_spent(cap))
+            until("the end of a count", lambda cap=cap: self.load.is_spent(cap))
             self.cluster.note("moved", cap=cap.id)
         self.load.counted += caps
 

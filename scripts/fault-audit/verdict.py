@@ -4,6 +4,7 @@ from collections import Counter
 
 import judge
 import mirror_judge
+import reason_judge
 
 CHECKS = [
     judge.revocations_stay,
@@ -14,7 +15,7 @@ CHECKS = [
     judge.bytes_match,
     judge.versions_were_named,
     judge.versions_never_go_back,
-    judge.refusals_are_true,
+    reason_judge.refusals_are_true,
     judge.nothing_crashes,
     judge.batches_were_merged,
     judge.mergers_lied,
