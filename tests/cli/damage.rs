@@ -59,3 +59,20 @@ fn reading_what_a_publish_overwrote_says_so_and_raises_no_alert() {
     }
     assert_eq!(cluster.admin().json("status")["withdrawn"], json!([]));
 }
+
+#[test]
+fn a_mirrors_file_that_only_an_old_version_has_is_unavailable_while_it_is_away() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("f", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let read = format!("cat {} f", cluster.grant(100));
+    let root = cluster.admin().json("share reel --name reel")["version"].take();
+    let copy = cluster.path(&format!("homes/peer-1/mirrors/reel/{}/f", root.as_str().unwrap()));
+    write(cluster.path("reel/f"), "second version");
+    cluster.admin().ok("share reel --name reel --wait");
+
+    fs::rename(&copy, cluster.path("aside")).unwrap();
+    assert!(cluster.agent(1).refused(6, &read).contains("cannot read its copy of `f`"));
+    fs::rename(cluster.path("aside"), &copy).unwrap();
+    assert_eq!(cluster.agent(1).bytes(&read), noise("f", 10));
+}

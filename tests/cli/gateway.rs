@@ -124,7 +124,7 @@ fn a_file_that_is_away_or_changed_has_a_status_of_its_own() {
     fs::remove_file(cluster.path("reel/f")).unwrap();
     assert_eq!(gateway.get("f", &[]).outcome(), (503, "unavailable"));
     write(cluster.path("reel/f"), noise("other", 10));
-    assert_eq!(gateway.get("f", &[]).outcome(), (502, "corrupt"));
+    assert_eq!(gateway.get("f", &[]).outcome(), (502, "replaced"));
     write(cluster.path("reel/f"), noise("f", 10));
     assert_eq!(gateway.get("f", &[]).body, noise("f", 10));
 }
@@ -205,7 +205,10 @@ fn each_outcome_has_its_own_status_and_a_top_up_lets_the_gateway_carry_on() {
 
     cluster.admin().ok(&format!("top-up {} --reads 9", gateway.cap));
     eventually("the top-up works", || (gateway.get("b", &[]).status == 200).then_some(()));
-    write(cluster.path("reel/rotten"), "0123456789");
+    let rotten = cluster.path("reel/rotten");
+    let modified = rotten.metadata().unwrap().modified().unwrap();
+    write(&rotten, "0123456789");
+    fs::File::open(rotten).unwrap().set_modified(modified).unwrap();
     assert_eq!(gateway.get("rotten", &[]).outcome(), (502, "corrupt"));
     cluster.stop("admin");
     assert_eq!(gateway.get("c", &[]).outcome(), (503, "unavailable"));

@@ -71,10 +71,10 @@ pub enum Refusal {
     /// A fault of the caller's own machine, such as a full disk.
     #[error("{0}")]
     LocalFault(String),
-    /// The owner has published other bytes at this path, or none, and no peer kept the old ones.
+    /// The owner has saved other bytes at this path, or none, and no peer kept the old ones.
     #[error(
-        "`{0}` was replaced or deleted in a newer version of the share, and no peer has kept this \
-         one; ask for a capability for the newer version"
+        "`{0}` was replaced or deleted in a newer version of the share, which may be yet to be \
+         published, and no peer has kept this one; ask for a capability for the newer version"
     )]
     Replaced(SharePath),
     /// A read named a folder. Its time, in nanoseconds since 1970, is only the peer's word.

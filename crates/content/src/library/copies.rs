@@ -3,9 +3,11 @@
 //! | The copy | Holders are told | Withdrawn |
 //! |---|---|---|
 //! | Has other bytes | Corrupt | Yes |
+//! | Was saved again, and is yet to be shared | Replaced | Yes |
 //! | Is missing, or gives an I/O error | Unreadable | Yes |
 //! | Was overwritten or deleted for a newer version | Replaced | No: that is no damage |
 //!
+//! Nobody edits a mirror's store, so a copy in it never counts as replaced.
 //! A file stays withdrawn only until the range that failed verifies again.
 
 use countdown_model::{Refusal, ShareId, SharePath};
@@ -61,7 +63,7 @@ impl Library {
         let (share_dir, root, path) = (&version.share_dir, version.root, wanted.path);
         if let Some(note) = problems::find(share_dir, root, path) {
             if let Some(fault) = self.retry(share, version, &note)? {
-                return Err(fault.refusal(path).into());
+                return Err(refusal(version, path, fault));
             }
             problems::restore(share_dir, &note.problem);
         }
@@ -70,7 +72,7 @@ impl Library {
             Search::Superseded => Err(Refusal::Replaced(path.clone()).into()),
             Search::Failed(fault) => {
                 problems::withdraw(share_dir, root, path, wanted.blocks.range(), &fault);
-                Err(fault.refusal(path).into())
+                Err(refusal(version, path, fault))
             }
         }
     }
@@ -138,9 +140,26 @@ impl Library {
         if let Ok(file) = read(version, &recent::of(&version.share_dir, &copy)) {
             return Ok(Search::Found(file));
         }
-        let superseded = newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
+        let superseded = may_be_edited(version, &copy)
+            && newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
         Ok(if superseded { Search::Superseded } else { Search::Failed(fault) })
     }
+}
+
+/// What holders are told of a file that is withdrawn for `fault`.
+fn refusal(version: &StoredVersion, path: &SharePath, fault: Fault) -> Fault {
+    let is_edited = |copy: FileCopy| may_be_edited(version, &copy) && copy.was_saved_again(path);
+    match fault {
+        Fault::Damaged(_) if version.copy_of(path).ok().flatten().is_some_and(is_edited) => {
+            Refusal::Replaced(path.clone()).into()
+        }
+        _ => fault.refusal(path).into(),
+    }
+}
+
+/// Whether the copy lies in a shared or an adopted folder.
+fn may_be_edited(version: &StoredVersion, copy: &FileCopy) -> bool {
+    !copy.is_within(&version.share_dir.store(), &[])
 }
 
 /// Whether the change from `old` to the `newest` version explains why `old` cannot be read.

@@ -80,6 +80,15 @@ impl FileCopy {
         self.status(path).is_ok_and(|status| status.is_stamped(self.spot.stamp))
     }
 
+    /// Whether its name has a file that was written since it was hashed. Rot moves no time.
+    pub fn was_saved_again(&self, path: &SharePath) -> bool {
+        self.status(path).is_ok_and(|status| {
+            status.kind == FileType::RegularFile
+                && !status.is_stamped(self.spot.stamp)
+                && self.entry.attributes.modified != Some(status.modified)
+        })
+    }
+
     /// The length of its stored tree. A small file needs none.
     pub fn tree_bytes(&self) -> u64 {
         FileTree::of(self.entry.size).stored_bytes()

@@ -1,6 +1,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use countdown_content::Library;
 use countdown_model::Refusal;
@@ -8,10 +9,13 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::support::*;
 
+/// Changes one bit as rot does, which moves no time.
 fn flip(file: &Path, offset: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(file).unwrap(), [0]);
+    let modified = file.metadata().unwrap().modified().unwrap();
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+    file.set_modified(modified).unwrap();
 }
 
 fn corrupt<T>(name: &str) -> Result<T, Refusal> {
@@ -85,9 +89,23 @@ fn what_a_newer_version_overwrote_or_deleted_is_no_damage() {
     }
     assert_eq!(device.withdrawn(), [""; 0]);
 
-    device.write("kept", b"rot");
+    flip(&device.folder.join("kept"), 0);
     assert_eq!(old.cat("kept"), corrupt("kept"));
     assert_eq!(device.withdrawn(), ["kept"]);
+}
+
+#[test]
+fn a_save_that_is_yet_to_be_shared_is_not_called_damage() {
+    for saved in [&b"new"[..], b"longer"] {
+        let device = Device::with(&[("a", b"old")]);
+        let holder = device.publish().1;
+        device.write("a", saved);
+        File::open(device.folder.join("a")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        for holder in [device.restarted(&holder), holder] {
+            assert_eq!(holder.cat("a"), Err(Refusal::Replaced(path("a"))));
+        }
+        assert_eq!(device.withdrawn(), ["a"]);
+    }
 }
 
 #[test]
@@ -167,8 +185,13 @@ fn a_file_that_is_removed_resized_or_swapped_is_withdrawn_even_while_open() {
         let device = Device::with(&[("a", b"same")]);
         let holder = device.publish().1;
         assert_eq!(holder.cat("a").unwrap(), "same");
-        change(&device.folder.join("a"));
-        let refusal = if device.folder.join("a").exists() { corrupt } else { unreadable };
+        let file = device.folder.join("a");
+        let modified = file.metadata().unwrap().modified().unwrap();
+        change(&file);
+        if file.is_file() {
+            File::open(&file).unwrap().set_modified(modified).unwrap();
+        }
+        let refusal = if file.exists() { corrupt } else { unreadable };
         assert_eq!(holder.cat("a"), refusal("a"));
         assert_eq!(device.withdrawn(), ["a"]);
     }
