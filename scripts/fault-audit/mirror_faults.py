@@ -213,7 +213,7 @@ class MirrorRound(Round):
         owner.must("mirror", "add", share, "--to", self.caches()[0].name, "--on-demand")
         self.stop([owner], [Node.kill, Node.power_off])
         file.rename(file.with_name("renamed"))
-        owner.must("share", file.parent, "--name", share, "--allow-shrink")
+        owner.must("share", file.parent, "--name", share, "--allow-shrink", "--allow-unmirrored")
         file.with_name("renamed").unlink()
         self.load.revoke()
         for words in [["prune", share, "--keep", "1"], ["unshare", share, "--revoke"]]:

@@ -1,8 +1,10 @@
 //! Taking office, applying commands, and handing entries to the log.
 
-use countdown_ledger::{Ledger, Refused, Request, Step, Steps};
-use countdown_model::Refusal;
+use std::time::Duration;
+
+use countdown_ledger::{Ledger, Refused, Request, Step, Steps, unfinished};
 use countdown_model::command::{Command, Done};
+use countdown_model::{MIN_SILENCE, Refusal};
 use countdown_tables::{Found, Slot};
 
 use crate::advances::Advancer;
@@ -13,8 +15,12 @@ use crate::parking::Parking;
 use crate::sharing::Sharing;
 use crate::state::Allocator;
 use crate::waiting::Waiting;
+use crate::wanted::Wanted;
 
 impl Allocator {
+    /// How often to call [`Self::offer_leftovers`]: as late as a healthy peer's report can be.
+    pub const LEFTOVERS: Duration = MIN_SILENCE;
+
     /// Takes office with the ledger as [`Ledger::begin_epoch`] left it, once that is committed.
     /// The keys of its seals come from `secret`, which must be random and stored nowhere.
     pub fn new(ledger: Ledger, secret: [u8; 32]) -> Self {
@@ -22,8 +28,10 @@ impl Allocator {
             advancer: Advancer::new(secret),
             habits: Habits::default(),
             parking: Parking::default(),
+            leftovers: Default::default(),
             slice_in: None,
             waiting: Waiting::default(),
+            wanted: Wanted::default(),
             sharing: Sharing::new(&ledger),
             kept_for_log: 0,
             draft: Draft::new(ledger),
@@ -38,12 +46,18 @@ impl Allocator {
         let Request { position, by, id, .. } = request;
         let removals = self.draft.ledger.devices().removed.len();
         let result = self.draft.ledger.screen(&request).and_then(|()| {
-            self.make_room_for(&request.command);
+            let drawn = self.drawn_by(&request.command);
+            // Credit is only a cache, so it must not be why a count has too little to pass on.
+            for leaf in drawn.map(|drawn| self.leaves_that_hold(drawn)).unwrap_or_default() {
+                self.draft.return_credit(leaf);
+            }
             let step = Step::Command(Box::new(request));
             self.draft.log(&step);
             let Step::Command(request) = step else { unreachable!("it was just made") };
             let result = self.draft.effects.result.take().expect("a command has a result");
-            self.waiting.judge(&self.draft.ledger, &request, result)
+            let waits = drawn.is_some_and(|drawn| self.waits_for_peers(&request, drawn, &result));
+            let result = self.waiting.judge(&self.draft.ledger, &request, result);
+            if waits { Err(unfinished()) } else { result }
         });
         if let Some(refusal) = result.as_ref().err().cloned() {
             self.draft.log(&Step::Refused(Box::new(Refused { position, by, id, refusal })));
@@ -58,16 +72,25 @@ impl Allocator {
 
     /// Gives back the credit of leaves, and ends the enrolment of runs, that have not asked since
     /// the last call. So only a run that fell silent just before a change of leader ties up credit.
-    /// Also replaces the key of the seals, and offers parked lines the leftovers of their windows:
-    /// those wait for the leaf's next report, which a silent peer never sends.
+    /// Also replaces the key of the seals, ages waiting commands, and looks at every parked line, as
+    /// another leaf may have used up a ceiling above it.
     pub fn release_idle(&mut self, out: &mut Out) {
         self.advancer.end_idle(&mut self.draft);
         self.habits.age();
+        self.wanted.on_tick();
         self.draft.effects.freed.extend(self.parking.all().map(|parked| parked.demand.line.leaf));
         self.draft.effects.freed.dedup();
         self.draft
             .outbox
             .forget_unless(|run| matches!(self.draft.ledger.runs().find(run), Found::At(_)));
+        self.follow_up(out);
+    }
+
+    /// Offers parked lines the remainders that have been kept back since before the last call. Those
+    /// wait for the leaf's next report, which a silent peer never sends.
+    pub fn offer_leftovers(&mut self, out: &mut Out) {
+        self.leftovers.swap(0, 1);
+        self.draft.effects.freed.extend(std::mem::take(&mut self.leftovers[0]));
         self.follow_up(out);
     }
 
@@ -104,29 +127,42 @@ impl Allocator {
         }
     }
 
-    /// Credit is only a cache, so it must not be the reason that a count has too little to pass on.
-    /// Units that rest on peers are recalled too, though only a repeat of the command can have them.
-    fn make_room_for(&mut self, command: &Command) {
+    /// The count that `command` would take units from, and how many.
+    fn drawn_by(&self, command: &Command) -> Option<(Slot, u64)> {
         let caps = self.draft.ledger.caps();
-        let (count, units) = match command {
+        match command {
             Command::Delegate { parent, issue, pooled: false }
             | Command::DelegatePinned { parent, issue, pooled: false } => {
-                (caps.slot(*parent).ok(), issue.reads.saturating_mul(issue.to.len() as u64))
+                Some((caps.slot(*parent).ok()?, issue.reads.saturating_mul(issue.to.len() as u64)))
             }
-            Command::TopUp { cap, reads } => {
-                (caps.slot(*cap).ok().and_then(|slot| caps[slot].parent), *reads)
-            }
-            _ => return,
-        };
-        let helps = |count: &Slot| {
-            let own = caps[*count].units();
-            (own.free + 1..=own.free + own.outstanding).contains(&units)
-        };
-        for leaf in
-            count.filter(helps).map(|count| self.draft.ledger.pool(count)).unwrap_or_default()
-        {
-            self.draft.return_credit(leaf);
-            self.recall(leaf);
+            Command::TopUp { cap, reads } => Some((caps[caps.slot(*cap).ok()?].parent?, *reads)),
+            _ => None,
         }
+    }
+
+    /// The leaves that have units of `count` out, if it has `units` with those and not without.
+    fn leaves_that_hold(&self, (count, units): (Slot, u64)) -> Vec<Slot> {
+        let own = self.draft.ledger.caps()[count].units();
+        let helps = (own.free + 1..=own.free + own.outstanding).contains(&units);
+        if helps { self.draft.ledger.pool(count) } else { Vec::new() }
+    }
+
+    /// Whether the command lacked only units that peers may yet give back. It then recalls them.
+    fn waits_for_peers(
+        &mut self,
+        request: &Request,
+        drawn @ (count, _): (Slot, u64),
+        result: &Result<Done, Refusal>,
+    ) -> bool {
+        let lacks = matches!(result, Err(Refusal::TooFewLeft { .. }));
+        let leaves = if lacks { self.leaves_that_hold(drawn) } else { Vec::new() };
+        let is_recalled = self.wanted.contains(count);
+        let waits = !leaves.is_empty() && self.wanted.wait(count, request);
+        if !waits {
+            self.wanted.end(count, request);
+        } else if !is_recalled {
+            leaves.into_iter().for_each(|leaf| self.recall(leaf));
+        }
+        waits
     }
 }

@@ -86,16 +86,24 @@ impl Allocator {
                 self.serve_parked(LineRequest { leftover: false, ..demand });
             }
         }
+        if self.draft.ledger.caps().is_exhausted(slot) {
+            // Its lines may be in the queue of a count further up, which is only dry.
+            for demand in Vec::from_iter(self.parking.demands_of(slot)) {
+                self.serve_parked(demand);
+            }
+        }
         // Only lines that hold units are passed over, so the work does not grow with the queue.
         let (mut leftover, mut tickets) = (false, self.parking.tickets());
         while let Some(demand) = self.parking.next_for(Awaited::Window(slot), &mut tickets) {
-            let Ask { window, held, need, .. } = self.ask(&demand);
-            if need == 0 || policy::room(window, held, need, leftover) > 0 {
+            let ask = self.ask(&demand);
+            if ask.need == 0 || policy::room(ask, leftover) > 0 {
                 leftover |= self.serve_parked(LineRequest { leftover, ..demand });
-            } else if held == 0 {
+            } else if ask.held == 0 {
                 break;
             }
         }
+        self.leftovers[1].remove(&slot);
+        self.leftovers[0].extend(leftover.then_some(slot));
         leftover
     }
 
@@ -137,10 +145,11 @@ impl Allocator {
     }
 
     fn is_contended(&self, leaf: Slot) -> bool {
-        let mut counts = self.draft.ledger.caps().drawn_on(leaf);
-        self.parking.count() > 0
+        let is_awaited =
+            |count| self.parking.is_awaited(Awaited::Count(count)) || self.wanted.contains(count);
+        (self.parking.count() > 0 || !self.wanted.is_empty())
             && (self.parking.is_awaited(Awaited::Window(leaf))
-                || counts.any(|count| self.parking.is_awaited(Awaited::Count(count))))
+                || self.draft.ledger.caps().drawn_on(leaf).any(is_awaited))
     }
 
     fn top_up_credit(&mut self, leaf: Slot, target: u64) {

@@ -20,5 +20,6 @@ mod policy;
 mod sharing;
 mod state;
 mod waiting;
+mod wanted;
 
 pub use state::Allocator;

@@ -77,6 +77,10 @@ impl Parking {
         from.map(|(line, _)| *line).take_while(move |line| line.leaf == leaf)
     }
 
+    pub fn demands_of(&self, leaf: Slot) -> impl Iterator<Item = LineRequest> {
+        self.lines_of(leaf).map(|line| self.lines[&line].demand)
+    }
+
     /// It searches only if the run has any.
     pub fn lines_of_run(&self, run: RunId) -> Vec<LineKey> {
         let lines = self.all().filter(|parked| parked.demand.run == run);

@@ -8,6 +8,8 @@ use countdown_model::limits::{RESTING, WINDOW};
 
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const RESERVE: u64 = WINDOW - RESTING;
+/// Fewer peers than this never hold a whole window between them.
+const MIN_HOLDERS: u64 = 4;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
@@ -76,9 +78,11 @@ fn max_stocked(others: u64) -> u64 {
     (WINDOW - others) * RESTING / WINDOW
 }
 
-/// The same while reads wait. They may have the whole reserve, which a fast reader needs.
-fn max_held(others: u64) -> u64 {
-    max_stocked(others).max((WINDOW - others).min(RESERVE))
+/// The same while reads wait. They may have the reserve, which a fast reader needs, less a unit for
+/// each peer that the leaf's `lines` are short of. So it outlasts three silent peers: they keep 48, 14 and 1.
+fn max_held(others: u64, lines: u64) -> u64 {
+    let (left, kept) = (WINDOW - others, MIN_HOLDERS.saturating_sub(lines.max(2)));
+    max_stocked(others).max(left.min(RESERVE).saturating_sub(kept)).max(left.min(1))
 }
 
 /// The units that a leaf needs to carry on through the log, should a peer fall with the leader and
@@ -87,14 +91,14 @@ pub fn kept_for_log(sync: Duration) -> u64 {
     ((sync.as_secs_f64() * LOGGED_UNITS_A_SECOND) as u64).min(WINDOW - CREDIT_FOR_NEEDS)
 }
 
-/// How much of a `need` the window allows.
-pub fn room(window: u64, held: u64, need: u64, leftover: bool) -> u64 {
-    let room = max_held(window - held).saturating_sub(held);
+/// How much of the need the window allows.
+pub fn room(Ask { window, held, need, lines, .. }: Ask, leftover: bool) -> u64 {
+    let room = max_held(window - held, lines).saturating_sub(held);
     if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
 }
 
 pub fn allow(ask: Ask) -> Allowance {
-    let needed = room(ask.window, ask.held, ask.need, ask.contended && ask.leftover).min(ask.free);
+    let needed = room(ask, ask.contended && ask.leftover).min(ask.free);
     if ask.contended || needed < ask.need || ask.visit == Visit::Side {
         return Allowance { units: needed, credit: 0 };
     }
@@ -116,7 +120,7 @@ pub fn allow(ask: Ask) -> Allowance {
         ask.advanceable.map(|credit| credit.saturating_sub(needed + CREDIT_FOR_NEEDS));
     let units = needed + spare.min(advanceable.unwrap_or(spare));
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
-    let most = max_held(0).min(WINDOW - ask.kept_for_log);
+    let most = RESTING.min(WINDOW - ask.kept_for_log);
     let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(most) } else { 0 };
     Allowance { units, credit }
 }

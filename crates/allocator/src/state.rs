@@ -1,11 +1,13 @@
 //! What the allocator keeps, and what can be asked of it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
 use countdown_ledger::Ledger;
 use countdown_model::refill::Epoch;
 use countdown_model::{DeviceId, RunId};
+use countdown_tables::Slot;
 
 use crate::advances::Advancer;
 use crate::draft::Draft;
@@ -14,6 +16,7 @@ use crate::parking::Parking;
 use crate::policy;
 use crate::sharing::Sharing;
 use crate::waiting::Waiting;
+use crate::wanted::Wanted;
 
 /// One leader's decisions in one epoch.
 #[derive(Clone)]
@@ -22,9 +25,13 @@ pub struct Allocator {
     pub(crate) advancer: Advancer,
     pub(crate) habits: Habits,
     pub(crate) parking: Parking,
+    /// Leaves whose window may have a remainder that was kept back: since the last offer of
+    /// leftovers, and from before it.
+    pub(crate) leftovers: [BTreeSet<Slot>; 2],
     /// The entry that holds the latest slice of a large command, until that commits.
     pub(crate) slice_in: Option<u64>,
     pub(crate) waiting: Waiting,
+    pub(crate) wanted: Wanted,
     pub(crate) sharing: Sharing,
     pub(crate) kept_for_log: u64,
 }
@@ -64,6 +71,11 @@ impl Allocator {
     /// Roughly how much waits for a commit. The caller bounds it, by taking no more requests.
     pub fn uncommitted_bytes(&self) -> usize {
         self.draft.outbox.uncommitted_bytes()
+    }
+
+    /// Whether [`Self::offer_leftovers`] may have work.
+    pub fn has_leftovers(&self) -> bool {
+        self.leftovers.iter().any(|leaves| !leaves.is_empty())
     }
 
     /// Lines that wait for units to come back.

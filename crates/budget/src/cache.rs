@@ -11,7 +11,7 @@ use foldhash::fast::FixedState;
 
 use crate::account::Account;
 use crate::exchange::{Exchange, Heard};
-use crate::line::{Leaf, Line};
+use crate::line::{Leaf, Line, Waiter};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
 use crate::pacer::Urgency;
 use crate::stats::Via;
@@ -116,6 +116,7 @@ impl<W> Budget<W> {
         waiter: impl FnOnce() -> W,
         is_new: bool,
     ) -> Option<Taken> {
+        let batch = self.exchange.next_sequence();
         let (id, line) = match self.line_for(leaf) {
             Ok(found) => found,
             Err(refusal) => return Some(Err(refusal)),
@@ -123,12 +124,9 @@ impl<W> Budget<W> {
         if is_new {
             line.demand.on_read(now);
         }
-        let taken = match line.take() {
-            Some(terms) => Some(Ok(Unit { line: id, terms })),
-            None => line.standing_refusal().map(Err),
-        };
+        let taken = line.take().map(|terms| Ok(Unit { line: id, terms }));
         if taken.is_none() {
-            line.waiters.push_back((now, waiter()));
+            line.waiters.push_back(Waiter { since: now, batch, waker: waiter() });
             self.waiting += 1;
             self.stats.waited += 1;
         }
@@ -199,7 +197,7 @@ impl<W> Budget<W> {
             return;
         }
         for id in self.line_ids() {
-            self.refuse_waiters(id, &refusal);
+            self.refuse_waiters(id, &refusal, u64::MAX);
             self.change(now, id, Line::bar);
         }
         self.closed = Some(refusal);
@@ -331,9 +329,9 @@ impl<W> Budget<W> {
         let refused = line.on_update(now, update, &self.exchange);
         // Its units are of no use without the terms.
         no_room.iter().for_each(|_| line.bar());
-        if let Some(refusal) = refused.or(no_room) {
+        if let Some((refusal, up_to)) = no_room.map(|it| (it, u64::MAX)).or(refused) {
             self.review(now, id);
-            self.refuse_waiters(id, &refusal);
+            self.refuse_waiters(id, &refusal, up_to);
             if refusal == Refusal::Revoked {
                 self.remember_revoked(cap);
             }
@@ -357,7 +355,7 @@ impl<W> Budget<W> {
         add(&mut line.account);
         if line.account.totals().granted > before {
             let reads = line.account.free().min(line.waiters.len() as u64);
-            let wait = line.waiters.front().map(|(since, _)| now.saturating_sub(*since));
+            let wait = line.waiters.front().map(|first| now.saturating_sub(first.since));
             self.stats.on_refill(via, reads, wait);
             if self.closed.is_none() && !self.revoked.iter().any(|set| set.contains(&cap)) {
                 line.on_units(now);
@@ -376,10 +374,10 @@ impl<W> Budget<W> {
         let Some(line) = self.lines.get_mut(&id) else { return };
         while !line.waiters.is_empty()
             && let Some(terms) = line.take()
-            && let Some((_, waiter)) = line.waiters.pop_front()
+            && let Some(waiter) = line.waiters.pop_front()
         {
             self.waiting -= 1;
-            self.woken.push_back((waiter, Ok(Unit { line: id, terms })));
+            self.woken.push_back((waiter.waker, Ok(Unit { line: id, terms })));
         }
         line.shed(now, path);
         let urgency = line.urgency(now, path);
@@ -401,7 +399,7 @@ impl<W> Budget<W> {
                 continue;
             };
             line.timer = None;
-            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.exchange.pacer) {
+            while let Some((waiter, refusal)) = line.pop_overdue(now, &self.exchange) {
                 self.waiting -= 1;
                 self.stats.timed_out += 1;
                 self.woken.push_back((waiter, Err(refusal)));
@@ -430,10 +428,13 @@ impl<W> Budget<W> {
         self.urgency = self.urgency.max(Urgency::Soon);
     }
 
-    fn refuse_waiters(&mut self, id: LineId, refusal: &Refusal) {
+    /// Refuses the reads that came before the batch `up_to` left. The line asks again for the rest.
+    fn refuse_waiters(&mut self, id: LineId, refusal: &Refusal, up_to: u64) {
         let Some(line) = self.lines.get_mut(&id) else { return };
-        self.waiting -= line.waiters.len();
-        self.woken.extend(line.waiters.drain(..).map(|(_, waiter)| (waiter, Err(refusal.clone()))));
+        while let Some(waiter) = line.waiters.pop_front_if(|waiter| waiter.batch <= up_to) {
+            self.waiting -= 1;
+            self.woken.push_back((waiter.waker, Err(refusal.clone())));
+        }
     }
 
     fn remember_revoked(&mut self, cap: CapId) {

@@ -11,12 +11,10 @@ use countdown_model::{Backoff, CapId, DeviceId, LineId, Refusal, limits};
 use crate::Time;
 use crate::account::Account;
 use crate::exchange::Exchange;
-use crate::pacer::{Pacer, Urgency};
+use crate::pacer::{Pacer, Urgency, WAIT_LIMIT};
 use crate::stock::{Demand, Path};
 
-/// A read is refused once its line, or the whole run, has got nowhere for this long.
-const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
-/// The same, while the line's own replies are still leaving on a slow link.
+/// Takes the place of [`WAIT_LIMIT`] while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
 /// In a run that has long been cut off, a read still waits this long plus two refills.
 const MIN_WAIT: Duration = Duration::from_millis(50);
@@ -37,7 +35,7 @@ pub struct Line<W> {
     pub account: Account,
     pub terms: Option<Arc<Terms>>,
     pub demand: Demand,
-    pub waiters: VecDeque<(Time, W)>,
+    pub waiters: VecDeque<Waiter<W>>,
     /// Whether it is in the queue for the next batch.
     pub queued: bool,
     /// The time of its entry among the timers.
@@ -50,11 +48,21 @@ pub struct Line<W> {
     yielded_in: u64,
     /// No unit may be taken, whatever the account says.
     barred: bool,
-    /// The latest refusal, and when to ask again.
-    refused: Option<(Refusal, Time)>,
+    /// When to ask again, if the last answer was a refusal.
+    refused: Option<Time>,
     backoff: Backoff,
-    /// When it last got a unit or sent a reply.
+    /// When it last got a unit or a refusal, or sent a reply.
     progressed: Time,
+}
+
+/// A read that has no unit yet.
+#[derive(Clone, Debug)]
+pub struct Waiter<W> {
+    pub since: Time,
+    /// The run's first batch after the read came. Only what is committed with that, or later, can
+    /// refuse the read: an earlier word may have been overtaken by a top-up.
+    pub batch: u64,
+    pub waker: W,
 }
 
 /// The line's latest report.
@@ -98,12 +106,6 @@ impl<W> Line<W> {
         (!self.barred && self.account.take()).then(|| terms.clone())
     }
 
-    /// The refusal for one more read, if enough already wait to learn whether it still holds.
-    pub fn standing_refusal(&self) -> Option<Refusal> {
-        let crowded = self.waiters.len() as u64 >= limits::WINDOW;
-        self.refused.as_ref().filter(|_| crowded).map(|(refusal, _)| refusal.clone())
-    }
-
     pub fn on_served(&mut self, now: Time) {
         self.account.serve();
         self.demand.on_served(now);
@@ -124,8 +126,13 @@ impl<W> Line<W> {
         self.demand.end_stay();
     }
 
-    /// Takes in a verdict. Returns the refusal, if any, for reads that it leaves waiting.
-    pub fn on_update(&mut self, now: Time, update: Update, exchange: &Exchange) -> Option<Refusal> {
+    /// Takes in a verdict. Returns the refusal, if any, and the last [`Waiter::batch`] that it answers.
+    pub fn on_update(
+        &mut self,
+        now: Time,
+        update: Update,
+        exchange: &Exchange,
+    ) -> Option<(Refusal, u64)> {
         self.terms = self.terms.take().or(update.terms);
         self.demand.fetches = self.terms.as_ref().is_some_and(|terms| terms.root == ANY_LIVE);
         let refusal = match update.verdict {
@@ -148,9 +155,9 @@ impl<W> Line<W> {
         let may_change = matches!(update.verdict, Verdict::Exhausted | Verdict::NotAppointed);
         self.told.refused |= may_change && self.told.need > self.account.totals().granted;
         (self.parked, self.told.need, self.told.want) = (false, 0, 0);
-        self.refused = Some((refusal.clone(), now + self.backoff.next_delay()));
+        (self.progressed, self.refused) = (now, Some(now + self.backoff.next_delay()));
         self.demand.end_stay();
-        Some(refusal)
+        Some((refusal, if may_change { exchange.logged() } else { u64::MAX }))
     }
 
     /// A recall takes half of a large stock that is in use, so that a burst at another peer does not
@@ -198,18 +205,22 @@ impl<W> Line<W> {
         }
     }
 
-    /// The read that has waited too long, if there is one, with the reason.
-    pub fn pop_overdue(&mut self, now: Time, pacer: &Pacer) -> Option<(W, Refusal)> {
-        self.overdue_at(pacer).filter(|at| *at <= now)?;
-        let held = self.account.taken() > 0 || (self.parked && !pacer.is_cut_off(now));
-        let refusal = if held { Refusal::WindowHeld(Vec::new()) } else { Refusal::NoMajority };
-        self.waiters.pop_front().map(|(_, waiter)| (waiter, refusal))
+    /// The read that has waited too long, if there is one, with the reason. Peers are blamed only
+    /// if the grantors have committed since the read came, and still do.
+    pub fn pop_overdue(&mut self, now: Time, exchange: &Exchange) -> Option<(W, Refusal)> {
+        self.overdue_at(&exchange.pacer).filter(|at| *at <= now)?;
+        let Waiter { batch, waker, .. } = self.waiters.pop_front()?;
+        let grantors_work = batch <= exchange.logged() && exchange.pacer.keeps_up(now);
+        let held = grantors_work && (self.parked || self.account.taken() > 0);
+        Some((waker, if held { Refusal::WindowHeld(Vec::new()) } else { Refusal::NoMajority }))
     }
 
     pub fn urgency(&self, now: Time, path: Path) -> Urgency {
         let totals = self.account.totals();
         let (need, want) = self.asks(path);
-        let may_ask = self.refused.as_ref().is_none_or(|(_, until)| *until <= now);
+        // A connection that is full of waiting reads holds up its other capabilities.
+        let is_full = self.waiters.len() >= limits::READS_IN_FLIGHT;
+        let may_ask = is_full || self.refused.is_none_or(|until| until <= now);
         // A refusal is the answer to any number of reads, so one request is enough.
         let asked = self.told.need > totals.granted;
         let repeats = asked && self.refused.is_some();
@@ -263,7 +274,7 @@ impl<W> Line<W> {
             let forget = Some(self.forget_at()).filter(|at| *at > now);
             return self.demand.changes_at().or(forget).unwrap_or(now + WAIT_LIMIT);
         };
-        let retry = self.refused.as_ref().map(|(_, until)| *until).filter(|until| *until > now);
+        let retry = self.refused.filter(|until| *until > now);
         retry.map_or(overdue, |retry| retry.min(overdue))
     }
 
@@ -278,7 +289,7 @@ impl<W> Line<W> {
     }
 
     fn overdue_at(&self, pacer: &Pacer) -> Option<Time> {
-        let since = self.waiters.front()?.0.max(self.progressed);
+        let since = self.waiters.front()?.since.max(self.progressed);
         if self.account.taken() > 0 {
             return Some(since + BUSY_WAIT_LIMIT);
         }

@@ -13,6 +13,11 @@ use countdown_model::{Backoff, MIN_SILENCE, RoundTrip};
 use crate::Time;
 use crate::stock::Path;
 
+/// A read is refused once its line, or the whole run, has got nowhere for this long.
+pub const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
+/// Within that time, a run asks for a commit after this long at the latest, and allows as long for
+/// it. So it knows whether the grantors are to blame, however slow they once were.
+const MAX_CHECK: Duration = WAIT_LIMIT.checked_div(3).unwrap();
 /// The leader never counts as silent sooner than this. It falls between the link's ping and that
 /// ping's deadline, so the link first has time to leave a silent merger.
 const MIN_ANSWER_WAIT: Duration = MIN_SILENCE.saturating_mul(3).checked_div(2).unwrap();
@@ -118,6 +123,11 @@ impl Pacer {
         self.owed_since().is_some_and(|since| since + self.patience() <= now)
     }
 
+    /// Whether the grantors owe nothing that would explain why a read has waited in vain.
+    pub fn keeps_up(&self, now: Time) -> bool {
+        self.owed_since().is_none_or(|since| now < since + MAX_CHECK)
+    }
+
     /// Whether the run waits for something that was lost, and learns only from a commit that the
     /// group works again.
     pub fn awaits_recovery(&self) -> bool {
@@ -145,8 +155,11 @@ impl Pacer {
     /// When to probe the leader with one more batch, whose answer shows whether anything was lost.
     /// A run that is owed nothing does so only while `reads_wait`.
     pub fn probe_at(&self, reads_wait: bool) -> Option<Time> {
-        let waits = reads_wait || self.owed_since().is_some();
-        waits.then(|| self.last_sent + self.patience() + self.retry.current())
+        let wait = self.patience() + self.retry.current();
+        match self.owed_since() {
+            Some(_) => Some(self.last_sent + wait),
+            None => reads_wait.then(|| self.last_sent + wait.min(MAX_CHECK)),
+        }
     }
 
     pub fn on_probe(&mut self) {
@@ -218,7 +231,10 @@ impl Pacer {
         while let Some((_, sent)) = self.unlogged.pop_front_if(|(sequence, _)| *sequence <= logged)
         {
             if sent >= self.silence_ended {
+                // One outage is one sample.
+                let was_cut_off = sent + self.patience() <= now;
                 self.commit_time.sample(now.saturating_sub(sent));
+                self.silence_ended = if was_cut_off { now } else { self.silence_ended };
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use countdown_allocator::Allocator;
 use countdown_model::DeviceId;
 use countdown_model::command::{Command, RequestId};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -76,12 +77,15 @@ impl Replica {
         self.raft.wait(None).metrics(|it| it.last_quorum_acked.is_some(), "answered").await.ok()?;
         self.raft.client_write(Proposal::Epoch { token, at_unix_ms: (self.clock)() }).await.ok()?;
         let (mut in_flight, mut idle) = (FuturesUnordered::new(), interval(IDLE));
+        let mut leftovers = interval(Allocator::LEFTOVERS);
         idle.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        leftovers.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
                 Some(applied) = in_flight.next() => matches!(applied, Ok(Ok(_))).then_some(())?,
                 _ = idle.tick() => office.release_idle(),
+                _ = leftovers.tick() => office.offer_leftovers(),
                 steps = office.next_entry(self.costs()) => {
                     let (responder, applied) = ProgressResponder::complete_only();
                     self.raft.client_write_ff(Proposal::Steps(steps?), Some(responder)).await.ok()?;

@@ -13,6 +13,8 @@ use crate::Rank;
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 /// A new grantor has to copy the ledger first, and a new device may have a crowd ahead of it.
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
+/// How often a join that is past [`CALL_LIMIT`] looks whether it still has hope.
+const JOIN_REVIEW: Duration = Duration::from_millis(500);
 
 /// The open calls, by id. Each has a caller of type `C`.
 pub struct Calls<C> {
@@ -61,11 +63,24 @@ impl<C> Calls<C> {
         joins.for_each(|open| open.deadline = open.asked + MEMBERSHIP_LIMIT);
     }
 
+    /// Joins that have run out of time may have a place in some queue, and get a moment more.
+    pub fn prolong_joins(&mut self, now: Instant) {
+        for open in self.open.values_mut().filter(|open| open.is_join() && open.deadline <= now) {
+            open.deadline = (now + JOIN_REVIEW).min(open.asked + MEMBERSHIP_LIMIT);
+        }
+    }
+
+    /// This process did not run `from` then until `now`, which says nothing of the grantors.
+    pub fn on_pause(&mut self, from: Instant, now: Instant) {
+        self.open.values_mut().for_each(|open| open.deadline += now - from.max(open.asked));
+    }
+
     /// How keenly to dial for them. Devices join and ask questions in crowds, which would only
-    /// grow with each further socket.
-    pub fn rank(&self) -> Rank {
+    /// grow with each further socket. Only one that `ends_access` asks its questions ahead of them.
+    pub fn rank(&self, ends_access: bool) -> Rank {
         let rank = |open: &Open<C>| match open.call {
             Call::Command(..) if !open.is_join() => Rank::Command,
+            _ if ends_access => Rank::Command,
             _ => Rank::Device,
         };
         self.open.values().map(rank).min().unwrap_or(Rank::Spare)

@@ -98,6 +98,16 @@ impl Grantors {
         self.all.iter_mut().filter_map(|grantor| grantor.path.as_mut())
     }
 
+    /// Whether late work may only be waiting its turn: some grantor works or has yet to be tried, or
+    /// some grantor's machine answers, and no other says that there is no majority.
+    pub fn may_be_queued(&self) -> bool {
+        let is_untried = |it: &Grantor| it.path.is_none() && it.rests_until.is_none();
+        let is_slow = |it: &Grantor| it.is_crowded || it.path.is_some();
+        self.paths().any(Path::works)
+            || self.all.iter().any(is_untried)
+            || (self.all.iter().any(is_slow) && self.paths().all(|path| path.in_majority))
+    }
+
     /// The link has work, which is worth a place at a full grantor, and a dial of higher rank.
     pub fn on_work(&mut self) {
         let was_idle = std::mem::take(&mut self.is_idle);

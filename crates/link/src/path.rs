@@ -63,10 +63,10 @@ impl Path {
         (self.in_majority, self.in_step) = (in_majority, in_step && waited < GIVE_UP);
     }
 
-    /// The grantor has answered something that needs a majority.
+    /// The grantor has answered some work.
     pub fn on_answer(&mut self, now: Instant) {
         self.liveness.on_answer();
-        (self.in_majority, self.in_step, self.excused_until) = (true, true, now);
+        (self.in_step, self.excused_until) = (true, now);
     }
 
     /// Whether the link awaits an answer here, for as long as its work waits.

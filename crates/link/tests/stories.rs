@@ -7,11 +7,14 @@ use countdown_link::{Failure, Link, Output, Rank};
 use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
+use countdown_model::refill::{Batch, Notice};
 use countdown_model::{DeviceId, Refusal};
 
 const MS: Duration = Duration::from_millis(1);
 const LEADER: Option<Leader> = Some(Leader { device: key(0), term: 1 });
 const QUESTION: Call = Call::Query(Query::Relays);
+const JOIN: Call =
+    Call::Command(RequestId { floor: 0, nonce: 0 }, Command::Join { secret: [0; 32] });
 
 const fn key(grantor: u8) -> DeviceId {
     DeviceId([grantor; 32])
@@ -89,6 +92,32 @@ impl Device {
         }
         self.now = start + millis * MS;
         steps
+    }
+
+    /// Ends each dial to a grantor as `fate` says, and after how many milliseconds, until a call ends.
+    /// Gives the seconds that took, and the refusal.
+    fn dial_until_ended(
+        &mut self,
+        fate: fn(u8) -> (u32, Option<Failure>),
+    ) -> (u32, Option<Refusal>) {
+        let mut dials = Vec::new();
+        for millis in (0..).step_by(10) {
+            for (_, step) in self.wait(10) {
+                match step {
+                    Step::Dial(to, _) => dials.push((millis + fate(to).0, to)),
+                    Step::Call(to) => self.reply(to, None),
+                    Step::Ended(refusal) => return (millis / 1_000, refusal),
+                    _ => {}
+                }
+            }
+            for (_, to) in dials.extract_if(.., |(at, _)| *at <= millis) {
+                match fate(to).1 {
+                    Some(failure) => self.link.on_dial_failed(self.now, key(to), failure),
+                    None => self.welcome(to),
+                }
+            }
+        }
+        unreachable!()
     }
 
     fn step(&mut self, output: Output<()>) -> Option<Step> {
@@ -193,7 +222,7 @@ fn a_follower_that_says_it_is_in_step_is_believed_for_three_seconds() {
 #[test]
 fn a_join_waits_in_one_queue_for_as_long_as_a_crowd_lasts() {
     let mut device = Device::new();
-    device.call(Call::Command(RequestId { floor: 0, nonce: 0 }, Command::Join { secret: [0; 32] }));
+    device.call(JOIN);
     let dials = [(0, Step::Dial(1, Rank::Device)), (3_000, Step::Dial(2, Rank::Spare))];
     assert_eq!(device.wait(3_010), dials);
     let busy = Failure::NoRoom(Refusal::Unavailable("too many callers".into()));
@@ -203,4 +232,68 @@ fn a_join_waits_in_one_queue_for_as_long_as_a_crowd_lasts() {
     assert_eq!(device.wait(1_000), [(0, Step::Call(1)), (50, Step::Ping(1))]);
     device.reply(1, None);
     assert_eq!(device.wait(0), [(0, Step::Ended(None))]);
+}
+
+#[test]
+fn a_join_says_no_majority_only_once_every_grantor_has_failed_it() {
+    let join = |fate| {
+        let mut device = Device::new();
+        device.call(JOIN);
+        device.dial_until_ended(fate)
+    };
+    let in_a_queue = join(|_| (9_000, None));
+    let past_frozen_followers =
+        join(|to| if to == 0 { (0, None) } else { (9_000, Some(Failure::TimedOut)) });
+    assert_eq!((in_a_queue.1, past_frozen_followers.1), (None, None));
+    assert_eq!(join(|_| (0, Some(Failure::Lost))), (5, Some(Refusal::NoMajority)));
+    let (seconds, refusal) = join(|_| (3_000, Some(Failure::Lost)));
+    assert!(seconds < 10 && refusal == Some(Refusal::NoMajority), "{seconds}");
+    assert_eq!(join(|_| (3_000, Some(Failure::TimedOut))), (119, Some(Refusal::NoMajority)));
+}
+
+#[test]
+fn a_call_does_not_count_the_time_in_which_its_process_was_stopped() {
+    let mut device = Device::asking();
+    device.now += 15_000 * MS;
+    assert_eq!(device.wait(0), [(0, Step::Ping(1))]);
+    device.reply(1, None);
+    assert_eq!(device.wait(0), [(0, Step::Ended(None))]);
+}
+
+#[test]
+fn a_leader_that_answers_batches_and_commits_none_is_asked_whether_it_has_a_majority() {
+    for (followers_answer, has_majority) in [(false, false), (true, false), (true, true)] {
+        let mut device = Device::new();
+        device.link.is_peer = true;
+        (0..3).for_each(|grantor| device.welcome(grantor));
+        device.wait(0);
+        let mut send = |sequence, logged, in_majority| {
+            device.link.refill(device.now, Batch { sequence, ..Batch::default() });
+            let notice =
+                Notice { answers: Some(sequence), follows: true, logged, ..Notice::default() };
+            device.hear(0, FromGrantor::Notice { position: 1, notice });
+            let is_cut_off = device.link.cut_off_at(device.now).is_some_and(|at| at <= device.now);
+            for (_, step) in device.wait(10) {
+                if let Step::Ping(to) = step
+                    && (to == 0 || followers_answer)
+                {
+                    device
+                        .hear(to, FromGrantor::Pong { in_majority, in_step: true, leader: LEADER });
+                }
+            }
+            is_cut_off
+        };
+        // A grantor believes in its majority for 700 ms, and a read waits for 1.5 s.
+        let verdicts = Vec::from_iter((1..200).map(|at| send(at, 0, has_majority || at < 70)));
+        assert!(verdicts[145..].iter().all(|is_cut_off| *is_cut_off != has_majority));
+        assert!(!send(200, 199, true), "a commit shows a majority");
+    }
+}
+
+#[test]
+fn a_question_that_leads_to_a_revocation_dials_ahead_of_a_crowd() {
+    let mut device = Device::new();
+    device.link.ends_access = true;
+    device.call(QUESTION);
+    assert_eq!(device.wait(0), [(0, Step::Dial(1, Rank::Command))]);
 }

@@ -20,6 +20,9 @@ pub struct RoundTrip {
 }
 
 impl RoundTrip {
+    /// A process that wakes this late was not running. That time is no evidence against any remote.
+    pub const PAUSED_AFTER: Duration = Duration::from_secs(1);
+
     /// Starts from a `guess`, such as half of a handshake. [`Self::silent_after`] is never less
     /// than `min_silence`, which should cover the scheduling delays of a healthy machine.
     pub const fn new(guess: Duration, min_silence: Duration) -> Self {

@@ -21,11 +21,16 @@ fn figures(forecast: &str, label: &str) -> Vec<f64> {
 
 #[test]
 fn a_read_waits_under_five_round_trips_and_a_batch_costs_one_notice() {
-    let forecast = forecast(&["--seconds=3"]);
+    let (warm_up, forecast) = (forecast(&["--seconds=1"]), forecast(&["--seconds=3"]));
     let p99s = figures(&forecast, "p99 in each second:");
     assert!(p99s.len() == 3 && p99s[1..].iter().all(|ms| *ms <= 10.0), "{forecast}");
     let [_, batches, _, _, notices] = figures(&forecast, "each second:")[..] else { panic!() };
-    assert!(notices < 1.1 * batches, "{forecast}");
+    let [_, first_batches, _, _, first_notices] = figures(&warm_up, "each second:")[..] else {
+        panic!()
+    };
+    // In the first second no leaf has credit yet, so more grants wait for a commit.
+    assert!(first_notices < 1.29 * first_batches, "{warm_up}");
+    assert!(3.0 * notices - first_notices < 1.05 * (3.0 * batches - first_batches), "{forecast}");
 }
 
 #[test]

@@ -105,6 +105,8 @@ fn a_parked_line_gets_what_is_left_when_the_line_ahead_of_it_falls_silent() {
         // The report that asks for the burst frees units, and the silent peer is ahead in the queue.
         world.peers[1].mute = true;
         (0..burst).for_each(|_| world.read(0));
+        world.pass(150 * MS);
+        assert_eq!(world.served(), 12 + burst, "{burst}");
         world.stream(0, 100, later);
         world.pass(2_000 * MS);
         assert_eq!((world.served(), world.on_peers()), (12 + burst + later, 48), "{burst}");

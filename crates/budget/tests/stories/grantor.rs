@@ -101,12 +101,18 @@ impl Grantor {
         self.command(OWNER, command)
     }
 
-    /// Whether all that is left of `parent` could be delegated.
-    pub fn delegate_rest(&mut self, parent: CapId) -> bool {
-        let Units { free, outstanding, .. } = self.units(parent);
-        let issue =
-            Issue { to: vec![name("owner")], reads: free + outstanding, scope: None, leaves: None };
-        self.decide(OWNER, Command::Delegate { parent, issue, pooled: false }).is_ok()
+    /// A delegation that can be sent again and again, as one request.
+    pub fn delegation(&mut self, parent: CapId, reads: u64) -> (RequestId, Command) {
+        let issue = Issue { to: vec![name("owner")], reads, scope: None, leaves: None };
+        (self.next_id(), Command::Delegate { parent, issue, pooled: false })
+    }
+
+    pub fn send(&mut self, (id, command): (RequestId, Command)) -> Result<Done, Refusal> {
+        self.submit(OWNER, id, command)
+    }
+
+    pub fn offer_leftovers(&mut self) {
+        self.leader.offer_leftovers(&mut self.notices);
     }
 
     /// The leader applies a top-up, which has yet to commit.
@@ -217,10 +223,17 @@ impl Grantor {
     }
 
     fn decide(&mut self, by: DeviceId, command: Command) -> Result<Done, Refusal> {
+        let id = self.next_id();
+        self.submit(by, id, command)
+    }
+
+    fn next_id(&self) -> RequestId {
+        RequestId { floor: self.position + 1, nonce: self.position + 1 }
+    }
+
+    fn submit(&mut self, by: DeviceId, id: RequestId, command: Command) -> Result<Done, Refusal> {
         self.position += 1;
-        let (position, id) =
-            (self.position, RequestId { floor: self.position, nonce: self.position });
-        let request = Request { position, at_unix_ms: 0, by, id, command };
+        let request = Request { position: self.position, at_unix_ms: 0, by, id, command };
         self.leader.command(request, &mut self.notices).1
     }
 }

@@ -7,6 +7,7 @@ mod grantor;
 mod histories;
 mod losses;
 mod memory;
+mod reasons;
 mod resting;
 mod silence;
 mod world;

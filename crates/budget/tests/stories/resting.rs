@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use countdown_model::Refusal;
+
 use crate::nearby;
 use crate::world::{IDLE, MS, PAUSED, QUIET, World};
 
@@ -97,13 +99,34 @@ fn reads_beside_the_home_wait_for_one_refill_and_leave_it_its_units() {
 }
 
 #[test]
-fn a_delegation_that_lacks_the_resting_units_has_them_when_it_is_repeated() {
-    let mut world = world();
-    bursts(&mut world, 0, 5 * MS, 20);
-    world.pass(PAUSED);
-    assert!(!world.delegate_rest());
-    world.pass(20 * MS);
-    assert!(world.delegate_rest());
+fn a_delegation_waits_for_the_resting_units_whether_or_not_the_reader_goes_on() {
+    for (pause, reads, kept) in [(PAUSED, 0, 0), (MS, 1, 10)] {
+        let mut world = world();
+        bursts(&mut world, 0, 5 * MS, 20);
+        world.pass(pause);
+        let began = world.now;
+        let done = world.delegate(COUNT - 80 - kept, |it| (0..reads).for_each(|_| it.read(0)));
+        assert!(done.is_ok() && world.now < began + 200 * MS, "{done:?}");
+        assert_eq!(world.served(), world.results.len());
+    }
+}
+
+#[test]
+fn a_delegation_is_refused_if_the_units_were_spent_or_their_peer_is_silent() {
+    for (is_silent, reads, within) in
+        [(false, COUNT - 79, 100 * MS), (true, COUNT - 80, 3_100 * MS)]
+    {
+        let mut world = world();
+        bursts(&mut world, 0, 5 * MS, 20);
+        (world.peers[0].mute, world.peers[0].deaf) = (is_silent, is_silent);
+        let began = world.now;
+        let done = world.delegate(reads, |_| {});
+        assert!(matches!(done, Err(Refusal::TooFewLeft { .. })) && world.now < began + within);
+        // Spare units are handed out again.
+        world.leave();
+        bursts(&mut world, 1, 10 * MS, 50);
+        assert_eq!(world.results.last(), Some(&Ok(Duration::ZERO)));
+    }
 }
 
 #[test]

@@ -173,3 +173,12 @@ fn a_backlog_at_one_peer_leaves_others_their_turn_at_a_shrunken_window() {
         assert!(world.peers[0].budget.stats().served > 50);
     }
 }
+
+#[test]
+fn a_leaf_outlasts_three_peers_that_fall_silent_with_all_that_they_could_get() {
+    let mut world = nearby(4, 1_000_000);
+    (1..4).for_each(|peer| world.pin(peer, 64));
+    assert_eq!(world.on_peers(), 63);
+    world.stream(0, 100, 50);
+    assert_eq!(world.served(), 50);
+}

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use countdown_allocator::Allocator;
 use countdown_budget::{Budget, Leaf, Taken, Time};
 use countdown_model::command::{Command, Done};
 use countdown_model::query::Units;
@@ -31,6 +32,7 @@ pub struct World {
     grantor: Grantor,
     /// When each uncommitted entry went into the log.
     commits: VecDeque<Time>,
+    next_offer: Time,
 }
 
 pub struct Peer {
@@ -53,8 +55,9 @@ impl World {
             (0..peers).map(|index| Peer::new(grantor.add_peer(index), round_trip)).collect();
         let leaf = grantor.grant(count);
         let (now, one_way, commit_time) = (Time::ZERO, round_trip / 2, Some(Duration::ZERO));
-        let (results, commits) = Default::default();
-        let mut world = Self { now, leaf, peers, results, commit_time, grantor, one_way, commits };
+        let (results, commits, next_offer) = Default::default();
+        let mut world =
+            Self { now, leaf, peers, results, commit_time, grantor, one_way, commits, next_offer };
         world.pass(3 * round_trip);
         world
     }
@@ -97,8 +100,16 @@ impl World {
         self.leaf = self.grantor.grant_fetches(peer);
     }
 
-    pub fn delegate_rest(&mut self) -> bool {
-        self.grantor.delegate_rest(self.leaf.cap)
+    /// Delegates `reads` as a grantor does, with 20 ms and a call of `meanwhile` between tries.
+    pub fn delegate(&mut self, reads: u64, meanwhile: impl Fn(&mut Self)) -> Result<Done, Refusal> {
+        let request = self.grantor.delegation(self.leaf.cap, reads);
+        loop {
+            match self.grantor.send(request.clone()) {
+                Err(refusal) if refusal == countdown_ledger::unfinished() => meanwhile(self),
+                result => return result,
+            }
+            self.pass(20 * MS);
+        }
     }
 
     /// The reader leaves every peer.
@@ -165,6 +176,10 @@ impl World {
 
     fn lead(&mut self) {
         self.grantor.pass_time(self.now);
+        if self.now >= self.next_offer {
+            self.next_offer = self.now + Allocator::LEFTOVERS;
+            self.grantor.offer_leftovers();
+        }
         while self.grantor.propose() {
             self.commits.push_back(self.now);
         }

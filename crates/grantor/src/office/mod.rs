@@ -269,6 +269,13 @@ impl Office {
         });
     }
 
+    /// See [`Allocator::offer_leftovers`].
+    pub fn offer_leftovers(&self) {
+        if matches!(&*self.leadership.lock(), Leadership::Own(it) if it.allocator.has_leftovers()) {
+            self.with_tenure("offering leftovers", |it| it.allocator.offer_leftovers(&mut it.out));
+        }
+    }
+
     /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
     pub async fn next_entry(&self, costs: Costs) -> Option<Steps> {
         if let Leadership::Own(tenure) = &mut *self.leadership.lock() {

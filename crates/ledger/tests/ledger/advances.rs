@@ -407,7 +407,7 @@ fn a_line_that_waits_for_old_credit_is_woken_by_the_last_claim() {
     let (mut world, cap, [mut first, mut second]) = busy();
     world.elect();
     world.claim(&mut first, cap);
-    assert_eq!(world.refill("p2", report(cap, 0, 0, 40)), (16, Parked));
+    assert_eq!(world.refill("p2", report(cap, 0, 0, 40)), (14, Parked));
     world.announce(&mut second);
     let empty = second.batch(Vec::new());
     world.apply("p1", &empty);
@@ -425,7 +425,7 @@ fn slow_disks_leave_a_leaf_more_of_its_window_when_a_peer_falls_with_the_leader(
         world.claim(&mut heard, cap);
         assert_eq!(world.units(cap)[1], held_up);
         world.refill_near(&mut heard, cap, 64);
-        assert_eq!(heard.unspent(cap), ((64 - held_up) * 3 / 4).max(16));
+        assert_eq!(heard.unspent(cap), ((64 - held_up) * 3 / 4).max(14));
     }
 }
 

@@ -41,12 +41,13 @@ fn a_full_window_parks_a_line_and_recalls_the_others_once() {
 }
 
 #[test]
-fn a_second_peer_stocks_three_quarters_of_the_rest_and_its_waiting_reads_get_all_of_it() {
+fn a_second_peer_stocks_three_quarters_of_the_rest_and_its_waiting_reads_get_all_but_two() {
     let mut world = World::new();
     let cap = world.grant("ann", 1_000);
     assert_eq!(world.refill("p0", greedy(cap)), (48, Open));
     assert_eq!(world.refill("p1", greedy(cap)), (1, Open));
-    assert_eq!(world.refill("p1", report(cap, 1, 0, 17)), (17, Open));
+    assert_eq!(world.refill("p1", report(cap, 1, 0, 17)), (15, Parked));
+    assert_eq!(world.refill("p1", report(cap, 15, 0, 17)), (17, Open));
     // It has now served so much more than the first that it is the leaf's home.
     assert_eq!(world.refill("p1", Report { want: 200, ..report(cap, 17, 0, 17) }), (17 + 12, Open));
 }

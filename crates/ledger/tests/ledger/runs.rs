@@ -16,7 +16,7 @@ fn units_leave_the_window_only_on_proof_that_the_old_run_is_dead() {
         assert!(world.out.iter().any(|(_, it)| (it.run, it.status) == (old, Superseded)));
         let units = world.show(cap).units;
         assert_eq!((units.forfeited, units.outstanding), if dead { (48, 0) } else { (0, 48) });
-        assert_eq!(world.refill("p0", report(cap, 0, 0, 48)).0, if dead { 48 } else { 16 });
+        assert_eq!(world.refill("p0", report(cap, 0, 0, 48)).0, if dead { 48 } else { 14 });
     }
 }
 

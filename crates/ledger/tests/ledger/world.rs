@@ -185,9 +185,13 @@ impl World {
     pub fn send(&mut self, by: &str, id: RequestId, command: &Command) -> Result<Done, Refusal> {
         loop {
             let result = self.submit(by, id, command.clone()).1;
+            let waits_for_peers = !self.leader.ledger().has_slice();
             self.commit();
             if result != Err(unfinished()) {
                 return result;
+            }
+            if waits_for_peers {
+                self.leader.release_idle(&mut self.out);
             }
         }
     }

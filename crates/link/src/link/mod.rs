@@ -23,6 +23,8 @@ const PROBE: u64 = u64::MAX;
 pub struct Link<C> {
     /// It serves, so it wants the leader and a path to every grantor.
     pub is_peer: bool,
+    /// Its questions lead up to a command that ends access, so they are as urgent as that.
+    pub ends_access: bool,
     /// It keeps what it learns, so it stays connected to hear when grantors move.
     remembers: bool,
     random: Box<dyn Fn() -> u64 + Send>,
@@ -45,6 +47,12 @@ pub struct Link<C> {
     unanswered: Option<(u64, Instant)>,
     /// When the last notice came, or the lack of one was last acted on.
     noticed: Instant,
+    /// The run's last batch that is known to be committed.
+    logged: (RunId, u64),
+    /// Since when the leader has owed word of a commit, and has given none.
+    uncommitted_since: Option<Instant>,
+    /// When [`Self::tend`] is next due.
+    wake_at: Option<Instant>,
     /// Batches go through a merger.
     is_seated: bool,
     /// When to give the merger up, if the leader has answered a ping first.
@@ -81,6 +89,7 @@ impl<C> Link<C> {
         grantors.leader = leader.map(|device| Leader { device, term: 0 });
         Self {
             is_peer: false,
+            ends_access: false,
             remembers,
             random,
             outputs: VecDeque::new(),
@@ -95,6 +104,9 @@ impl<C> Link<C> {
             refilling: false,
             unanswered: None,
             noticed: now,
+            logged: (0, 0),
+            uncommitted_since: None,
+            wake_at: None,
             is_seated: false,
             merger_silent_at: None,
         }
@@ -236,7 +248,7 @@ impl<C> Link<C> {
             }
             FromGrantor::Reply { id: PROBE, .. } => {
                 path.on_answer(now);
-                path.probe = Probe::Answered;
+                (path.in_majority, path.probe) = (true, Probe::Answered);
             }
             // A grantor that was left may still be the first to answer.
             FromGrantor::Reply { id, result, .. } if !is_undecided(&result) => {
@@ -245,6 +257,7 @@ impl<C> Link<C> {
                 self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
                 if is_current {
                     self.on_answer(now, took);
+                    self.on_majority();
                 }
             }
             FromGrantor::Reply { id, result, .. } if is_current => {
@@ -300,8 +313,22 @@ impl<C> Link<C> {
             let latest = self.unanswered.take_if(|(latest, _)| Some(*latest) == notice.answers);
             self.on_answer(now, latest.map(|(_, sent)| now - sent));
         }
+        // A leader answers a batch before it commits, so only a commit shows a majority.
+        if (notice.run, notice.logged) > self.logged {
+            (self.logged, self.uncommitted_since) = ((notice.run, notice.logged), None);
+            self.on_majority();
+        }
+        if notice.follows {
+            self.uncommitted_since.get_or_insert(now);
+        }
         self.noticed = now;
         self.outputs.push_back(Output::Notice(notice));
+    }
+
+    /// The current grantor has done something that needs a majority.
+    fn on_majority(&mut self) {
+        let current = self.grantors.paths_mut().filter(|it| Some(it.device) == self.current);
+        current.for_each(|path| path.in_majority = true);
     }
 
     /// The current grantor has answered some work, which `took` so long if that is known.
@@ -317,7 +344,10 @@ impl<C> Link<C> {
     /// The grantor is well, so whatever stands between it and the run's notices may not be.
     fn on_pong_while_refilling(&mut self, now: Instant) {
         if self.is_seated && self.unanswered.is_some() && self.merger_silent_at.is_none() {
-            self.merger_silent_at = self.path().map(|path| now + path.patience() / 4);
+            // A ping for another reason must not hurry a merger that is not yet late.
+            let owed = self.owed_since.unwrap_or(now);
+            let due = |path: &Path| now.max(owed + path.patience()) + path.patience() / 4;
+            self.merger_silent_at = self.path().map(due);
         }
         if now >= self.noticed + WATCHERS_HEARTBEAT
             && self.path().is_some_and(|path| path.leader.is_some() && !path.leads())

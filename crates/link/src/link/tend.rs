@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use countdown_model::group::{Call, ToGrantor};
 use countdown_model::query::Query;
-use countdown_model::{Position, Refusal};
+use countdown_model::{Position, Refusal, RoundTrip};
 
 use super::{Link, Output, PROBE};
 use crate::grantors::Want;
@@ -16,6 +16,8 @@ use crate::{Rank, Step};
 const IDLE: Duration = Duration::from_secs(15);
 /// For this long a silent group counts as slow. A read waits longer for its unit.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
+/// Once a commit has been owed for this long, every grantor is asked this often for its majority.
+const DOUBTERS_HEARTBEAT: Duration = Duration::from_millis(200);
 
 impl<C> Link<C> {
     /// Does whatever is due, and returns when to look again. The log is committed up to `seen`.
@@ -34,7 +36,8 @@ impl<C> Link<C> {
         let idle = (!self.remembers).then_some(self.last_work + IDLE);
         let timers = [idle, self.overdue_at(), self.merger_silent_at, self.calls.first_deadline()];
         let timers = timers.into_iter().chain([next_send, next_probe, next_dial, self.ping(now)]);
-        timers.flatten().filter(|at| now < *at).min()
+        self.wake_at = timers.flatten().filter(|at| now < *at).min();
+        self.wake_at
     }
 
     /// From when work that is late has met no majority, as against a slow one. That is at once if
@@ -50,6 +53,12 @@ impl<C> Link<C> {
     }
 
     fn expire(&mut self, now: Instant) {
+        if let Some(due) = self.wake_at.filter(|due| now > *due + RoundTrip::PAUSED_AFTER) {
+            self.calls.on_pause(due, now);
+        }
+        if self.grantors.may_be_queued() {
+            self.calls.prolong_joins(now);
+        }
         let is_cut_off = self.cut_off_at(now).is_some_and(|at| at <= now);
         let why_late = if is_cut_off { Refusal::NoMajority } else { Refusal::Overloaded };
         for caller in self.calls.end(|deadline, _| deadline <= now) {
@@ -82,11 +91,16 @@ impl<C> Link<C> {
         let spared = self.grantors.leader.filter(|_| is_watched);
         let watches = self.is_peer || !self.followed.is_empty();
         let (waiting, mut next) = (self.waiting_since(), None::<Instant>);
+        // Answers to batches keep other pings away, and what an idle path last said may be old.
+        let doubts = self.uncommitted_since.is_some_and(|since| now >= since + DOUBTERS_HEARTBEAT);
         for grantor in &mut self.grantors.all {
             let Some(path) = &mut grantor.path else { continue };
             let is_spared = path.leads() && path.leader == spared;
-            path.liveness.heartbeat =
-                if watches && !is_spared { WATCHERS_HEARTBEAT } else { HEARTBEAT };
+            path.liveness.heartbeat = match watches && !is_spared {
+                _ if doubts => DOUBTERS_HEARTBEAT,
+                true => WATCHERS_HEARTBEAT,
+                false => HEARTBEAT,
+            };
             let since = waiting.filter(|_| path.owes(self.current));
             let since = since.map(|since| since.max(path.excused_until));
             let due = loop {
@@ -175,12 +189,13 @@ impl<C> Link<C> {
     fn want(&self, now: Instant) -> Want {
         let (has_work, may_hang_up) =
             (!self.calls.is_empty(), !self.remembers && self.followed.is_empty());
+        let rank = self.calls.rank(self.ends_access);
         match self.path() {
             _ if self.is_peer => Want::All,
             _ if self.grantors.is_idle && may_hang_up => Want::Only(None),
             None if !has_work && may_hang_up => Want::Only(None),
-            None => Want::Search(self.calls.rank()),
-            Some(_) if self.is_in_doubt(now) => Want::Search(self.calls.rank()),
+            None => Want::Search(rank),
+            Some(_) if self.is_in_doubt(now) => Want::Search(rank),
             Some(path) if path.leads() => Want::Search(Rank::Spare),
             Some(_) if self.last_doubt.is_some_and(|at| now < at + IDLE) => Want::NoMore,
             Some(_) => Want::Only(self.current),

@@ -8,6 +8,7 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use anyhow::Result;
+use countdown_allocator::Allocator;
 use countdown_budget::{Budget, BudgetStats, Leaf, Time, Unit};
 use countdown_check::plan::{CapIndex, DeviceIndex, Reads, ShotIndex};
 use countdown_check::{Plan, SECOND};
@@ -72,6 +73,7 @@ enum Event {
     EntryDue,
     Committed,
     IdleDue,
+    LeftoversDue,
 }
 
 struct Agent<'a> {
@@ -167,6 +169,7 @@ impl<'a> World<'a> {
         (0..world.agents.len()).for_each(|agent| world.send_reads(agent));
         world.at(Time::ZERO, Event::EntryDue);
         world.at(Time::ZERO, Event::IdleDue);
+        world.at(Time::ZERO, Event::LeftoversDue);
         args.freeze_at.into_iter().for_each(|at| world.at(Duration::from_secs(at), Event::Freeze));
         Ok(world)
     }
@@ -241,6 +244,11 @@ impl<'a> World<'a> {
                 self.leader.allocator.release_idle(&mut self.leader.out);
                 self.send_notices(0, None);
                 self.at(now + ONE_SECOND, Event::IdleDue);
+            }
+            Event::LeftoversDue => {
+                self.leader.allocator.offer_leftovers(&mut self.leader.out);
+                self.send_notices(0, None);
+                self.at(now + Allocator::LEFTOVERS, Event::LeftoversDue);
             }
         }
     }
