@@ -23,6 +23,8 @@ pub struct Context {
     pub home: Home,
     pub dial_from: Option<IpAddr>,
     pub out: Output,
+    /// The command may end access, so none of its calls waits behind a crowd.
+    pub ends_access: bool,
 }
 
 impl Context {
@@ -79,7 +81,9 @@ impl Context {
 
     /// A new client that caches listings in the home.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::open_over(&self.home, self.member_network()?)?)
+        let client = Client::open_over(&self.home, self.member_network()?)?;
+        client.group().set_ends_access(self.ends_access);
+        Ok(client)
     }
 
     /// The shares that this device can serve.

@@ -74,7 +74,8 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     start_logging(cli.command.is_server(), out);
     let home = cli.home.or_else(|| Some(dirs::data_dir()?.join("countdown")));
     let home = home.ok_or(Refusal::BadInput("this user has no data folder; pass --home".into()))?;
-    let context = Context { home: Home::new(home), dial_from: cli.dial_from, out };
+    let ends_access = cli.command.may_end_access();
+    let context = Context { home: Home::new(home), dial_from: cli.dial_from, out, ends_access };
 
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(cli.command.run(&context));

@@ -123,6 +123,19 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it may revoke or remove something, whatever it has to ask first.
+    pub fn may_end_access(&self) -> bool {
+        use mirror::MirrorCommand::{Deny, Remove};
+        matches!(
+            self,
+            Self::Revoke(_)
+                | Self::Remove(_)
+                | Self::Unshare(_)
+                | Self::Owners(_)
+                | Self::Mirror(Remove { .. } | Deny(_))
+        )
+    }
+
     /// Does what the user asked.
     pub async fn run(self, context: &Context) -> Result<()> {
         if !matches!(

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use countdown_link::{Failure, Link, Output};
@@ -166,6 +167,7 @@ impl Driver {
             link.set_members(&self.shared.roster.lock().members);
         }
         link.is_peer = self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
+        link.ends_access = self.shared.ends_access.load(Relaxed);
         link.forget(Replier::is_closed);
         let wake = link.tend(now, self.memory.seen);
         link.leader().inspect(|leader| self.memory.on_leader(*leader));

@@ -13,6 +13,7 @@ mod merger;
 mod shared;
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -74,6 +75,12 @@ impl Group {
     pub fn led_by(self, leader: Option<DeviceId>) -> Self {
         *self.0.shared.leader.lock() = leader;
         self
+    }
+
+    /// Says whether this link's questions lead up to a command that ends access. They then dial ahead
+    /// of a crowd, as that command would.
+    pub fn set_ends_access(&self, ends_access: bool) {
+        self.0.shared.ends_access.store(ends_access, Relaxed);
     }
 
     /// A link with connections of its own, which goes by the members that this one hears of.
@@ -169,7 +176,7 @@ impl Group {
         store: Option<Box<dyn GroupStore>>,
         first: Option<Arc<Shared>>,
     ) -> Self {
-        let (roster, (leader, cut_off_at, path, merger, followed)) =
+        let (roster, (leader, cut_off_at, path, merger, followed, ends_access)) =
             (roster.into(), Default::default());
         let shared = Shared {
             network,
@@ -182,6 +189,7 @@ impl Group {
             path,
             merger,
             followed,
+            ends_access,
         };
         let in_flight = Semaphore::new(CALLS_IN_FLIGHT);
         Self(Arc::new(Handle { shared: Arc::new(shared), work: OnceLock::new(), in_flight }))

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use countdown_model::group::Roster;
@@ -54,6 +55,8 @@ pub(super) struct Shared {
     /// This device's work for the present leader, if it was appointed.
     pub(super) merger: Mutex<Option<Merger>>,
     pub(super) followed: Followed,
+    /// See [`countdown_link::Link::ends_access`].
+    pub(super) ends_access: AtomicBool,
 }
 
 pub fn now() -> std::time::Instant {
