@@ -11,7 +11,7 @@
 //! shares/NAME/bases            what its folders held when this device last published them
 //! shares/NAME/mounts           the disks that were mounted on its folder or inside it
 //! shares/NAME/peaks            its largest versions of the last week
-//! shares/NAME/recent/HASH      the plain bytes of a small file that keeps changing
+//! shares/NAME/recent/HASH      the plain bytes of a file that keeps changing
 //! shares/NAME/withdrawn/...    one note for each withdrawn file
 //! bound/ID-ROOT                the NAME that serves this version of this share
 //! bound/ID-newest              the newest of those roots

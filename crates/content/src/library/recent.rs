@@ -1,54 +1,96 @@
-//! Keeps the last few states of small files that are overwritten again and again.
+//! Keeps the last few states of files that are overwritten again and again.
 //!
-//! Such a file, like a status report, may change again before its version is even published. No
-//! mirror could then complete a version, and no follower could read the file. These copies are
-//! disposable: they are not synced, and are checked as any file is before they are sent.
+//! Such a file, like a status report or a preview, may change again before its version is even
+//! published. No mirror could then complete a version, and no follower could read the file. These
+//! copies are disposable: they are not synced, and are checked as any file is before they are sent.
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use countdown_model::Hash;
+use countdown_model::SharePath;
 use countdown_model::limits::OPERATION_BYTES;
 
 use super::copy::{FileCopy, Site, Spot};
+use super::disk::Status;
 use super::layout::ShareDir;
 use super::run::Run;
-use super::scan::{Item, Scan};
+use super::scan::Scan;
 use super::stored_version::StoredVersion;
 
-const MAX_FILE_BYTES: u64 = OPERATION_BYTES as u64;
+/// A file up to this size is kept whenever it is overwritten.
+const SMALL_BYTES: u64 = OPERATION_BYTES as u64;
+/// A larger one only if its last state stood for less than this, so that no single render is copied.
+const BUSY_NANOSECONDS: u64 = 60_000_000_000;
 /// For one file at two versions a second, that is half a minute.
 const MAX_FILES: usize = 64;
+/// Or a quarter of the room that there is. One run may fill a quarter of that.
+const MAX_BYTES: u64 = 1 << 30;
 
-/// Copies the small files of `scan` that were overwritten since `earlier`, and drops the oldest copies.
-pub(super) fn keep(run: &Run, scan: &Scan, earlier: &StoredVersion) -> io::Result<()> {
-    let is_overwritten = |item: &&Item| {
-        item.status.size <= MAX_FILE_BYTES
-            && matches!(earlier.copy_of(&item.path), Ok(Some(it)) if it.spot.stamp != item.status.stamp)
+/// Copies the hashed files of `scan` that were overwritten since `earlier`, and drops the oldest
+/// copies. One that has changed again already is taken out, as `unfinished`.
+pub(super) fn keep(
+    run: &Run,
+    scan: &mut Scan,
+    earlier: &StoredVersion,
+    unfinished: &mut BTreeSet<SharePath>,
+) -> io::Result<()> {
+    let is_overwritten = |path: &SharePath, new: &FileCopy| {
+        let Ok(Some(old)) = earlier.copy_of(path) else { return false };
+        let times = old.entry.attributes.modified.zip(new.entry.attributes.modified);
+        let is_busy = old.entry.hash != new.entry.hash
+            && times.is_some_and(|(old, new)| old.0.abs_diff(new.0) < BUSY_NANOSECONDS);
+        old.spot.stamp != new.spot.stamp && (new.entry.size <= SMALL_BYTES || is_busy)
     };
-    let overwritten: Vec<_> = scan.files().filter(is_overwritten).take(MAX_FILES).collect();
+    let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
+    let items =
+        items.filter(|it| it.copy.as_ref().is_some_and(|new| is_overwritten(&it.path, new)));
+    let overwritten = Vec::from_iter(items.take(MAX_FILES));
     if overwritten.is_empty() {
         return Ok(());
     }
     let folder = folder(&run.share_dir);
     fs::create_dir_all(&folder)?;
+    let disk = rustix::fs::statvfs(&folder)?;
+    let room =
+        disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(trim(&folder, MAX_BYTES)?);
+    let (most, draft) = (MAX_BYTES.min(room / 4), folder.join("draft"));
+    let mut left = most / 4;
     for item in overwritten {
-        let Ok(file) = run.tree.entry(item.on_disk()) else { continue };
-        let mut bytes = Vec::new();
-        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
-        fs::write(folder.join("draft"), &bytes)?;
-        fs::rename(
-            folder.join("draft"),
-            folder.join(Hash(blake3::hash(&bytes).into()).to_string()),
-        )?;
+        let (Some(copy), Ok(file)) = (&item.copy, run.tree.entry(item.on_disk())) else { continue };
+        let Some(rest) = left.checked_sub(copy.entry.size) else { continue };
+        left = rest;
+        let copied = io::copy(&mut (&file).take(copy.entry.size), &mut File::create(&draft)?);
+        if copied.is_ok() && Status::of(&file)?.stamp == copy.spot.stamp {
+            fs::rename(&draft, folder.join(copy.entry.hash.to_string()))?;
+            continue;
+        }
+        fs::remove_file(&draft)?;
+        copied?;
+        item.copy = None;
+        unfinished.insert(item.path.clone());
     }
+    trim(&folder, most).map(drop)
+}
+
+/// Deletes the oldest copies past the limits, and returns the bytes of the others.
+fn trim(folder: &Path, most: u64) -> io::Result<u64> {
     let dated = |entry: io::Result<fs::DirEntry>| {
-        entry.and_then(|entry| Ok((entry.metadata()?.modified()?, entry.path())))
+        let entry = entry?;
+        let found = entry.metadata()?;
+        Ok((found.modified()?, found.len(), entry.path()))
     };
     let mut copies = fs::read_dir(folder)?.map(dated).collect::<io::Result<Vec<_>>>()?;
     copies.sort_unstable();
-    copies.iter().rev().skip(MAX_FILES).try_for_each(|(_, path)| fs::remove_file(path))
+    let (mut count, mut bytes) = (copies.len(), copies.iter().map(|(_, size, _)| size).sum());
+    for (_, size, path) in copies {
+        if count > MAX_FILES || bytes > most {
+            fs::remove_file(path)?;
+            (count, bytes) = (count - 1, bytes - size);
+        }
+    }
+    Ok(bytes)
 }
 
 /// Where the bytes that `copy` had would be kept.

@@ -119,18 +119,18 @@ impl Library {
         };
         let larger = versions_to_keep_up_with(&run, options, excluded_bytes)?;
         require_no_early_loss(&run, &mut scan, &only, known.as_ref(), &larger, options)?;
-        if let Some(earlier) = hashed_before.filter(|_| options.watched.is_some())
-            && let Err(error) = super::recent::keep(&run, &scan, earlier)
-        {
-            tracing::warn!("cannot keep copies of the files that keep changing: {error}");
-        }
         // The latest run may be that of this device's mirror, whose copies are not the folder's.
         let own =
             bases.last_root().filter(|it| hashed_before.is_none_or(|other| other.root != *it));
         let own = own.and_then(|root| run.version(root));
         let earlier = Vec::from_iter(hashed_before.into_iter().chain(&own));
-        let (hashed_bytes, unfinished) = hash(&run, &mut scan, &earlier, options, &progress)?;
+        let (hashed_bytes, mut unfinished) = hash(&run, &mut scan, &earlier, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
+        if let Some(earlier) = hashed_before.filter(|_| options.watched.is_some())
+            && let Err(error) = super::recent::keep(&run, &mut scan, earlier, &mut unfinished)
+        {
+            tracing::warn!("cannot keep copies of the files that keep changing: {error}");
+        }
 
         let mut builder = Builder::new(&run.share_dir, &self.key)?;
         let reading = Reading::of_scan(&scan, &only, &unfinished, hashed_before, &mut builder)?;
