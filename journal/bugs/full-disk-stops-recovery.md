@@ -2,20 +2,22 @@
 
 ## Found by
 
-The simulation, in seed 4454, once a change to the link had moved its timing.
+The simulation, in seeds 309, 659, 1307 and 1766, and in seed 4454 once a change to the link had moved its timing.
 
 ## How it showed
 
-All grantors were recovering after a power cut, and two had a full disk for a moment. Both ran on, and every member waited for ever to hear from them.
+A group had no leader, some members were recovering, and one had a full disk for a moment. It ran on, and the others waited for ever to hear from it.
 
 ## Cause
 
-A recovering member stores the starts that others announce. If such a write failed, its store stayed failed, and it answered nobody. It opens the store anew only after an error of its own, and one that waits for a silent member writes nothing.
+A member stores the starts that others announce. If such a write failed, its store stayed failed, and it answered nobody who asked it to store one. It opened the store anew only after an error of its own. But a recovering member that waits writes nothing, and nor does Raft with no leader.
 
 ## Fix
 
-A recovering member checks its store in every round.
+The store tells of its first failed write, whoever asked for it, and the grantor waits for that in every phase. This replaces three separate checks.
+
+A first fix checked the store in every round of a recovery, which left out the trusted members. Our first guess, that a trusted member turned a stranger away, was wrong.
 
 ## Test
 
-Seed 4454 in `seeds_that_found_bugs_pass`, which failed without the check and passed with it. Later changes may move that seed off this path.
+`a_disk_that_was_full_while_nobody_led_holds_up_no_recovery` in `crates/grantor/tests/group/recovery.rs`.

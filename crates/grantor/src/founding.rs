@@ -197,8 +197,6 @@ pub(crate) async fn receive(node: &Node, mut connection: Connection) -> io::Resu
         node.join(&roster)
     };
     let stored = store.await.map_err(|error| {
-        // If the disk has failed, this makes the waiting grantor open it again.
-        node.phase.send_modify(|_| {});
         Refusal::Unavailable(format!("a grantor cannot store the new group: {error}"))
     });
     connection.writer.send(&stored).await

@@ -106,7 +106,7 @@ impl Node {
 
     /// Works until the disk fails, or until it turns out that the home has moved on without it.
     async fn run_on_disk(&self, disk: Arc<dyn Disk>, vouched: &mut bool) -> io::Result<()> {
-        let (mut log, condition) = Log::open(disk).await?;
+        let (log, condition) = Log::open(disk).await?;
         if let Condition::Damaged(how) = &condition {
             tracing::error!("the grantor's data is damaged, and was set aside: {how}");
         }
@@ -114,6 +114,21 @@ impl Node {
             let _ = log.store.close().await;
             return Err(io::Error::other(Outvoted(position)));
         }
+        // A write for another grantor or for the founder fails where `work_on` cannot see it.
+        let store = log.store.clone();
+        tokio::select! {
+            biased;
+            ended = self.work_on(log, &condition, vouched) => ended,
+            error = store.failed() => Err(error),
+        }
+    }
+
+    async fn work_on(
+        &self,
+        mut log: Log,
+        condition: &Condition,
+        vouched: &mut bool,
+    ) -> io::Result<()> {
         let members = self.find_group(&log).await?;
         let (me, empty) = (members.me(), log.last().is_none());
         let current = log.starts().is_current(me);
@@ -122,7 +137,7 @@ impl Node {
             Trust::Proven => {}
             Trust::Vouched => log.change_starts(|starts| starts.vouch(me)).await?,
             Trust::Recovering => {
-                recovery::recover(self, &members, &mut log, &condition).await?;
+                recovery::recover(self, &members, &mut log, condition).await?;
                 self.counters.recoveries.add(1);
             }
         }
@@ -162,7 +177,6 @@ impl Node {
                 None => "it belongs to no group; start it with `--founder KEY`".into(),
             });
             let _ = phases.changed().await;
-            log.store.check()?;
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 
 use crate::disk::{closed, on_lane};
 use crate::entries::{Entries, Location};
@@ -37,6 +37,7 @@ struct Shared {
     state: Mutex<State>,
     /// Locked only on the log's lane.
     writer: Mutex<Writer>,
+    write_failure: SetOnce<io::Error>,
 }
 
 type Flushed = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -70,7 +71,9 @@ impl Store {
             on_lane(&*disk, Lane::Long, move || recover(owned)).await?;
         let queue = Queue::default();
         let state = State { entries, registers, snapshot, queue, scheduled: false, failure: None };
-        Ok((Self(Arc::new(Shared { disk, state: state.into(), writer: writer.into() })), condition))
+        let (state, writer) = (state.into(), writer.into());
+        let shared = Shared { disk, state, writer, write_failure: SetOnce::new() };
+        Ok((Self(Arc::new(shared)), condition))
     }
 
     /// Declares that the store holds all that this replica ever acknowledged, or need not. From
@@ -231,6 +234,11 @@ impl Store {
         self.0.state.lock().failure.as_ref().map_or(Ok(()), |error| Err(copy(error)))
     }
 
+    /// Returns once a write has failed, whoever asked for it. The store must then be opened again.
+    pub async fn failed(&self) -> io::Error {
+        copy(self.0.write_failure.wait().await)
+    }
+
     /// Writes what is queued, hints included, and lets another process have the folder.
     pub async fn close(&self) -> io::Result<()> {
         let flushed = self.flush_hints().await;
@@ -294,7 +302,9 @@ impl Store {
         let mut state = self.0.state.lock();
         let written = written.map_err(|error| {
             let text = format!("cannot write the grantor's log: {error}");
-            copy(state.failure.insert(io::Error::new(error.kind(), text)))
+            let failure = state.failure.insert(io::Error::new(error.kind(), text));
+            self.0.write_failure.set(copy(failure)).ok();
+            copy(failure)
         })?;
         for (index, serial, place) in written {
             state.entries.written(index, serial, place);

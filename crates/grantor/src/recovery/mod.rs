@@ -48,8 +48,6 @@ pub(crate) async fn recover(
     node.set_trouble(format!("{cause}; it is catching up before it votes"));
     let (mut earlier, mut proposed) = (None::<Round>, None);
     loop {
-        // A write for another member may have failed too, and only a new store answers it again.
-        log.store.check()?;
         let own = report(node, log)?;
         let mut round = members.survey(own.last, earlier.as_ref().and(Some(&own.starts))).await;
         round.values().for_each(|report| log.learn_starts(&report.starts));

@@ -172,6 +172,24 @@ async fn full_disks_acknowledge_nothing_and_resume_when_there_is_room() {
     command(&group, Command::Revoke { cap: doomed }).await;
 }
 
+/// With no leader Raft writes nothing, so the write that fails is that of the other's new start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_was_full_while_nobody_led_holds_up_no_recovery() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let caps = history(&group).await;
+    cluster.agree().await;
+    let [leader, follower, spared] = cluster.by_role().await;
+    cluster.cut_power(follower).await;
+    cluster.cut_power(leader).await;
+    cluster.trouble(spared, "no majority").await;
+    cluster.members[spared].drive.set_full(true);
+    cluster.start(leader).await;
+    cluster.start(follower).await;
+    cluster.trouble(spared, "make room").await;
+    cluster.members[spared].drive.set_full(false);
+    assert_intact(&cluster, &group, caps).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_ledger_and_a_log_larger_than_a_frame_are_copied() {
     let (mut cluster, group) = Cluster::waiting(3, 4 << 20).await.found().await;
