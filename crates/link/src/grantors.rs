@@ -170,10 +170,10 @@ impl Grantors {
         self.last_resort
             .get_or_insert_with(|| now + GIVE_UP + GIVE_UP / 3072 * (random() % 1024) as u32);
         loop {
-            // Those that are neither silent nor have failed go first.
+            // Those that are neither silent nor have failed go first, and the rest take turns.
             let turn = |(at, it): (usize, &Grantor)| {
-                let is_tried = it.rests_until.is_some() || it.path.is_some();
-                Some((self.dial_at(it, now, want, current)?.max(now), is_tried, at))
+                let tried = (it.rests_until.is_some() || it.path.is_some(), it.rests_until);
+                Some((self.dial_at(it, now, want, current)?.max(now), tried, at))
             };
             let (due, _, at) = self.all.iter().enumerate().filter_map(turn).min()?;
             if now < due {
@@ -213,7 +213,7 @@ impl Grantors {
         let is_stuck = |path: &Path| path.liveness.is_silent() && is_needed;
         // A device that has met a crowd waits in one queue at a time.
         let has_met_crowd = grantor.is_crowded || self.had_no_room;
-        let queues = !is_peer && has_met_crowd && self.all.iter().any(|it| it.dial.is_some());
+        let queues = !is_peer && has_met_crowd && self.all.iter().any(Grantor::may_be_in_queue);
         if grantor.dial.is_some() || queues || !grantor.path.as_ref().is_none_or(is_stuck) {
             return None;
         }
@@ -238,6 +238,11 @@ impl Grantor {
     pub fn on_answer(&mut self) {
         self.dial = None;
         self.redial.reset();
+    }
+
+    /// Dials to machines that are off are in no queue, and may overlap for ever.
+    fn may_be_in_queue(&self) -> bool {
+        self.dial.is_some() && (self.is_crowded || self.rests_until.is_none())
     }
 
     /// Whether it has shown itself to be of no use for now.

@@ -297,3 +297,35 @@ fn a_question_that_leads_to_a_revocation_dials_ahead_of_a_crowd() {
     device.call(QUESTION);
     assert_eq!(device.wait(0), [(0, Step::Dial(1, Rank::Command))]);
 }
+
+/// The first dial to `working` times out, as at a paused process. All those to the others do too if
+/// they `hang`, and else fail as at a machine that is off. Every failure takes three seconds.
+fn is_dialled_again(working: u8, hang: bool) -> bool {
+    let (mut device, mut out, mut tried) = (Device::new(), [None; 3], false);
+    device.call(QUESTION);
+    for millis in 0..60_000 {
+        for (_, step) in device.wait(1) {
+            match step {
+                Step::Dial(grantor, _) if grantor == working && tried => return true,
+                Step::Dial(grantor, _) => out[usize::from(grantor)] = Some(millis + 3_000),
+                _ => device.call(QUESTION),
+            }
+        }
+        for grantor in 0..3 {
+            if out[usize::from(grantor)].take_if(|end| *end == millis).is_some() {
+                tried |= grantor == working;
+                let timed_out = hang || grantor == working;
+                let failure = if timed_out { Failure::TimedOut } else { Failure::Lost };
+                device.link.on_dial_failed(device.now, key(grantor), failure);
+            }
+        }
+    }
+    false
+}
+
+#[test]
+fn a_grantor_that_once_was_slow_is_tried_again_however_the_others_fail() {
+    for hang in [false, true] {
+        assert_eq!([0, 1, 2].map(|it| is_dialled_again(it, hang)), [true; 3], "hang: {hang}");
+    }
+}
