@@ -48,6 +48,8 @@ pub(crate) struct Leaves {
 #[derive(Default)]
 struct State {
     caps: Vec<CapId>,
+    /// How often some of them have been replaced.
+    generation: u64,
     sources: BTreeMap<DeviceId, usize>,
     /// How many it last asked for. The group grants no more than the share has peers.
     asked: usize,
@@ -105,7 +107,8 @@ impl Fetcher {
         }
     }
 
-    /// `None` if it failed by another reader's routes, which turned out to be past renewing.
+    /// `None` if it failed by leaves that have since been replaced, or by another reader's routes,
+    /// which turned out to be past renewing.
     async fn fetch_once<T>(
         &self,
         (reader, root): (CapId, Hash),
@@ -116,6 +119,7 @@ impl Fetcher {
     ) -> Result<Option<T>, Refusal> {
         let (started, operation) = (Instant::now(), operation.clone());
         let path = operation.path().ok_or(Refusal::NotHere)?.clone();
+        let generation = self.leaves.state.lock().generation;
         let routing = async {
             tokio::try_join!(self.route((reader, root), is_for_a_mirror, &path), self.leaves.any())
         };
@@ -141,8 +145,10 @@ impl Fetcher {
         // A source that is merely slow would be no quicker for the reader.
         failover.patience = FETCH_LIMIT;
         let fetched = failover.run(&|_, body| verify(body)).await;
-        if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted)) {
-            self.leaves.renew();
+        if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted))
+            && self.leaves.renew(generation).await
+        {
+            return Ok(None);
         }
         let is_borrowed = capability.id() != reader;
         if fetched.is_err() && is_borrowed && capability.route_cache().is_refused(&table) {
@@ -217,9 +223,12 @@ impl Leaves {
         self.state.lock().caps.first().copied().ok_or_else(unexpected)
     }
 
-    /// One of them was revoked. The group replaces it unless the appointment has ended.
-    fn renew(self: &Arc<Self>) {
-        drop(self.ask_for(&mut self.state.lock(), 0));
+    /// A leaf of `generation` is said to be revoked. The group replaces such a one unless the
+    /// appointment has ended. Returns whether it has.
+    async fn renew(self: &Arc<Self>, generation: u64) -> bool {
+        let granting = self.ask_for(&mut self.state.lock(), 0);
+        let _ = timeout(FETCH_ROUTING_LIMIT, granting).await;
+        self.state.lock().generation != generation
     }
 
     fn ask_for(self: &Arc<Self>, state: &mut State, total: usize) -> Flight<()> {
@@ -233,6 +242,7 @@ impl Leaves {
                 let mut state = leaves.state.lock();
                 state.granting = None;
                 let Done::Issued(caps) = done? else { return Err(unexpected()) };
+                state.generation += u64::from(!caps.starts_with(&state.caps));
                 state.caps = caps;
                 Ok(())
             })

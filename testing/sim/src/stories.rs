@@ -9,13 +9,13 @@ use countdown_storage::Image;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::Checked;
-use crate::holders::Holders;
+use crate::holders::{Holders, name, share};
 use crate::machine::{Backup, Machine};
 use crate::net::Trouble;
 use crate::operator::Change;
 use crate::versions::{self, take};
 use crate::world::World;
+use crate::{Checked, caches};
 
 fn founded(seed: u64) -> (World, Arc<Holders>) {
     let mut world = World::new(seed);
@@ -175,5 +175,26 @@ fn a_read_leaves_a_peer_that_has_units_but_cannot_ask_about_a_new_version() {
         };
         let wait = world.perform("the read", async { story.await.map_err(|it| it.to_string()) });
         assert!(wait.as_ref().is_ok_and(|it| it.as_millis() < 500), "seed {seed}: {wait:?}");
+    }
+}
+
+/// The paths are as before, so only a source's refusal tells the mirror that its leaves are revoked.
+#[test]
+fn a_cache_that_was_dismissed_and_appointed_again_unawares_serves_its_first_read() {
+    let with_caches = (3..).step_by(11).map(|seed| (seed, founded(seed)));
+    for (seed, (mut world, holders)) in with_caches.filter(|it| it.1.1.cast.liar.is_none()).take(3)
+    {
+        pass(&mut world, 1_000);
+        let story = async move {
+            let (id, cache) = (holders.grant(0, 100).await?, holders.cast.caches[0]);
+            let at = holders.net.endpoint(cache);
+            holders.read_file(id, &holders.files[0], Some(&at)).await?;
+            holders.admin.dismiss(share(), name(cache)).await?;
+            caches::appoint(&holders.admin, cache, true).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            holders.read_file(id, &holders.files[3], Some(&at)).await
+        };
+        let read = world.perform("the read", async { story.await.map_err(|it| it.to_string()) });
+        assert_eq!(read, Ok(()), "seed {seed}");
     }
 }
