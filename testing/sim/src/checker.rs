@@ -61,6 +61,8 @@ pub struct Cap {
     pub unanswered_children: u64,
     /// Children of delegations that took several entries. One that is given up half way revokes them.
     pub sliced_children: u64,
+    /// A revocation may have reached it between the entries of its delegation. It then gets no units.
+    pub may_be_void: bool,
     /// Someone has asked to revoke or renew it.
     pub doomed: bool,
     /// Someone has asked to revoke it or one that it replaces, which dooms its replacements too.
@@ -220,7 +222,6 @@ impl Checker {
             self.check_root(row.id, row.terms.root)?;
             ensure!(row.follows == cap.names.follows, "{row:?} was issued as {:?}", cap.names);
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
-            let is_void = |row: &CapView| row.state == CapState::Revoked && row.units.granted == 0;
             let void = unknown.clone().filter(|row| is_void(row)).count() as u64;
             ensure!(
                 unknown.count() as u64 <= cap.unanswered_children + void.min(cap.sliced_children),
@@ -249,7 +250,8 @@ impl Checker {
             ensure!(!undone, "promise 1: the revocation of {row:?} was undone");
             let understated = cap.receipt.is_some_and(|receipt| receipt < row.subtree_outstanding);
             ensure!(!understated, "promise 2: {row:?} has more out than its receipt said");
-            ensure!(granted >= cap.least, "{row:?} has lost some of its count of {}", cap.least);
+            let is_whole = granted >= cap.least || cap.may_be_void && is_void(row);
+            ensure!(is_whole, "{row:?} has lost some of its count of {}", cap.least);
             let drawn = cap.drawn;
             ensure!(served + outstanding + forfeited >= drawn, "promise 3: {row:?} served {drawn}");
         }
@@ -298,7 +300,7 @@ impl Checker {
         Ok(())
     }
 
-    fn may_be_revoked(&self, id: CapId) -> bool {
+    pub fn may_be_revoked(&self, id: CapId) -> bool {
         let doomed = |cap: &Cap| cap.doomed || self.suspects.contains(&cap.holder);
         lineage(&self.caps, id).any(|id| doomed(&self.caps[&id]))
     }
@@ -323,6 +325,10 @@ fn check_sums(row: &CapView, rows: &[CapView]) -> Checked {
     let below: u64 = children(rows, row.id).map(|child| child.subtree_outstanding).sum();
     ensure!(row.subtree_outstanding <= below + WINDOW, "promise 2: {row:?} has over a window out");
     Ok(())
+}
+
+fn is_void(row: &CapView) -> bool {
+    row.state == CapState::Revoked && row.units.granted == 0
 }
 
 fn children(rows: &[CapView], parent: CapId) -> impl Iterator<Item = &CapView> + Clone {
@@ -350,7 +356,11 @@ fn predecessors(caps: &Caps, id: CapId) -> impl Iterator<Item = CapId> {
 
 #[cfg(test)]
 mod tests {
+    use countdown_model::refill::Terms;
+    use countdown_model::{DeviceId, Hash, Scope};
+
     use super::*;
+    use crate::holders::{name, share};
 
     const ROOT: CapId = CapId([1; 8]);
     const LEAF: CapId = CapId([2; 8]);
@@ -368,6 +378,38 @@ mod tests {
             checker.verdict().err().map(|failure| (passed, failure[..9].to_owned()))
         });
         refused.unwrap()
+    }
+
+    #[test]
+    fn only_a_record_that_was_revoked_while_it_was_issued_may_lack_its_count() {
+        let passes = |may_be_void, state, granted| {
+            let (mut checker, root) = (Checker::default(), Hash([1; 32]));
+            checker.published.roots = vec![root];
+            let names = checker.names_of_new(false, 1, None);
+            let cap = Cap { names, least: 9, most: 9, doomed: true, may_be_void, ..Cap::default() };
+            checker.on_issued(ROOT, cap);
+            let (holder, scope) = (DeviceId([1; 32]), Scope::parse(["shot"]).unwrap());
+            let row = CapView {
+                id: ROOT,
+                parent: None,
+                state,
+                holder: name(0),
+                share: share(),
+                terms: Terms { holder, share: 0, root, scope, for_mirror: false },
+                follows: false,
+                pooled: false,
+                leaves: 1,
+                units: Units { granted, returned: granted, ..Units::default() },
+                reads_left: 0,
+                subtree_served: 0,
+                subtree_outstanding: 0,
+                worst_leak: 0,
+                held_by: Vec::new(),
+            };
+            checker.audit(&checker.caps, ROOT, &[row]).is_ok()
+        };
+        assert_eq!([0, 1, 9].map(|it| passes(true, CapState::Revoked, it)), [true, false, true]);
+        assert!(!passes(false, CapState::Revoked, 0) && !passes(true, CapState::Exhausted, 0));
     }
 
     #[test]

@@ -221,7 +221,8 @@ impl Holders {
 
     pub async fn delegate(&self, parent: CapId, to: &[usize], reads: u64, pooled: bool) {
         self.checker.lock().cap(parent).unanswered_children += to.len() as u64;
-        if self.cast.slices && to.len() > 1 {
+        let is_sliced = self.cast.slices && to.len() > 1;
+        if is_sliced {
             self.checker.lock().cap(parent).sliced_children += to.len() as u64;
         }
         let (by, issue) = (self.client_of(parent), self.issue(to, reads));
@@ -242,6 +243,7 @@ impl Holders {
             let cap =
                 Cap { parent, holder, pooled, names, least: reads, most: reads, ..Cap::default() };
             checker.on_issued(id, cap);
+            checker.cap(id).may_be_void = is_sliced && checker.may_be_revoked(id);
         }
     }
 
@@ -253,6 +255,7 @@ impl Holders {
             Some(Some(())) => {
                 checker.cap(id).least += reads;
                 checker.cap(id).used_up = false;
+                checker.cap(id).may_be_void = false;
                 checker.tally.count("top-ups", 1);
             }
             Some(None) => checker.change_most(id, -(reads as i64)),
