@@ -242,7 +242,7 @@ impl Leaves {
                 let mut state = leaves.state.lock();
                 state.granting = None;
                 let Done::Issued(caps) = done? else { return Err(unexpected()) };
-                state.generation += u64::from(!caps.starts_with(&state.caps));
+                state.generation += u64::from(state.caps.iter().any(|old| !caps.contains(old)));
                 state.caps = caps;
                 Ok(())
             })
