@@ -8,7 +8,7 @@ use bytes::Bytes;
 use countdown_content::FileEntry;
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
-use countdown_model::read::{Operation, ToPeer};
+use countdown_model::read::{Operation, RECOUNT, ToPeer};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, Origin, Refusal, ShareId, SharePath};
 use countdown_wire::Group;
@@ -242,6 +242,34 @@ impl Capability {
                 _ => refusal,
             })
         }
+    }
+
+    /// A handle that starts at a peer that shows more than `count` entries of `folder`, unless two
+    /// say that there are no more. That peer is added to `heard`, and those there are not asked.
+    pub(crate) async fn recount(
+        &self,
+        folder: &SharePath,
+        count: usize,
+        heard: &mut Vec<Arc<Peer>>,
+    ) -> Result<Option<Self>, Refusal> {
+        let route = self.route(folder).await?;
+        let is_heard = |peer: &Arc<Peer>| heard.iter().any(|it| Arc::ptr_eq(it, peer));
+        if route.peers.len() < 2 || route.peers.iter().all(is_heard) {
+            return Ok(None);
+        }
+        let request =
+            self.request(Operation::List { path: folder.clone(), cursor: RECOUNT + count as u64 });
+        let deadline = Instant::now() + PROGRESS_LIMIT;
+        let mut failover = Failover::new(self, folder, (request, 0), route.clone(), deadline);
+        heard.iter().for_each(|peer| failover.leave_out(peer));
+        match failover.run(&|_, _| Some(())).await {
+            Err(Refusal::NoSuchPath(_)) => return Ok(None),
+            served => served?,
+        }
+        let peer = failover.served_by.ok_or_else(crate::unexpected)?;
+        let place = self.route(folder).await?.peers.iter().position(|it| Arc::ptr_eq(it, &peer));
+        heard.push(peer);
+        Ok(Some(self.preferring(place.map_or(Preference::Best, Preference::Place))))
     }
 
     /// False also if the group does not answer.

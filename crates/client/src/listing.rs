@@ -7,7 +7,7 @@ use bytes::Bytes;
 use countdown_content::{Entry, FileEntry, Kind, Link, Listing, Modified, Proven, verify_page};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Hash, Refusal, SharePath};
+use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -72,6 +72,23 @@ impl Listed {
 /// The entry called `name` among sorted `entries`.
 pub(crate) fn find<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
     entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
+}
+
+/// Whether `scope` leaves out part of `folder`, and allows a name there that is not among `entries`.
+fn lacks_a_name(scope: &Scope, folder: &SharePath, entries: &[Entry]) -> bool {
+    let depth = folder.parts().count();
+    let is_lacking = |path: &SharePath| {
+        let name = path.is_within(folder).then(|| path.parts().nth(depth)).flatten();
+        name.is_some_and(|name| find(entries, name).is_none())
+    };
+    let lacks_a_frame = |range: &Frames| match range.folder == *folder {
+        true => {
+            (range.first..=range.last).any(|it| range.path(it).map_or(true, |it| is_lacking(&it)))
+        }
+        false => is_lacking(&range.folder),
+    };
+    !scope.covers(folder)
+        && (scope.paths().iter().any(is_lacking) || scope.frames().iter().any(lacks_a_frame))
 }
 
 impl Default for EarlierListings {
@@ -155,11 +172,53 @@ impl Capability {
         })
     }
 
-    async fn list_pages(&self, path: &SharePath) -> Result<Spelled, Refusal> {
-        let (mut all, mut pages, mut cursor) = (Vec::<Entry>::new(), 0, 0);
+    /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
+    /// if a name of the scope is missing, other peers are asked whether they have more.
+    async fn list_all(&self, path: &SharePath) -> Result<Spelled, Refusal> {
+        let ((mut listed, spelled), is_new) = self.list_pages(path).await?;
+        if is_new && let Listed::Folder { entries, .. } = &mut listed {
+            let added = Box::pin(self.add_hidden(path, entries)).await;
+            // The pages on the disk may be the liar's.
+            if let Some(disk_cache) =
+                self.listings().disk_cache.as_ref().filter(|_| added != Ok(false))
+            {
+                disk_cache.clear().await;
+            }
+            added?;
+        }
+        Ok((listed, spelled))
+    }
+
+    /// Says whether any peer claimed to have more.
+    async fn add_hidden(
+        &self,
+        path: &SharePath,
+        entries: &mut Arc<[Entry]>,
+    ) -> Result<bool, Refusal> {
+        let (scope, mut heard) = (self.terms().await?.scope, Vec::new());
+        while lacks_a_name(&scope, path, entries)
+            && let Some(other) = self.recount(path, entries.len(), &mut heard).await?
+        {
+            if let Some(disk_cache) = &self.listings().disk_cache {
+                disk_cache.clear().await;
+            }
+            if let ((Listed::Folder { entries: more, .. }, _), _) = other.list_pages(path).await? {
+                let mut all = [&entries[..], &more[..]].concat();
+                all.sort_by(|one, other| one.name.cmp(&other.name));
+                all.dedup_by(|one, other| one.name == other.name);
+                *entries = all.into();
+            }
+        }
+        Ok(!heard.is_empty())
+    }
+
+    /// Also says whether any page came from a peer.
+    async fn list_pages(&self, path: &SharePath) -> Result<(Spelled, bool), Refusal> {
+        let (mut all, mut pages, mut cursor, mut any_new) = (Vec::<Entry>::new(), 0, 0, false);
         loop {
-            pages += 1;
-            let Proven { listing, spelled, digest } = self.page(path, cursor, all.last()).await?;
+            let (Proven { listing, spelled, digest }, is_new) =
+                self.page(path, cursor, all.last()).await?;
+            (pages, any_new) = (pages + 1, any_new || is_new);
             let listed = match listing {
                 Listing::File(entry) => Listed::File(entry),
                 Listing::Link(link) => Listed::Link(link),
@@ -172,14 +231,14 @@ impl Capability {
                     Listed::Folder { entries: all.into(), pages, modified, digest }
                 }
             };
-            return Ok((listed, spelled.into()));
+            return Ok(((listed, spelled.into()), any_new));
         }
     }
 
     async fn list_and_keep(self, path: SharePath) -> Result<Spelled, Refusal> {
         let listed = match self.inherit(&path).await {
             Some(listed) => Ok(listed),
-            None => self.list_pages(&path).await,
+            None => self.list_all(&path).await,
         };
         let mut memory = self.listings().memory.lock();
         memory.fetching.pop(&path);
@@ -214,13 +273,13 @@ impl Capability {
         })
     }
 
-    /// The page at `cursor`, whose names must all come after `previous`.
+    /// The page at `cursor`, whose names must all come after `previous`, and whether a peer sent it.
     async fn page(
         &self,
         path: &SharePath,
         cursor: u64,
         previous: Option<&Entry>,
-    ) -> Result<Proven, Refusal> {
+    ) -> Result<(Proven, bool), Refusal> {
         let verify = |terms: &Terms, body: Bytes| {
             let page = verify_page(self.root(terms), &terms.scope, path, cursor, &body).ok()?;
             let in_order = match (&page.listing, previous) {
@@ -238,14 +297,14 @@ impl Capability {
             && let Some(body) = disk_cache.load(&terms.scope, path, cursor).await
             && let Some((page, _)) = verify(&terms, body)
         {
-            return self.refuse_if_revoked(disk_cache).await.map(|()| page);
+            return self.refuse_if_revoked(disk_cache).await.map(|()| (page, false));
         }
         let operation = Operation::List { path: path.clone(), cursor };
         let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
         if let Some(disk_cache) = disk_cache {
             disk_cache.store(path, cursor, body).await;
         }
-        Ok(page)
+        Ok((page, true))
     }
 
     /// The names were delivered long ago, but a listing that still works after a revocation would

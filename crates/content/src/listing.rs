@@ -6,6 +6,7 @@
 //! entry brings its own salt, and only what is shown is proven.
 
 use countdown_model::limits::OPERATION_BYTES;
+use countdown_model::read::RECOUNT;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use crate::codec::Reader;
@@ -47,7 +48,13 @@ pub(crate) fn write<'a, N: Node<'a>>(
         At::Folder(node) => {
             let page = Page { folder: node.hashed()?, whole: scope.covers(path) };
             let room = (OPERATION_BYTES as usize).saturating_sub(FRAME_BYTES + way.len());
-            let (shown, next) = page.select(scope, path, cursor, room);
+            let (shown, next) = match cursor.checked_sub(RECOUNT).filter(|_| !page.whole) {
+                Some(count) => {
+                    let mut shown = page.shown(scope, path, 0);
+                    (Vec::from_iter(shown.nth(count.try_into().unwrap_or(usize::MAX))), None)
+                }
+                None => page.select(scope, path, cursor, room),
+            };
             if shown.is_empty() && cursor > 0 {
                 let fault =
                     format!("the listing of `{path}` has no page at {cursor}; start from 0");
@@ -116,6 +123,16 @@ struct Page<'a> {
 }
 
 impl Page<'_> {
+    /// The positions from `cursor` on that `scope` shows.
+    fn shown(&self, scope: &Scope, path: &SharePath, cursor: u64) -> impl Iterator<Item = u32> {
+        let rows = self.folder.rows.len() as u32;
+        (cursor.min(rows.into()) as u32..rows).filter(move |position| {
+            let row = &self.folder.rows[*position as usize];
+            self.whole
+                || path.join(&row.name).is_ok_and(|it| shows(scope, &it, row.target.is_folder()))
+        })
+    }
+
     /// The positions from `cursor` on that fit in `room`, and the first that does not.
     fn select(
         &self,
@@ -125,13 +142,9 @@ impl Page<'_> {
         room: usize,
     ) -> (Vec<u32>, Option<u32>) {
         let (mut shown, mut used, mut encoded) = (Vec::new(), 0, Vec::new());
-        let rows = self.folder.rows.len() as u32;
-        for position in cursor.min(rows.into()) as u32..rows {
+        for position in self.shown(scope, path, cursor) {
             let row = &self.folder.rows[position as usize];
             if !self.whole {
-                if !path.join(&row.name).is_ok_and(|it| shows(scope, &it, row.target.is_folder())) {
-                    continue;
-                }
                 used += size_of::<Salt>();
             }
             // A gap is made of at most two hidden subtrees of each size that fits in it.

@@ -32,6 +32,10 @@ pub enum ToPeer {
     Upkeep { share: Name, request: Upkeep },
 }
 
+/// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.
+/// If it does, one is served. If not, that is refused as bad input, and so is free.
+pub const RECOUNT: u64 = 1 << 32;
+
 /// What one unit pays for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -39,6 +43,7 @@ pub enum Operation {
     /// the holder has already verified the file's size and hash, so their proof is left out.
     Read { path: SharePath, offset: u64, length: u32, known_entry: bool },
     /// One page of a folder, as the capability's scope shows it. The first page has cursor 0.
+    /// See also [`RECOUNT`].
     List { path: SharePath, cursor: u64 },
     /// One piece of the version's manifest. Only for a capability issued to a mirror.
     Manifest { offset: u64 },

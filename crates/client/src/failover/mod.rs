@@ -64,6 +64,9 @@ pub(crate) struct Failover<'a> {
     stuck_since: Option<Instant>,
     waiting_place: Option<OwnedSemaphorePermit>,
     refreshed_routes: bool,
+    /// One peer has said that there is no such thing. That stands from then on, unless another is answering.
+    believes_at: Option<Instant>,
+    pub served_by: Option<Arc<Peer>>,
     deadline: Instant,
     /// How long it goes on past its deadline, again and again, while its connection is in order.
     pub patience: Duration,
@@ -116,6 +119,8 @@ impl<'a> Failover<'a> {
             stuck_since: None,
             waiting_place: None,
             refreshed_routes: false,
+            believes_at: None,
+            served_by: None,
             deadline,
             patience: Duration::ZERO,
         }
@@ -153,6 +158,7 @@ impl<'a> Failover<'a> {
                     match verify(self.route.table.terms(), body) {
                         Some(verified) => {
                             self.on_served(&attempt, bytes);
+                            self.served_by = Some(attempt.peer);
                             return Ok(verified);
                         }
                         None => self.on_bad_proof(&attempt.peer),
@@ -171,7 +177,8 @@ impl<'a> Failover<'a> {
             if self.is_in_order() {
                 self.deadline = self.deadline.max(now + self.patience);
             }
-            if now >= self.deadline {
+            let believes = self.believes_at.is_some_and(|at| now >= at) && !self.is_in_order();
+            if now >= self.deadline || believes {
                 return Err(self.verdict());
             }
             if self.route.table.is_replaced() {

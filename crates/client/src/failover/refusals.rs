@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use countdown_model::Refusal;
+use countdown_model::read::{Operation, RECOUNT};
 use tokio::time::Instant;
 
 use super::{Failover, Preference};
@@ -47,6 +48,11 @@ impl Failover<'_> {
         }
     }
 
+    /// Has `peer` not asked.
+    pub fn leave_out(&mut self, peer: &Arc<Peer>) {
+        self.record(peer, Refusal::NotHere, Instant::now());
+    }
+
     pub(super) fn on_bad_proof(&mut self, peer: &Arc<Peer>) {
         tracing::warn!(peer = %peer.endpoint, path = %self.path, "a reply did not verify");
         let now = Instant::now();
@@ -68,13 +74,24 @@ impl Failover<'_> {
                 return Ok(());
             }
         }
+        let is_recount =
+            matches!(self.request.operation, Operation::List { cursor: RECOUNT.., .. });
+        let refusal = match refusal {
+            // With no unit left, no peer can be asked. But a liar could say that too.
+            Refusal::BadInput(_) | Refusal::Exhausted if is_recount => {
+                Refusal::NoSuchPath(self.path.clone())
+            }
+            refusal => refusal,
+        };
         let refusal = match refusal {
             Refusal::NoSuchPath(_) => {
                 let missing = Refusal::NoSuchPath(self.path.clone());
-                match self.capability.is_proven_to_exist(self.path, self.route.table.terms()) {
+                let exists =
+                    self.capability.is_proven_to_exist(self.path, self.route.table.terms());
+                match exists.filter(|_| !is_recount) {
                     Some(true) => Refusal::NotHere,
                     None if !self.refusals.iter().any(|earlier| earlier.refusal == missing) => {
-                        self.deadline = self.deadline.min(now + SECOND_OPINION);
+                        self.believes_at = Some(now + SECOND_OPINION);
                         missing
                     }
                     _ => return Err(missing),

@@ -1,9 +1,10 @@
 use std::fs;
+use std::time::Duration;
 
 use countdown_client::{Kind, Listed, Options};
 use countdown_model::{Refusal, Scope};
 
-use crate::world::{CAP, World, path};
+use crate::world::{CAP, Mood, World, path};
 
 fn names(listed: &Listed) -> Vec<&str> {
     let Listed::Folder { entries, .. } = listed else { panic!("not a folder") };
@@ -21,6 +22,39 @@ async fn a_listing_is_paid_for_once_and_then_answers_for_its_entries() {
     assert_eq!(capability.stat(&path("a/y")).await, Ok(Kind::Folder(None)));
     assert_eq!(capability.stat(&path("a/q")).await, Err(Refusal::NoSuchPath(path("a/q"))));
     assert_eq!(world.state().peers[0].requests.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope() {
+    let files = ["p.1", "p.2", "p.3", "secret"].map(|name| (name, 1));
+    // The wider range has frames that do not exist.
+    for (allowed, liar) in (0..6).map(|it| (["p.%d@1-3", "p.%d@1-9"][it / 3], it % 3)) {
+        let world = World::scoped(3, &files, Scope::parse([allowed]).unwrap());
+        world.set(liar, Mood::Hiding(Scope::parse(["p.1", "p.3"]).unwrap()));
+        let listed = world.capability().list(&path("")).await.unwrap();
+        assert_eq!(names(&listed), ["p.1", "p.2", "p.3"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit() {
+    let files = ["p.1", "p.2", "secret"].map(|name| (name, 1));
+    for (allowed, units, requests) in [("p.%d@1-2", 9, 1), ("p.%d@1-9", 9, 3), ("p.%d@1-9", 1, 3)] {
+        let world = World::scoped(3, &files, Scope::parse([allowed]).unwrap());
+        world.state().units = units;
+        assert_eq!(names(&world.capability().list(&path("")).await.unwrap()), ["p.1", "p.2"]);
+        let asked: usize = world.state().peers.iter().map(|peer| peer.requests.len()).sum();
+        assert_eq!((world.spent(), asked), (1, requests));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer() {
+    let world = World::new(2, &[("f", 1)]);
+    let ranking = world.ranking().await;
+    world.set(ranking[0], Mood::Refusing(Refusal::NoSuchPath(path("f"))));
+    world.set(ranking[1], Mood::Slow(Duration::from_secs(2)));
+    world.capability().read(&path("f"), 0, 1).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,6 +98,8 @@ pub enum Mood {
     Dark,
     Refusing(Refusal),
     Lying,
+    /// Answers as if the capability had only these paths.
+    Hiding(Scope),
     /// Ends the connection at each request.
     HangingUp,
 }
@@ -325,7 +327,11 @@ impl World {
             _ if state.revoked => Err(Refusal::Revoked.into()),
             _ if state.units == 0 => Err(Refusal::Exhausted.into()),
             _ => {
-                self.0.source.answer(&self.0.terms, op, Wait::Yes, body)?;
+                let mut terms = self.0.terms.clone();
+                if let Mood::Hiding(scope) = &mood {
+                    terms.scope = scope.clone();
+                }
+                self.0.source.answer(&terms, op, Wait::Yes, body)?;
                 *body.last_mut().unwrap() ^= u8::from(mood == Mood::Lying);
                 state.units -= 1;
                 state.peers[peer].served += 1;

@@ -1,0 +1,38 @@
+# One lying peer could hide a file
+
+## Found by
+
+A reading of the journal. It had been described as a limit.
+
+## How it showed
+
+Against scripted peers: a listing of a folder that is partly in scope lacked the file that one of three peers left out, and succeeded. And one peer's "no such name" was believed if the second peer took over 0.75 s.
+
+## Cause
+
+Such a listing proves each entry, but not that none is missing, and nobody else was asked. The wait for a second opinion was a fixed time.
+
+## Fix
+
+A listing that has every name that the scope allows there is complete. If one is missing, two peers are asked whether they show more entries than that. The answer "no" is free. A peer that says yes is listed too, and the two listings are joined, since each entry is proven.
+
+The second opinion on a name is awaited for as long as that peer's connection is in order.
+
+The cost is two more requests for a listing whose scope names something that does not exist, such as frames that are not rendered yet. A liar can make that cost units.
+
+## Still open
+
+A file can be hidden by the only peer that answers, or by two that lie together. One peer can still call a file a folder or a link when it is read without a listing.
+A process that is killed between a listing and its check leaves the unchecked pages in its disk cache.
+
+No proof of absence exists for a folder that is partly in scope. It would be the two neighbours in the folder's tree, and a leaf's hash can be checked only with its name, which may be outside the scope. The roots of stored versions fix that tree.
+
+## Test
+
+`crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.
+
+## Tried and dropped
+
+These were not built. Listing twice would double the units of a true listing, and break exact counts.
+Asking for each missing name is free, but a range can lack millions of frames.
+A proof of absence in a folder that is wholly in scope would show its neighbours' sizes and hashes for no unit.
