@@ -24,6 +24,9 @@ A change that the base allows is looked up in the versions since that base. It i
 
 The record that `get` keeps of a copy would need no listing. But it has no deletions, and knows nothing of a copy that was made from a mirror's tree.
 
+The search first went on past pruned versions. Where a capability had kept an older one, an owner was refused the deletion of its own file, as the version in which it had added that was gone.
+The random show of several owners met such a refusal in one of 24 seeds. `reverts::an_owner_may_delete_its_file_after_the_version_that_added_it_was_pruned` shows it.
+
 ## Still open
 
-The search ends 16 versions back, and passes over a version that is pruned or that no running peer holds.
+The search ends 16 versions back or at one that is pruned, and passes over one that no running peer holds.

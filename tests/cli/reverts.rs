@@ -340,3 +340,17 @@ fn a_stale_file_does_not_get_in_by_being_excluded_for_a_while() {
     shell(&cluster, "cp copy/a/plate reel/a");
     admin.ok(&end);
 }
+
+#[test]
+fn an_owner_may_delete_its_file_after_the_version_that_added_it_was_pruned() {
+    let cluster = each_with_its_own_path();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    // This keeps a version without the file.
+    cluster.grant(9);
+    shell(&cluster, "touch reel/a/new copy/b/new");
+    admin.ok(&format!("{FIRST} --path a --wait"));
+    second.ok(&format!("{SECOND} --path b --wait"));
+    second.ok("prune reel --keep 1");
+    shell(&cluster, "rm reel/a/new");
+    admin.ok(&format!("{FIRST} --path a"));
+}

@@ -26,6 +26,8 @@ pub(super) struct History<'a> {
 pub(super) struct Recent {
     pub root: Hash,
     pub is_own: bool,
+    /// Whether a later version is forgotten, which may have been this device's.
+    pub is_past_a_gap: bool,
 }
 
 /// Why a change is looked up.
@@ -52,9 +54,10 @@ impl<'a> History<'a> {
         let mut kept = client.kept_versions(share.name.clone()).await?;
         kept.retain(|it| it.view.is_some_and(|view| view.number <= share.number));
         kept.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
-        let recent = kept.iter().take(1 + VERSIONS_SEARCHED).map(|it| Recent {
+        let recent = kept.iter().take(1 + VERSIONS_SEARCHED).zip(0..).map(|(it, behind)| Recent {
             root: it.root,
             is_own: it.published.as_ref().map_or(share.owners.len() == 1, |it| it.by == *myself),
+            is_past_a_gap: it.view.is_some_and(|view| view.number + behind != share.number),
         });
         Ok(Self { name: &share.name, versions: recent.collect() })
     }

@@ -99,8 +99,9 @@ impl Candidate<'_> {
         if reverted.is_empty() && !(changed.is_empty() && returning.is_empty()) {
             let history = History::of(client, self.share, self.myself).await?;
             // Of a part, the base is taken to be as recent as the device's last version.
-            let is_in_base = |it: &Recent| {
-                base.as_ref().is_some_and(|base| base.root() == it.root)
+            let may_be_in_base = |it: &Recent| {
+                it.is_past_a_gap
+                    || base.as_ref().is_some_and(|base| base.root() == it.root)
                     || (it.is_own && !self.scope.covers(&SharePath::root()))
             };
             for (suspicion, paths) in [
@@ -113,7 +114,8 @@ impl Candidate<'_> {
                     [it.own, newest.get(it.path)].into_iter().flatten().any(Kind::is_folder)
                 };
                 let suspects = all.filter(|it| !has_folder(it)).collect();
-                let is_known = |it: &Recent| suspicion == Suspicion::TakenBack && is_in_base(it);
+                let is_known =
+                    |it: &Recent| suspicion == Suspicion::TakenBack && may_be_in_base(it);
                 let undone = history.undone((context, client), suspicion, suspects, is_known).await;
                 if suspicion == Suspicion::Stale && !undone.is_empty() {
                     bail!(Refusal::BadInput(format!(
