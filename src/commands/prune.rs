@@ -150,22 +150,19 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
             shown(folder)
         ));
     }
-    let free_here = async || -> Result<u64> {
+    let free_here = async || -> Result<countdown_mirror::Freed> {
         // A mirror's `serve` does it, since that may be fetching into the same folders.
         if mirrors.contains(&myself.name) || dismissed.is_some() {
-            return Ok(0);
+            return Ok(Default::default());
         }
         ShareRecords::new(&context.home).record(client, name, share.id, &share.creator).await?;
         let library = Arc::new(context.library()?);
         let (home, all) = (&context.home, Scope::everything());
         let freed = countdown_mirror::prune(client, home, library, (name, share.id), all, leave);
-        let freed = freed.await?;
-        if freed.has_withheld {
-            context.out.note("this device keeps files that may be the last copy; see --last-copy");
-        }
-        Ok(freed.bytes)
+        Ok(freed.await?)
     };
-    let mut bytes = free_here().await?;
+    let mut here = free_here().await?;
+    let mut bytes = here.bytes;
     for folder in ShareRecords::new(&context.home).set_aside(name) {
         let folder = shown(&folder);
         context.out.note(format_args!("files that the group does not know stay in `{folder}`"));
@@ -177,7 +174,11 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
     wait_for_copies(client, name, Wanted::Pruned(&mirrors), |_| ()).await?;
     // Again, for the versions that were kept only for a mirror's sake.
     if !mirrors.is_empty() {
-        bytes += free_here().await?;
+        here = free_here().await?;
+        bytes += here.bytes;
+    }
+    if here.has_withheld {
+        context.out.note("this device keeps files that may be the last copy; see --last-copy");
     }
     Ok(Freed { bytes, mirrors })
 }

@@ -68,6 +68,7 @@ pub(crate) fn forget_in(
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
+    Store(home).require_in_reach(name)?;
     set_later_work_aside(home, name)?;
     let (folder, versions) = (Store(home).share(name), library.versions(share)?);
     let (mut roots, mut freed) = (roots.to_vec(), Freed::default());

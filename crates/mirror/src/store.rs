@@ -60,6 +60,17 @@ impl Store<'_> {
         self.top().join(share.as_str())
     }
 
+    /// Refuses while the share's store is behind a link that leads nowhere, as to a disk that is away.
+    pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
+        match [self.top(), self.share(share)].into_iter().find(|it| it.is_symlink() && !it.exists())
+        {
+            Some(link) => {
+                Err(local(io::Error::other(format!("`{}` leads nowhere", link.display()))))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
         let folder = self.share(share).join(root.to_string());

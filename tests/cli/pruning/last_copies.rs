@@ -259,3 +259,28 @@ fn prune_frees_the_tree_of_a_mirror_that_has_become_the_publisher() {
     server.ok("prune reel --keep 1");
     assert!(!has(&cluster, "homes/peer-1", "one/cut") && has(&cluster, "homes/admin", "two/cut"));
 }
+
+#[test]
+fn unshare_goes_by_the_bytes_of_a_folder_whose_files_were_touched() {
+    let cluster = show();
+    let admin = cluster.admin();
+    shell(&cluster, &format!("mv reel first; ln -s {TREE} reel"));
+    admin.refused(2, "unshare reel");
+    shell(&cluster, "rm reel; cp -r first reel");
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    admin.refused(2, "unshare reel");
+    write(cluster.path("reel/one/cut"), noise("one/cut", MIB));
+    admin.ok("unshare reel");
+}
+
+#[test]
+fn unshare_is_not_done_while_the_disk_of_a_store_is_away() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors unmounted; ln -s $PWD/disk homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    assert!(cluster.admin().refused(6, "unshare reel").contains("leads nowhere"));
+    shell(&cluster, "mv unmounted disk");
+    cluster.admin().ok("unshare reel");
+    assert!(!has(&cluster, "disk", "one/cut"));
+}

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use countdown_host::durable;
@@ -11,8 +12,10 @@ use countdown_model::upkeep::Check;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustix::fs::FileType;
 
 use super::copy::FileCopy;
+use super::disk::Status;
 use super::layout::{TREES, has_stores};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
@@ -164,13 +167,15 @@ impl Library {
     ) -> bool {
         let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
         let store = share_dir.store();
-        self.holds_within(share, root, scope, |_, copy| copy.is_within(&store, adopted))
+        self.holds_within(share, root, scope, |path, copy| {
+            copy.is_within(&store, adopted) && copy.is_untouched(path)
+        })
     }
 
     /// Whether every file in `scope` of the version has a copy that is not withdrawn, with the size
     /// and times that it had when it was hashed. Reads only what was withdrawn, and changes nothing.
     pub fn holds(&self, share: ShareId, root: Hash, scope: &Scope) -> bool {
-        self.holds_within(share, root, scope, |_, _| true)
+        self.holds_within(share, root, scope, |path, copy| copy.is_untouched(path))
     }
 
     fn holds_within(
@@ -191,10 +196,7 @@ impl Library {
         let is_held = |file: Result<(SharePath, Option<FileCopy>), Fault>| {
             let Ok((path, copy)) = file else { return false };
             let is_intact = |copy: FileCopy| {
-                copy.has_tree(&packs)
-                    && !suspects.include(&path, &copy)
-                    && counts(&path, &copy)
-                    && copy.is_untouched(&path)
+                copy.has_tree(&packs) && !suspects.include(&path, &copy) && counts(&path, &copy)
             };
             !scope.covers(&path) || copy.is_some_and(is_intact)
         };
@@ -213,35 +215,44 @@ impl Library {
         let goes_on = || progress().is_continue();
         let (Check::Held { root, .. } | Check::Outside { root }) = *check;
         let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
-        let (store, plain) = (share_dir.store(), Mutex::new(HashSet::new()));
+        let (stores, plain) =
+            ([self.layout.stores(), share_dir.store()], Mutex::new(HashSet::new()));
+        let folders = Mutex::new(HashMap::<Arc<Path>, Option<PathBuf>>::new());
         // Another device's store may be in reach, and that device may be about to empty it.
         let is_in_no_store = |path: &SharePath, copy: &FileCopy| {
-            let (place, mut plain) = (copy.place(path), plain.lock());
+            let (folder, mut folders) = (&copy.spot.site.folder, folders.lock());
+            let now = folders.entry(folder.clone()).or_insert_with(|| folder.canonicalize().ok());
+            let Some(place) = now.as_ref().map(|it| it.join(copy.on_disk(path))) else {
+                return false;
+            };
+            let mut plain = plain.lock();
             let new = place.ancestors().skip(1).take_while(|it| !plain.contains(*it));
             let new = Vec::from_iter(new.map(Path::to_owned));
-            let is_plain = !place.starts_with(&store) && !new.iter().any(|it| has_stores(it));
+            let is_plain = !new.iter().any(|it| stores.contains(it) || has_stores(it));
             plain.extend(new.into_iter().filter(|_| is_plain));
             is_plain
         };
         if let Check::Held { scope, .. } = check {
             return self.holds_within(share, root, scope, |path, copy| {
-                (copy.is_within(&store, &[]) || is_in_no_store(path, copy)) && goes_on()
+                (copy.is_within(&stores[1], &[]) || is_in_no_store(path, copy))
+                    && copy.is_untouched(path)
+                    && goes_on()
             });
         }
-        let (stores, folders) = (self.layout.stores(), Mutex::new(Vec::new()));
+        // Nobody has synced a folder that was only shared. One sync of its whole disk would also wait
+        // for other programs' writes, with no sign of progress.
+        let is_synced = |file: &File| durable::sync_folder(file).is_ok() && goes_on();
+        // Its times do not matter, as all of it is read.
         let is_outside = |path: &SharePath, copy: &FileCopy| {
-            let (folder, mut folders) = (&*copy.spot.site.folder, folders.lock());
-            if !folders.iter().any(|it| it == folder) {
-                folders.push(folder.to_owned());
-            }
-            !folder.starts_with(&stores) && is_in_no_store(path, copy) && goes_on()
-        };
-        // Nobody has synced a folder that was only shared.
-        let is_synced = |folder: &PathBuf| {
-            File::open(folder).is_ok_and(|folder| rustix::fs::syncfs(folder).is_ok())
+            let is_there =
+                |it: Status| it.kind == FileType::RegularFile && it.size == copy.entry.size;
+            is_in_no_store(path, copy)
+                && copy
+                    .open(path)
+                    .is_ok_and(|file| Status::of(&file).is_ok_and(is_there) && is_synced(&file))
         };
         self.holds_within(share, root, &Scope::everything(), is_outside)
-            && folders.into_inner().iter().all(is_synced)
+            && plain.lock().iter().flat_map(File::open).all(|folder| is_synced(&folder))
             && self.rehash(share, root, Pass::Fast, |_| progress()) == Ok(0)
             && goes_on()
     }
