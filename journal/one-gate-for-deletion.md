@@ -56,6 +56,10 @@ None of this was timed.
 
 ## A random check
 
-`tests/cli/pruning/random_archive.rs` plays 30 seeded steps on real processes: two owners publish, lose their folders, appoint, narrow, dismiss, prune and unshare, while
-files rot, peers are killed and homes move. It compares the bytes on the disks before and after each step. `COUNTDOWN_ARCHIVE_SEEDS=0..16` passed, in 62 s. It has no adoption,
-full disk, backup or restore yet.
+`tests/cli/pruning/random_archive` plays 40 seeded steps on real processes. Two owners publish, appoint, narrow, dismiss, prune and unshare. Peers adopt folders, files rot, folders are lost,
+peers are killed, homes move, a disk fills up, and the group is backed up and restored. It compares the bytes on the disks before and after each step, checks a verified mirror's claims, and at
+the end reads each version that an unharmed mirror has confirmed.
+
+CI plays seeds 0 to 3. With the program of release 0.4, seeds 1, 3 and 7 failed on a claim, and seed 4 on a mirror that never settled. Seed 8 found
+[a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 71 and 136 to 199 have passed, on builds of the same day. One of the first eight once met a mirror that never settled. That was not traced, and has not
+recurred since a mirror stopped retrying for ever on a full disk.

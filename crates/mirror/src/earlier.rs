@@ -39,6 +39,15 @@ impl Earlier<'_> {
         Ok(())
     }
 
+    /// Whether the ledger's newest version is whole, on a mirror to which it is an earlier one. Later
+    /// versions may have given its files other times.
+    pub async fn has_newest(&self, suspects: Suspects) -> Result<bool, Refusal> {
+        let Appointment { scope, newest: version, target, .. } = self.appointment.clone();
+        let claim = Claim { number: target.version_number + 1, version, is_damaged: false };
+        let claims = Claims { scope, versions: vec![claim] };
+        Ok(self.find_damage(claims, suspects, false).await?.0.is_empty())
+    }
+
     /// Fetches what the damaged versions lack. The newest must be whole. `copy` is given an appointment with
     /// the claim's paths and the files to hash again, and says whether it has succeeded.
     pub async fn repair<Copying: Future<Output = Result<bool, Refusal>>>(

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use countdown_client::Client;
 use countdown_content::{Catalog, Library, LibraryError};
 use countdown_model::mirror::Appointment;
+use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 
@@ -36,7 +37,9 @@ pub(crate) async fn require_not_ahead(
     let own = blocking(move || library.newest(id)).await.ok().flatten();
     let is_known =
         own.is_some_and(|it| !unknown.contains(&it.root) && !unknown.contains(&UNLISTED));
-    if is_known || client.share(share.clone()).await?.unconfirmed.is_none() {
+    // The appointment may be from just before the publication that confirmed the share.
+    let is_confirmed = |it: ShareView| it.unconfirmed.is_none() && it.newest == appointment.newest;
+    if is_known || is_confirmed(client.share(share.clone()).await?) {
         return Ok(());
     }
     Err(Refusal::Unavailable(format!(

@@ -110,7 +110,8 @@ impl<'a> ShareRecords<'a> {
         match &earlier {
             Some(earlier) if earlier.owner != record.owner => Store(self.0).set_aside(name)?,
             Some(earlier) => {
-                record.is_after_restore |= earlier.is_after_restore;
+                // Release 0.4 listed only the newest of the versions that a restore had lost.
+                record.is_after_restore |= earlier.is_after_restore || !earlier.unknown.is_empty();
                 // An owner may have published some of them again.
                 record.unknown = unknown_roots(client, name, &earlier.unknown).await?;
             }
@@ -123,7 +124,9 @@ impl<'a> ShareRecords<'a> {
             record.add_unknown(unknown_roots(client, name, &stored).await?);
         }
         if Some(&record) != earlier.as_ref() {
-            self.save(name, &record)?;
+            // A disk that is full at the upgrade must still be freed, and the origin can wait.
+            let can_wait = earlier.is_some_and(|it| Record { origin, ..it } == record);
+            self.save(name, &record).or_else(|why| if can_wait { Ok(()) } else { Err(why) })?;
         } else if !self.0.path().join(second_file(name)).exists() {
             self.0.save(&second_file(name), &record).ok();
         }

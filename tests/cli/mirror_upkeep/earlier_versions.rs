@@ -26,6 +26,14 @@ fn rot(path: &PathBuf) {
 }
 
 #[test]
+fn their_records_have_a_format_that_release_0_4_does_not_take_for_its_own() {
+    let (cluster, old) = two_versions("peer-1");
+    let root = old.parent().unwrap().file_name().unwrap().display();
+    let record = cluster.path(format!("homes/peer-1/library/shares/reel/{root}.version"));
+    assert!(fs::read(record).unwrap().starts_with(b"CNTDNVER\x03"));
+}
+
+#[test]
 fn a_verification_repairs_an_earlier_version_from_another_mirror() {
     let (cluster, old) = two_versions("peer-1 peer-2");
     rot(&old);

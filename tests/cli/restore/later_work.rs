@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Group;
 use crate::common::{Device, Sandbox, copy_folder, eventually, write};
@@ -60,6 +60,23 @@ fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
 
 #[test]
 fn a_prune_keeps_the_versions_between_the_backup_and_the_newest() {
+    prune_after_two_later_versions(|_, _| {});
+}
+
+#[test]
+fn it_keeps_them_too_on_a_mirror_that_release_0_4_has_moved_to_the_restored_group() {
+    prune_after_two_later_versions(|peer, newest| {
+        let home = countdown_wire::Home::new(&peer.home);
+        let group = home.roster().unwrap().unwrap().group;
+        let title = json!({"owner": "admin", "group": group, "id": 0, "unknown": [newest]});
+        fs::remove_dir_all(peer.home.join("titles")).unwrap();
+        fs::create_dir(peer.home.join("titles")).unwrap();
+        home.save("titles/reel.json", &title).unwrap();
+    });
+}
+
+/// `meddle` is given the mirror and its newest root, after the restore.
+fn prune_after_two_later_versions(meddle: impl Fn(&Device, &Value)) {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 181);
     let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
@@ -69,9 +86,11 @@ fn a_prune_keeps_the_versions_between_the_backup_and_the_newest() {
     group.back_up();
     publish(&sandbox, "take 2");
     publish(&sandbox, "take 3");
+    let newest = admin.json("share folder --name reel")["version"].take();
     drop(serving);
 
     group.restore(" --trust-all", &[&peer]);
+    meddle(&peer, &newest);
     let _serving = [admin.start("serve"), peer.start("serve")];
     publish(&sandbox, "take 3");
     admin.ok("prune reel --keep 16");
@@ -113,9 +132,13 @@ fn a_mirror_with_later_work_still_holds_the_backups_newest_version() {
     let serving = [nas.start("serve"), peer.start("serve")];
     peer.ok("mirror allow nas");
     write(sandbox.path("folder/f"), "take 1");
+    write(sandbox.path("folder/plate"), "plate");
     nas.ok("share folder --name reel");
     nas.ok("mirror add reel --to peer");
     group.back_up();
+    // The mirror's one copy gets the later time.
+    let plate = fs::File::open(sandbox.path("folder/plate")).unwrap();
+    plate.set_modified(std::time::UNIX_EPOCH).unwrap();
     write(sandbox.path("folder/f"), "take 2");
     nas.ok("share folder --name reel --wait");
     drop(serving);

@@ -25,7 +25,10 @@ use crate::row::Target;
 use crate::tree::{At, Node};
 use crate::{FileEntry, Unserved, Wait};
 
-const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 2 };
+const FORMAT: Format = Format { magic: *b"CNTDNVER", version: 3 };
+/// The same, but its folders name no file relative to the store. Release 0.4 would misread those, and
+/// prune the files. With a record that it cannot open, it deletes none.
+const FORMAT_2: Format = Format { version: 2, ..FORMAT };
 
 /// For the folders that are served, beside the largest. It holds a whole version of a million files.
 const SERVED_MEMORY: usize = 320 << 20;
@@ -88,7 +91,7 @@ impl StoredVersion {
             let is_sound = image.root()? == root;
             (Address::Format1(0), Some(image), is_sound)
         } else {
-            FORMAT.body(&header).map_err(Fault::damaged)?;
+            FORMAT_2.body(&header).or_else(|_| FORMAT.body(&header)).map_err(Fault::damaged)?;
             let mut body = Vec::new();
             file.read_to_end(&mut body)?;
             let (body, sum) = body.split_at(body.len().saturating_sub(blake3::OUT_LEN));

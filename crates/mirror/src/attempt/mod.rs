@@ -127,6 +127,9 @@ impl<'a> Attempt<'a> {
         self.replicator.record_share(share).await?;
         let suspects = self.suspects().await;
         if let Err(refusal) = self.require_not_ahead().await {
+            if self.earlier().has_newest(suspects.clone().unwrap_or_default()).await? {
+                self.set_missing(newest.root, Missing::default());
+            }
             return self.earlier().check(suspects, false).await.and(Err(refusal));
         }
         // First, since a full disk may be why it was asked for. If it fails, the copy goes on.

@@ -1,0 +1,294 @@
+//! Seeded publications, appointments, adoptions, losses, moves, full disks, deletions and restores,
+//! judged by the test's own record and by what is on the disks:
+//!
+//! - Bytes that must stay vanish only when the test itself destroys them.
+//! - A mirror that passes `mirror verify` has all that it is said to have.
+//! - In the end, each version that an unharmed mirror has confirmed is granted and read whole.
+//!
+//! `COUNTDOWN_ARCHIVE_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not their timing.
+
+mod record;
+mod site;
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+
+use self::record::Record;
+use self::site::{OWNERS, PEERS, SMALL, Site, texts_in};
+use crate::common::{Cluster, write};
+
+const STEPS: usize = 40;
+/// Every mirror holds `b`, and a narrow one nothing else.
+const PATHS: [&str; 4] = ["a/1", "a/2", "b/1", "b/2"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Publish,
+    LoseFolder,
+    Rot,
+    Appoint,
+    Narrow,
+    Dismiss,
+    Adopt,
+    LoseAdopted,
+    Grant,
+    Prune,
+    Unshare,
+    KillOrStart,
+    Move,
+    FillOrEmpty,
+    Verify,
+    BackUp,
+    Restore,
+}
+
+/// How often each is taken.
+const WEIGHTS: [(Step, u32); 17] = [
+    (Step::Publish, 8),
+    (Step::LoseFolder, 3),
+    (Step::Rot, 2),
+    (Step::Appoint, 4),
+    (Step::Narrow, 1),
+    (Step::Dismiss, 1),
+    (Step::Adopt, 2),
+    (Step::LoseAdopted, 1),
+    (Step::Grant, 2),
+    (Step::Prune, 4),
+    (Step::Unshare, 1),
+    (Step::KillOrStart, 2),
+    (Step::Move, 2),
+    (Step::FillOrEmpty, 2),
+    (Step::Verify, 2),
+    (Step::BackUp, 1),
+    (Step::Restore, 1),
+];
+
+struct Archive<'a> {
+    site: Site<'a>,
+    random: StdRng,
+    record: Record,
+    backup: Record,
+    /// The devices that have been mirrors. One that is now the publisher may still count as one.
+    mirrored: BTreeSet<&'static str>,
+    takes: u32,
+}
+
+#[test]
+fn only_the_test_itself_destroys_a_last_copy() {
+    let seeds = std::env::var("COUNTDOWN_ARCHIVE_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").expect("a range, such as 10..50");
+    std::thread::scope(|threads| {
+        let seeds = Vec::from_iter(first.parse().unwrap()..end.parse().unwrap());
+        for seeds in seeds.chunks(seeds.len().div_ceil(8)).map(<[u64]>::to_vec) {
+            threads.spawn(|| seeds.into_iter().for_each(play));
+        }
+    });
+}
+
+fn play(seed: u64) {
+    let cluster = &Cluster::with(3, 1);
+    let (site, random) = (Site::new(cluster), StdRng::seed_from_u64(seed));
+    let (record, backup, mirrored) = Default::default();
+    let mut archive = Archive { site, random, record, backup, mirrored, takes: 0 };
+    archive.edit("admin");
+    archive.publish("admin");
+    archive.site.ok("admin", "owners reel --add peer-1");
+    archive.site.ok("admin", &format!("mirror add reel --to peer-1 {SMALL}"));
+    archive.settle();
+    let mut story = Story(seed, vec![archive.act(Step::BackUp, "admin", "admin")]);
+    let played = (0..STEPS).try_for_each(|_| archive.step(&mut story.1));
+    if let Err(fault) = played.and_then(|()| archive.read_back()) {
+        panic!("seed {seed}: {fault}");
+    }
+}
+
+/// A seed and its steps so far, which any failure prints.
+struct Story(u64, Vec<String>);
+
+impl Drop for Story {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the steps of seed {}: {:#?}", self.0, self.1);
+        }
+    }
+}
+
+impl Archive<'_> {
+    fn step(&mut self, story: &mut Vec<String>) -> Result<(), String> {
+        let (peer, owner) = (self.pick(&PEERS), self.pick(&OWNERS));
+        let (step, _) = *WEIGHTS.choose_weighted(&mut self.random, |it| it.1).unwrap();
+        self.harm(step, peer, owner);
+        let own = |site: &Site| PEERS.map(|it| texts_in([site.adopted(it), site.folder(it)]));
+        let (before, own_before) = (self.site.all_texts(), own(&self.site));
+        story.push(self.act(step, peer, owner));
+        self.settle();
+        let copies = |it: &Value| format!("{} on {}", it["number"], it["mirrors"]);
+        let versions =
+            serde_json::from_slice(&self.site.run("admin", "versions reel --json").stdout);
+        let versions: Vec<Value> = versions.unwrap_or_default();
+        story.push(format!("    {}", Vec::from_iter(versions.iter().map(copies)).join(", ")));
+        let after = self.site.all_texts();
+        let mut lost = self.record.must_stay().filter(|it| before.contains(*it));
+        if let Some(text) = lost.find(|it| !after.contains(*it)) {
+            return Err(format!("`{text}` is gone"));
+        }
+        if own(&self.site) != own_before {
+            return Err("a shared or adopted folder was changed".into());
+        }
+        if matches!(step, Step::Verify | Step::Move) { self.verify(peer) } else { Ok(()) }
+    }
+
+    /// The test's own part of a step, which may destroy anything.
+    fn harm(&mut self, step: Step, peer: &'static str, owner: &str) {
+        match step {
+            Step::Publish => self.edit(owner),
+            Step::LoseFolder => drop(fs::remove_dir_all(self.site.folder(owner))),
+            Step::Rot => self.site.rot(peer, self.random.random_range(0..100)),
+            Step::LoseAdopted => drop(fs::remove_dir_all(self.site.adopted(peer))),
+            Step::Adopt => {
+                self.takes += 1;
+                let folder = self.site.adopted(peer).join(self.takes.to_string());
+                let (left_out, (_, files)) = (self.random.random_range(0..8), self.record.newest());
+                let files = files.iter().enumerate().filter(|(at, _)| *at != left_out);
+                files.for_each(|(_, (path, text))| write(folder.join(path), text));
+            }
+            _ => {}
+        }
+        if matches!(step, Step::Rot | Step::LoseAdopted | Step::Narrow | Step::Dismiss) {
+            self.record.stop_counting_on(peer);
+        }
+    }
+
+    /// Does what may not lose anything, and says what that was.
+    fn act(&mut self, step: Step, peer: &'static str, owner: &'static str) -> String {
+        let keep = self.random.random_range(1..4);
+        let (by, line) = match step {
+            Step::Publish => return self.publish(owner),
+            Step::LoseFolder => return format!("{owner} loses its folder"),
+            Step::Rot => return format!("a file rots at {peer}"),
+            Step::LoseAdopted => return format!("{peer} loses its adopted folders"),
+            Step::KillOrStart => return self.site.kill_or_start(peer),
+            Step::Move if peer != SMALL => return self.site.move_home(peer),
+            Step::Move | Step::Verify => return format!("{peer} is verified"),
+            Step::FillOrEmpty => return self.site.fill_or_empty((keep - 1) * (16 << 10)),
+            Step::Restore => {
+                self.site.restore();
+                self.record.restore(&self.backup);
+                return "the group is restored".into();
+            }
+            Step::BackUp => ("admin", "grantor backup backup".into()),
+            Step::Adopt => (peer, format!("mirror adopt reel adopted-{peer}/{}", self.takes)),
+            Step::Appoint => (owner, format!("mirror add reel --to {peer} --no-wait")),
+            Step::Narrow => (owner, format!("mirror add reel --to {peer} --path b --no-wait")),
+            Step::Dismiss => (owner, format!("mirror remove reel --to {peer}")),
+            Step::Grant => (owner, "grant reel --to agent-1 --reads 9".into()),
+            Step::Prune => (owner, format!("prune reel --keep {keep}")),
+            Step::Unshare => (owner, "unshare reel --revoke".into()),
+        };
+        let ran = self.site.run(by, &line);
+        // The request stands, and a mirror has yet to carry it out.
+        let is_taken = ran.code == 0 || ran.stderr.contains("not every copy is confirmed");
+        match step {
+            Step::BackUp if is_taken => self.backup = self.record.clone(),
+            Step::Grant if is_taken => self.record.grant(),
+            Step::Prune if is_taken => self.record.prune(keep),
+            Step::Unshare if is_taken => self.record.unshare(),
+            _ => {}
+        }
+        format!("{by}: {line}: exit {}", ran.code)
+    }
+
+    fn edit(&mut self, owner: &str) {
+        let ((_, newest), changed) = (self.record.newest(), self.pick(&PATHS));
+        for path in PATHS {
+            self.takes += 1;
+            let same = newest.get(path).filter(|_| path != changed).cloned();
+            let text = same.unwrap_or(format!("take {:04}", self.takes));
+            write(self.site.folder(owner).join(path), text);
+        }
+    }
+
+    fn publish(&mut self, owner: &str) -> String {
+        let resumes = self.site.rows("shares").first().is_none_or(|it| it["unshared"] == true);
+        let line = format!("share work-{owner} --name reel --allow-revert --allow-shrink --json");
+        let mut ran = self.site.run(owner, &line);
+        if ran.stderr.contains("--allow-unmirrored") {
+            ran = self.site.run(owner, &format!("{line} --allow-unmirrored"));
+        }
+        if ran.code != 0 {
+            return format!("{owner} cannot publish: {}", ran.stderr);
+        }
+        let number = serde_json::from_slice::<Value>(&ran.stdout).unwrap()["number"].take();
+        let text = |path| (path, fs::read_to_string(self.site.folder(owner).join(path)).unwrap());
+        self.record.publish(number.as_u64().unwrap(), PATHS.map(text).into(), resumes);
+        format!("{owner} publishes version {number}: {:?}", self.record.newest().1.values())
+    }
+
+    /// Waits for the mirrors, and notes those that have all of the newest version.
+    fn settle(&mut self) {
+        let (_, newest) = self.record.newest();
+        for row in self.site.settled() {
+            let peer = PEERS.into_iter().find(|it| row["peer"] == *it).unwrap();
+            self.mirrored.insert(peer);
+            // It may not know yet of harm that the test has done.
+            let has_all = self.site.texts_of(peer).is_superset(&newest.values().cloned().collect());
+            if row["state"] == "complete" && row["paths"][0] != "b" && has_all {
+                self.record.confirm(peer);
+            }
+        }
+    }
+
+    fn verify(&self, peer: &'static str) -> Result<(), String> {
+        let mirrors = self.site.rows("mirror list reel");
+        let is_ready = |it: &&Value| it["peer"] == peer && it["state"] == "complete";
+        let Some(row) = mirrors.iter().find(is_ready) else { return Ok(()) };
+        if self.site.run("admin", &format!("mirror verify reel --on {peer}")).code != 0 {
+            return Ok(());
+        }
+        let (is_narrow, (_, newest)) = (row["paths"][0] == "b", self.record.newest());
+        let mut claimed = Vec::from_iter(newest.iter().filter(|it| !is_narrow || *it.0 > "b"));
+        let publisher = self.site.rows("shares")[0]["publisher"].take();
+        let others =
+            mirrors.len() - 1 + usize::from(self.mirrored.iter().any(|it| publisher == *it));
+        // Those for which the others are too few to be all that are counted.
+        for version in self.site.rows("versions reel") {
+            if version["mirrors"].as_u64().unwrap() > others as u64 {
+                let files = &self.record.published[&version["number"].as_u64().unwrap()];
+                claimed.extend(files.iter().filter(|it| *it.0 > "b"));
+            }
+        }
+        let has = self.site.texts_of(peer);
+        let lacking = claimed.into_iter().find(|(_, text)| !has.contains(*text));
+        lacking.map_or(Ok(()), |(_, text)| Err(format!("{peer} is said to have `{text}`")))
+    }
+
+    fn read_back(&mut self) -> Result<(), String> {
+        self.site.mend();
+        self.settle();
+        for (number, mirrors) in self.record.kept.iter().filter(|it| !it.1.is_empty()) {
+            let fault = |why| format!("version {number}, which {mirrors:?} confirmed: {why}");
+            let grant = format!("grant reel --to agent-1 --reads 99 --version {number}");
+            let granted = self.site.run("admin", &grant);
+            if granted.code != 0 {
+                return Err(fault(granted.stderr));
+            }
+            let cap = String::from_utf8(granted.stdout).unwrap();
+            for (path, text) in &self.record.published[number] {
+                let read = self.site.cluster.agent(1).run(&format!("cat {} {path}", cap.trim()));
+                if read.stdout != text.as_bytes() {
+                    return Err(fault(read.stderr));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn pick(&mut self, among: &[&'static str]) -> &'static str {
+        among.choose(&mut self.random).unwrap()
+    }
+}
