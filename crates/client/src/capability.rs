@@ -10,7 +10,7 @@ use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, RECOUNT, ToPeer};
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, Hash, Origin, Refusal, ShareId, SharePath};
+use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -25,7 +25,7 @@ use crate::queries;
 use crate::release::{Trail, Visits};
 use crate::routes::{Reader, Route, RouteCache};
 use crate::status::{StatusCache, says_revoked};
-use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
+use crate::timing::{OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
 
 /// Paths whose route and entry are remembered.
 const MAX_PATHS: usize = 4_096;
@@ -376,7 +376,14 @@ impl Capability {
         path: &SharePath,
         deadline: Instant,
     ) -> Result<Arc<Route>, Refusal> {
-        let table = timeout_at(deadline, self.route_cache().table_for(path)).await;
+        let ask = |deadline| timeout_at(deadline, self.route_cache().table_for(path));
+        let table = match ask(deadline).await {
+            // This process was stopped, and the grantors may not have been late at all.
+            Err(_) if deadline.elapsed() > RoundTrip::PAUSED_AFTER => {
+                ask(Instant::now() + OVERDUE).await
+            }
+            table => table,
+        };
         let table = table.map_err(|_| self.shared.group.why_late())??;
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),

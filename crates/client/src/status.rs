@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, launch};
+use crate::failover::Queues;
 use crate::queries;
 use crate::timing::SECOND_OPINION;
 
@@ -21,6 +22,7 @@ pub(crate) struct StatusCache {
     group: Group,
     state: Arc<Mutex<State>>,
     places: Arc<Semaphore>,
+    pub queues: Queues,
 }
 
 #[derive(Default)]
@@ -35,7 +37,7 @@ struct State {
 impl StatusCache {
     pub fn new(cap: CapId, group: Group) -> Self {
         let places = Arc::new(Semaphore::new(WINDOW as usize));
-        Self { cap, group, state: Arc::default(), places }
+        Self { cap, group, state: Arc::default(), places, queues: Queues::default() }
     }
 
     /// A recent status, if the group gives one within [`SECOND_OPINION`].

@@ -329,3 +329,18 @@ fn a_grantor_that_once_was_slow_is_tried_again_however_the_others_fail() {
         assert_eq!([0, 1, 2].map(|it| is_dialled_again(it, hang)), [true; 3], "hang: {hang}");
     }
 }
+
+#[test]
+fn word_of_an_earlier_commit_does_not_end_the_doubt_about_a_later_one() {
+    for (logged, is_asked) in [(1, true), (2, false)] {
+        let mut device = Device::new();
+        device.link.is_peer = true;
+        device.welcome(0);
+        device.wait(0);
+        let answer = Notice { answers: Some(2), follows: true, ..Notice::default() };
+        for notice in [answer, Notice { logged, ..Notice::default() }] {
+            device.hear(0, FromGrantor::Notice { position: 1, notice });
+        }
+        assert_eq!(device.wait(300).iter().any(|(_, step)| *step == Step::Ping(0)), is_asked);
+    }
+}

@@ -5,6 +5,7 @@
 //! if anything goes wrong.
 
 mod choice;
+mod queue;
 mod refusals;
 
 use std::future::{pending, poll_fn};
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::refill::Terms;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Refusal, RoundTrip, SharePath};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,6 +25,8 @@ use crate::routes::Route;
 use crate::timing::{FETCHING_PATIENCE, MAX_STALL, OVERDUE, REVIEW_INTERVAL, SECOND_OPINION};
 pub(crate) use choice::Preference;
 use choice::{Candidate, FIRST_CANDIDATES};
+pub(crate) use queue::Queues;
+use queue::Searcher;
 use refusals::Refused;
 
 /// Each request that is lost with its connection may have cost a unit. From this many on, a peer
@@ -63,6 +66,9 @@ pub(crate) struct Failover<'a> {
     /// Since when it has had no new peer to ask, and has heard nothing new.
     stuck_since: Option<Instant>,
     waiting_place: Option<OwnedSemaphorePermit>,
+    searcher: Option<Searcher<'a>>,
+    /// Its process was stopped for a while, and it was given time again.
+    was_paused: bool,
     refreshed_routes: bool,
     /// One peer has said that there is no such thing. That stands from then on, unless another is answering.
     believes_at: Option<Instant>,
@@ -118,6 +124,8 @@ impl<'a> Failover<'a> {
             signs_of_life: None,
             stuck_since: None,
             waiting_place: None,
+            searcher: None,
+            was_paused: false,
             refreshed_routes: false,
             believes_at: None,
             served_by: None,
@@ -132,12 +140,19 @@ impl<'a> Failover<'a> {
         verify: &impl Fn(&Terms, Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
         let (pool, mut now) = (self.capability.pool(), Instant::now());
+        if self.may_queue() {
+            Box::pin(self.queue(now)).await?;
+            now = Instant::now();
+        }
+        self.excuse_pause(self.deadline, now);
         // The connection reports an overdue request in time only if the routes came quickly.
         let (mut is_first, is_early) = (true, now + OVERDUE + SECOND_OPINION < self.deadline);
         loop {
             let peers = self.route.peers.iter().map(|peer| peer.endpoint.device);
             let changed = (!is_first && !self.is_in_order()).then(|| pool.changes().of(peers));
             self.review(now)?;
+            let (slept_at, longest) =
+                (now, if self.is_in_order() { OVERDUE } else { REVIEW_INTERVAL });
             let event = match changed {
                 None if self.current.is_none() => None,
                 None if is_first && is_early => Some(self.next_event().await),
@@ -174,6 +189,10 @@ impl<'a> Failover<'a> {
             if let Some(attempt) = &self.current {
                 self.deadline = attempt.extend(self.deadline);
             }
+            let progress_at = self.current.as_ref().and_then(|it| it.ticket.progress_at());
+            let due = slept_at.max(progress_at.unwrap_or(slept_at)) + longest;
+            self.excuse_pause(due.min(self.deadline), now);
+            self.review_search();
             if self.is_in_order() {
                 self.deadline = self.deadline.max(now + self.patience);
             }
@@ -186,6 +205,14 @@ impl<'a> Failover<'a> {
                 self.leave_out_on_demand();
             }
             self.widen_if_grantors_work(now);
+        }
+    }
+
+    /// A read that was `due` to wake long ago did not run, which says nothing of any peer. So it gets
+    /// time to ask again, though only once.
+    fn excuse_pause(&mut self, due: Instant, now: Instant) {
+        if now > due + RoundTrip::PAUSED_AFTER && !std::mem::replace(&mut self.was_paused, true) {
+            (self.deadline, self.stuck_since) = (self.deadline.max(now + OVERDUE), None);
         }
     }
 
@@ -274,6 +301,7 @@ impl<'a> Failover<'a> {
         let pool = self.capability.pool();
         pool.on_served(&attempt.peer, attempt.chosen_as, bytes);
         self.route.on_served(pool);
+        self.searcher.iter().for_each(Searcher::on_served);
         // So it was there to be had.
         self.unfetched_by.iter().for_each(|it| it.avoid(Fault::Lacking, Instant::now()));
     }

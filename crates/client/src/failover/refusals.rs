@@ -6,7 +6,7 @@ use countdown_model::Refusal;
 use countdown_model::read::{Operation, RECOUNT};
 use tokio::time::Instant;
 
-use super::{Failover, Preference};
+use super::{Failover, Preference, Searcher};
 use crate::peers::{Fault, Peer, Standing};
 use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
 
@@ -130,6 +130,7 @@ impl Failover<'_> {
         if self.refusal_by(peer).is_none_or(|earlier| earlier.refusal != refusal) {
             self.stuck_since = None;
         }
+        self.searcher.iter().for_each(|searcher| searcher.on_refusal(at, &refusal));
         self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
         // A peer rejoins the grantors, and one that is stopping starts again.
         let is_final = !refusal.is_undecided() && refusal != Refusal::NoPeer;
@@ -151,6 +152,9 @@ impl Failover<'_> {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
             Refusal::NoMajority | Refusal::Overloaded => {
+                if now >= since + SECOND_OPINION {
+                    self.searcher.iter().for_each(Searcher::on_hopeless);
+                }
                 let seen_at = self.capability.status_cache().majority_seen_at(now);
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
@@ -189,7 +193,8 @@ impl Failover<'_> {
     /// A copy that could not be asked may be good, so it outranks the corrupt ones.
     fn best_refusal(&self) -> Refusal {
         let unheard = self.unheard().next().map(|_| &Refusal::NoPeer);
-        let heard = self.refusals.iter().map(|refused| &refused.refusal);
+        // Among equals the newest counts.
+        let heard = self.refusals.iter().rev().map(|refused| &refused.refusal);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
             Refusal::NoSuchPath(_) => 0,
             Refusal::NoMajority | Refusal::Overloaded => 1,
@@ -203,7 +208,7 @@ impl Failover<'_> {
     }
 
     /// Every read may wait a moment, and only a few through a lasting cut.
-    fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
+    pub(super) fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
         if now < stuck_since + SECOND_OPINION {
             return true;
         }

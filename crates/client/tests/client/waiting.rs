@@ -176,3 +176,61 @@ async fn a_read_leaves_a_peer_that_finds_the_grantors_overloaded_and_else_says_s
     world.set(second, Mood::Refusing(Refusal::Overloaded));
     assert_eq!(read(&capability).await, Err(Refusal::Overloaded));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_process_was_stopped_asks_again_before_it_blames_a_peer() {
+    for stop in [8_900, 15_000] {
+        let (world, capability, first, second) = warm().await;
+        [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Paused));
+        let stop_and_go_on = async {
+            sleep(5 * MS).await;
+            tokio::time::advance(stop * MS).await;
+            sleep(300 * MS).await;
+            [first, second].into_iter().for_each(|peer| world.set(peer, Mood::Well));
+        };
+        let file = path("f");
+        tokio::join!(capability.read(&file, 0, 1), stop_and_go_on).0.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_outage_a_few_reads_search_and_the_rest_queue_for_a_bounded_time() {
+    for (name, refusing) in [("quick", Mood::Refusing(Refusal::NoMajority)), ("dark", Mood::Dark)] {
+        let world = World::new(12, &[("f", 10)]);
+        (0..12).for_each(|peer| world.set(peer, refusing.clone()));
+        let capability = world.capability();
+        let reads = (0..3_000).map(|turn| {
+            let capability = capability.clone();
+            tokio::spawn(async move {
+                sleep(turn * 2 * MS).await;
+                read(&capability).await
+            })
+        });
+        let reads = Vec::from_iter(reads);
+        sleep(6_010 * MS).await;
+        let (asked, waiting) =
+            (requests(&world), reads.iter().filter(|it| !it.is_finished()).count());
+        // Dark peers take 1.5 s each to refuse, so no read has yet run out of them.
+        assert!(
+            asked < 2_000 && (waiting < 800 || refusing == Mood::Dark),
+            "{name}: {asked} requests, {waiting} reads wait"
+        );
+
+        world.set(11, Mood::Well);
+        let results = Vec::from_iter(join_all(reads).await.into_iter().map(Result::unwrap));
+        assert!(results.iter().all(|it| matches!(it, Ok(_) | Err(Refusal::NoMajority))));
+        assert!(results[2_900..].iter().all(Result::is_ok), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peers_early_word_of_overload_gives_way_to_a_later_one_of_no_majority() {
+    let (world, capability, first, second) = warm().await;
+    world.set(first, Mood::Refusing(Refusal::Overloaded));
+    world.set(second, Mood::Refusing(Refusal::NoMajority));
+    let fall = async {
+        sleep(50 * MS).await;
+        world.set(first, Mood::Dead);
+    };
+    assert_eq!(tokio::join!(read(&capability), fall).0, Err(Refusal::NoMajority));
+}

@@ -49,6 +49,8 @@ pub struct Link<C> {
     noticed: Instant,
     /// The run's last batch that is known to be committed.
     logged: (RunId, u64),
+    /// The last one whose commit the leader has promised to tell of.
+    awaited: (RunId, u64),
     /// Since when the leader has owed word of a commit, and has given none.
     uncommitted_since: Option<Instant>,
     /// When [`Self::tend`] is next due.
@@ -105,6 +107,7 @@ impl<C> Link<C> {
             unanswered: None,
             noticed: now,
             logged: (0, 0),
+            awaited: (0, 0),
             uncommitted_since: None,
             wake_at: None,
             is_seated: false,
@@ -318,7 +321,10 @@ impl<C> Link<C> {
             (self.logged, self.uncommitted_since) = ((notice.run, notice.logged), None);
             self.on_majority();
         }
-        if notice.follows {
+        if let Some(batch) = notice.answers.filter(|_| notice.follows) {
+            self.awaited = (notice.run, batch);
+        }
+        if self.awaited > self.logged {
             self.uncommitted_since.get_or_insert(now);
         }
         self.noticed = now;

@@ -35,7 +35,13 @@ impl<C> Link<C> {
         let (next_probe, next_dial) = (self.probe(now), self.dial(now));
         let idle = (!self.remembers).then_some(self.last_work + IDLE);
         let timers = [idle, self.overdue_at(), self.merger_silent_at, self.calls.first_deadline()];
-        let timers = timers.into_iter().chain([next_send, next_probe, next_dial, self.ping(now)]);
+        let timers = timers.into_iter().chain([
+            self.doubts_at(),
+            next_send,
+            next_probe,
+            next_dial,
+            self.ping(now),
+        ]);
         self.wake_at = timers.flatten().filter(|at| now < *at).min();
         self.wake_at
     }
@@ -77,6 +83,11 @@ impl<C> Link<C> {
         Some(self.waiting_since()? + 2 * self.path()?.patience())
     }
 
+    /// When a commit has been owed for so long that the leader may have no majority.
+    fn doubts_at(&self) -> Option<Instant> {
+        Some(self.uncommitted_since? + DOUBTERS_HEARTBEAT)
+    }
+
     /// Whether the link waits for the current grantor, and another might do better.
     fn is_in_doubt(&self, now: Instant) -> bool {
         let Some(path) = self.path().filter(|path| !path.is_sound()) else { return false };
@@ -92,7 +103,7 @@ impl<C> Link<C> {
         let watches = self.is_peer || !self.followed.is_empty();
         let (waiting, mut next) = (self.waiting_since(), None::<Instant>);
         // Answers to batches keep other pings away, and what an idle path last said may be old.
-        let doubts = self.uncommitted_since.is_some_and(|since| now >= since + DOUBTERS_HEARTBEAT);
+        let doubts = self.doubts_at().is_some_and(|at| at <= now);
         for grantor in &mut self.grantors.all {
             let Some(path) = &mut grantor.path else { continue };
             let is_spared = path.leads() && path.leader == spared;
