@@ -129,7 +129,7 @@ These changes to tests were judged by reading them. None is as strict as before.
 |---|---|
 | `misbehaving.rs`: 200 audits in flight may be told that the group is overloaded | A grantor that wrongly refuses or starves all but one of that member's audits. The checks of the honest reader and of the removal stand |
 | The simulation's seed 2027: lines for fetching get their 60 s of rest first | Such a line that closes after 60 to 120 s. Readers' lines keep their limit, and a story in `resting.rs` bounds the rest |
-| Its seed 1536: the final probes wait for sweeps | A probe that is slow or refused while a sweep is left over. Sweeps must now end within 60 s, which is new. The stated cause is incomplete: a sweep spares later grants, as `what_a_holder_is_granted_during_its_sweep_stays_live` tests. A revocation that was logged late would explain it, but the seed was not replayed |
+| Its seed 1536: the final probes wait for sweeps | A probe that is slow or refused while a sweep is left over. Sweeps must now end within 60 s, which is new. The stated cause is incomplete: a sweep spares later grants, as `what_a_holder_is_granted_during_its_sweep_stays_live` tests. A revocation that was logged late would explain it, and [a later replay](bugs/probes-waited-for-sweeps.md) bore that out and ended the wait |
 | `a_slow_laptop…`: under 1.5 times to the mirror, and under 3 in all | Readers that go to the laptop until it has sent 1.5 to 3 times, which misses the target of 1.5. Another test keeps 1.5 in all, for an on-demand mirror with readers in step. None does for a full mirror |
 | The audit: a revoked follower may open a sibling's root | Any such open, however long after the device has heard of the revocation. That excused 392 of 10,645 opens in the last run, up to 220 s after the receipt. Served bytes are judged more strictly than before |
 | The audit: a read that asks only an on-demand mirror may be sent on | Lying mergers that stop all of that mirror's fetches. The two runs of seed 93 used the excuse for none of 12,000 such reads |

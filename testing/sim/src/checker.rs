@@ -30,6 +30,8 @@ pub struct Checker {
     pub tally: Tally,
     /// Holders whose every capability may have been revoked, later ones included.
     pub suspects: BTreeSet<usize>,
+    /// Those of them for whom such a revocation was never answered, so it may yet be logged.
+    pub undecided: BTreeSet<usize>,
     /// Acknowledged revocations, each with a position that the log had reached by then.
     pub revocations: Vec<(Position, CapId)>,
     /// The highest position in any reply of a grantor.

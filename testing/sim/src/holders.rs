@@ -300,9 +300,14 @@ impl Holders {
         };
         held.retain(|_, cap| cap.holder == holder);
         let revoke = self.admin.revoke_holder(name(self.cast.holders[holder]));
-        if let Ok(receipt) = self.command(None, revoke).await {
-            let mut checker = self.checker.lock();
-            held.into_keys().for_each(|id| checker.on_revoked(id, receipt.outstanding));
+        let result = answered(self.command(None, revoke).await);
+        let mut checker = self.checker.lock();
+        match result {
+            Some(Some(it)) => {
+                held.into_keys().for_each(|id| checker.on_revoked(id, it.outstanding))
+            }
+            Some(None) => {}
+            None => _ = checker.undecided.insert(holder),
         }
     }
 

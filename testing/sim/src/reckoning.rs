@@ -22,6 +22,8 @@ const POLL: Duration = Duration::from_millis(100);
 const REFILL_LIMIT: Duration = Duration::from_millis(200);
 /// How long a few units rest at a source after a mirror's last fetch from it.
 const FETCH_REST_MS: u64 = 60_000;
+/// How long a grantor tries to get a command into the log, whether or not its caller still waits.
+const CALL_LIMIT: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 24;
 
 impl World {
@@ -38,10 +40,6 @@ impl World {
         self.wait_until("every grantor to recover", |world| {
             members.iter().all(|&host| at_work(world.machine_at(host)) == Some(true))
         })?;
-        // A revocation of a holder goes on after its caller gives up, and would take the probes' grants.
-        self.wait_until("every revocation to end", |world| {
-            members.iter().all(|&host| world.holds(host, |ledger| ledger.sweeps() == 0))
-        })?;
         self.bury_copies()?;
         self.wait_until("every peer to serve", |world| {
             holders.cast.peers.iter().all(|&host| world.machine_at(host).is_serving())
@@ -53,6 +51,9 @@ impl World {
         if holders.cast.publishes {
             self.perform("followers to hear of versions", versions::probe(holders.clone()))?;
         }
+        self.wait_until("every revocation to end", |world| {
+            members.iter().all(|&host| world.holds(host, |ledger| ledger.sweeps() == 0))
+        })?;
         self.perform("idle units to come back", settle(holders.clone()))?;
         self.perform("every unit to be spent", drain(holders.clone()))?;
         let rested = self.now + FETCH_REST_MS;
@@ -132,6 +133,9 @@ async fn probe(holders: Arc<Holders>) -> Checked {
     let peers: Vec<_> = holders.cast.peers.iter().map(|&host| holders.net.endpoint(host)).collect();
     let peers = &peers;
     let probes = (0..holders.clients.len()).map(|holder| async move {
+        if holders.checker.lock().undecided.contains(&holder) {
+            sleep(CALL_LIMIT).await;
+        }
         let first = eventually(|| holders.grant(holder, 100)).await?;
         try_join_all(peers.iter().map(|peer| eventually(move || holders.read(first, Some(peer)))))
             .await?;
