@@ -109,9 +109,11 @@ impl Ledger {
         added: u64,
         removed: u64,
     ) -> Result<(), Refusal> {
+        let promised = self.promised_leaves();
         for slot in self.caps.lineage(parent) {
             let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
-            let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW);
+            let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW)
+                + promised.get(&slot).unwrap_or(&0);
             if needed > u64::from(*leaves) {
                 // Formats 3 and 4 keep a refusal's words in the state.
                 let advice = match self.replays_format4() {
