@@ -18,6 +18,8 @@ We first suspected the checker's new rule for renewals. The seed does not touch 
 
 A count may be exactly 0 only if the capability is revoked, its delegation took several entries, a revocation that covers it was asked for before the answer came, and no top-up of it succeeded. Every other check applies to it, so nothing may have been served under it.
 
+Seeds 1305 and 1347 later showed a second mistake. The checker let a delegation be undone only once. But one that reserves units is undone whenever reads have taken them by its last entry, and its repeat begins again if they have come back. So it may now leave one more set of empty, revoked records for each read that has drawn on the parent since it was asked for. That is milder than before. The bound on pooled delegations, which found [a real bug](delegations-undo-each-other.md), is unchanged, and so is that on children with units.
+
 ## Test
 
 `only_a_record_that_was_revoked_while_it_was_issued_may_lack_its_count` in `testing/sim/src/checker.rs`.

@@ -63,6 +63,9 @@ pub struct Cap {
     pub unanswered_children: u64,
     /// Children of delegations that took several entries. One that is given up half way revokes them.
     pub sliced_children: u64,
+    /// Of those delegations, each that reserves units: its holders, and `drawn` when it was asked for.
+    /// A read may take its units before its last entry, and its repeat then makes new records.
+    pub reserving: Vec<(u64, u64)>,
     /// A revocation may have reached it between the entries of its delegation. It then gets no units.
     pub may_be_void: bool,
     /// Someone has asked to revoke or renew it.
@@ -89,6 +92,13 @@ pub struct Cap {
 #[derive(Default)]
 struct Outage {
     served: BTreeMap<CapId, u64>,
+}
+
+impl Cap {
+    fn max_void_children(&self) -> u64 {
+        let repeats = self.reserving.iter().map(|(holders, then)| holders * (self.drawn - then));
+        self.sliced_children + repeats.sum::<u64>()
+    }
 }
 
 impl Checker {
@@ -226,7 +236,8 @@ impl Checker {
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
             let void = unknown.clone().filter(|row| is_void(row)).count() as u64;
             ensure!(
-                unknown.count() as u64 <= cap.unanswered_children + void.min(cap.sliced_children),
+                unknown.count() as u64
+                    <= cap.unanswered_children + void.min(cap.max_void_children()),
                 "a child of {row:?} is extra"
             );
             ensure!(row.units.granted <= cap.most, "{row:?} has more than the {} given", cap.most);

@@ -223,7 +223,10 @@ impl Holders {
         self.checker.lock().cap(parent).unanswered_children += to.len() as u64;
         let is_sliced = self.cast.slices && to.len() > 1;
         if is_sliced {
-            self.checker.lock().cap(parent).sliced_children += to.len() as u64;
+            let mut checker = self.checker.lock();
+            let (cap, holders) = (checker.cap(parent), to.len() as u64);
+            cap.sliced_children += holders;
+            cap.reserving.extend((!pooled && !cap.pooled).then_some((holders, cap.drawn)));
         }
         let (by, issue) = (self.client_of(parent), self.issue(to, reads));
         let (pin, first) =
