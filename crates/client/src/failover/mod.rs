@@ -140,7 +140,7 @@ impl<'a> Failover<'a> {
         verify: &impl Fn(&Terms, Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
         let (pool, mut now) = (self.capability.pool(), Instant::now());
-        if self.may_queue() {
+        if self.capability.status_cache().queues.is_busy() {
             Box::pin(self.queue(now)).await?;
             now = Instant::now();
         }

@@ -12,10 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use super::Failover;
-use crate::peers::Lateness;
 use crate::routes::Route;
-use crate::timing::{RESTART_WAIT, SECOND_OPINION};
+use crate::timing::SECOND_OPINION;
 
 /// A new read queues behind this many that search.
 const SEARCHERS: usize = 8;
@@ -49,6 +47,36 @@ struct State {
 pub struct Searcher<'a>(&'a Queues, Arc<Queue>);
 
 impl Queues {
+    /// Whether so many reads search that a new one may have to queue.
+    pub fn is_busy(&self) -> bool {
+        self.searchers.load(Relaxed) >= SEARCHERS
+    }
+
+    /// Waits until a searcher is served, or at most `until` then. Fails once they have run out of
+    /// peers, if a peer has refused `since` the read came, and it has no room to wait longer.
+    pub async fn wait(
+        &self,
+        route: &Route,
+        (since, until): (Instant, Instant),
+        mut has_room: impl FnMut(Instant) -> bool,
+    ) -> Result<(), Refusal> {
+        let queue = self.of(route);
+        let (served, mut now) = (queue.state.lock().served, since);
+        while now < until && !route.table.is_replaced() {
+            let turn = queue.turn.notified();
+            let refused = match &*queue.state.lock() {
+                state if state.searchers < SEARCHERS || state.served != served => break,
+                state => state.refused.clone().filter(|(at, _)| state.is_hopeless && *at > since),
+            };
+            if let Some((_, refusal)) = refused.filter(|_| !has_room(now)) {
+                return Err(refusal);
+            }
+            let _ = timeout_at((now + SECOND_OPINION).min(until), turn).await;
+            now = Instant::now();
+        }
+        Ok(())
+    }
+
     fn of(&self, route: &Route) -> Arc<Queue> {
         let mut peers = Vec::from_iter(route.peers.iter().map(|peer| peer.endpoint.device));
         peers.sort_unstable();
@@ -61,52 +89,11 @@ impl Queues {
         })
     }
 
-    fn join(&self, route: &Route) -> Searcher<'_> {
+    pub fn join(&self, route: &Route) -> Searcher<'_> {
         let queue = self.of(route);
         self.searchers.fetch_add(1, Relaxed);
         queue.state.lock().searchers += 1;
         Searcher(self, queue)
-    }
-}
-
-impl Failover<'_> {
-    /// Whether enough of the capability's reads search that this one may have to queue.
-    pub(super) fn may_queue(&self) -> bool {
-        self.capability.status_cache().queues.searchers.load(Relaxed) >= SEARCHERS
-    }
-
-    /// Waits until one of those is served, or this read must search for itself. Fails once they have
-    /// run out of peers, if it has waited a moment and there is no room to wait longer.
-    pub(super) async fn queue(&mut self, since: Instant) -> Result<(), Refusal> {
-        let queue = self.capability.status_cache().queues.of(&self.route);
-        let (served, mut now) = (queue.state.lock().served, since);
-        while now + RESTART_WAIT < self.deadline && !self.route.table.is_replaced() {
-            let turn = queue.turn.notified();
-            let refused = match &*queue.state.lock() {
-                state if state.searchers < SEARCHERS || state.served != served => break,
-                state => state.refused.clone().filter(|(at, _)| state.is_hopeless && *at > since),
-            };
-            if let Some((_, refusal)) = refused.filter(|_| !self.has_room_to_wait(since, now)) {
-                return Err(refusal);
-            }
-            let _ =
-                timeout_at((now + SECOND_OPINION).min(self.deadline - RESTART_WAIT), turn).await;
-            now = Instant::now();
-        }
-        match self.capability.status_cache().is_revoked() {
-            true => Err(Refusal::Revoked),
-            false => Ok(()),
-        }
-    }
-
-    /// Counts the read among those that search, if all that it has heard concerns the grantors.
-    pub(super) fn review_search(&mut self) {
-        let is_cut_off = self.current.as_ref().is_some_and(|it| it.late == Some(Lateness::CutOff));
-        if self.refusals.iter().any(|refused| !refused.refusal.is_undecided()) {
-            self.searcher = None;
-        } else if self.searcher.is_none() && (is_cut_off || !self.refusals.is_empty()) {
-            self.searcher = Some(self.capability.status_cache().queues.join(&self.route));
-        }
     }
 }
 

@@ -7,7 +7,7 @@ use countdown_model::read::{Operation, RECOUNT};
 use tokio::time::Instant;
 
 use super::{Failover, Preference, Searcher};
-use crate::peers::{Fault, Peer, Standing};
+use crate::peers::{Fault, Lateness, Peer, Standing};
 use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
 
 /// One peer's refusal of the read.
@@ -207,8 +207,26 @@ impl Failover<'_> {
         best.cloned().unwrap_or(Refusal::NoPeer)
     }
 
+    /// Queues behind the reads that search, and keeps enough time to search for itself.
+    pub(super) async fn queue(&mut self, since: Instant) -> Result<(), Refusal> {
+        let (status, route) = (self.capability.status_cache(), self.route.clone());
+        let span = (since, self.deadline.checked_sub(RESTART_WAIT).unwrap_or(since));
+        status.queues.wait(&route, span, |now| self.has_room_to_wait(since, now)).await?;
+        if status.is_revoked() { Err(Refusal::Revoked) } else { Ok(()) }
+    }
+
+    /// Counts the read among those that search, if all that it has heard concerns the grantors.
+    pub(super) fn review_search(&mut self) {
+        let is_cut_off = self.current.as_ref().is_some_and(|it| it.late == Some(Lateness::CutOff));
+        if self.refusals.iter().any(|refused| !refused.refusal.is_undecided()) {
+            self.searcher = None;
+        } else if self.searcher.is_none() && (is_cut_off || !self.refusals.is_empty()) {
+            self.searcher = Some(self.capability.status_cache().queues.join(&self.route));
+        }
+    }
+
     /// Every read may wait a moment, and only a few through a lasting cut.
-    pub(super) fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
+    fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
         if now < stuck_since + SECOND_OPINION {
             return true;
         }
