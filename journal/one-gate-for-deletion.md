@@ -61,5 +61,5 @@ peers are killed, homes move, a disk fills up, and the group is backed up and re
 the end reads each version that an unharmed mirror has confirmed.
 
 CI plays seeds 0 to 3. With the program of release 0.4, seeds 1, 3 and 7 failed on a claim, and seed 4 on a mirror that never settled. Seed 8 found
-[a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 71 and 136 to 199 have passed, on builds of the same day. One of the first eight once met a mirror that never settled. That was not traced, and has not
+[a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 199 have passed, though not all on one build. One of the first eight once met a mirror that never settled. That was not traced, and has not
 recurred since a mirror stopped retrying for ever on a full disk.
