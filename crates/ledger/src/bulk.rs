@@ -7,8 +7,6 @@
 //! A record that is revoked meanwhile counts as issued and then revoked, and gets no units. Otherwise
 //! any one holder could undo the command for all.
 
-use std::collections::BTreeMap;
-
 use countdown_counts::Cap;
 use countdown_model::CapId;
 use countdown_model::command::Done;
@@ -72,19 +70,6 @@ impl Ledger {
             self.revoke_all(call, issue.made.iter().filter_map(|id| self.live_slot(*id)).collect());
             self.requests.forget(by, nonce);
         }
-    }
-
-    /// The records that delegations under way have yet to make, under each capability. They count
-    /// against its limit on leaves, or two delegations could undo each other again and again.
-    pub(crate) fn promised_leaves(&self) -> BTreeMap<Slot, u64> {
-        let mut promised = BTreeMap::new();
-        for issue in self.added.bulk_issues.0.iter().filter(|_| !self.replays_format5()) {
-            let goes_on = |_: &Slot| issue.made.iter().any(|id| self.live_slot(*id).is_some());
-            let Some(parent) = issue.model.parent.filter(goes_on) else { continue };
-            let left = (issue.holders.len() - issue.made.len()) as u64;
-            self.caps.lineage(parent).for_each(|slot| *promised.entry(slot).or_default() += left);
-        }
-        promised
     }
 
     fn may_go_on(&self, issue: &BulkIssue, holders: &[DeviceRef]) -> bool {

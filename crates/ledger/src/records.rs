@@ -1,5 +1,7 @@
 //! Makes the records of capabilities once a command is allowed, and collects revoked ones.
 
+use std::collections::BTreeMap;
+
 use countdown_counts::Cap;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::AuditAction;
@@ -128,6 +130,24 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// The records that delegations under way have yet to make, under each capability. They count
+    /// against its limit on leaves, or two delegations could undo each other again and again.
+    fn promised_leaves(&self) -> BTreeMap<Slot, u64> {
+        let mut promised = BTreeMap::new();
+        for issue in self.added.bulk_issues.0.iter().filter(|_| !self.replays_format5()) {
+            let goes_on = |_: &Slot| {
+                issue
+                    .made
+                    .iter()
+                    .any(|id| self.caps.slot(*id).is_ok_and(|it| !self.caps.is_revoked(it)))
+            };
+            let Some(parent) = issue.model.parent.filter(goes_on) else { continue };
+            let left = (issue.holders.len() - issue.made.len()) as u64;
+            self.caps.lineage(parent).for_each(|slot| *promised.entry(slot).or_default() += left);
+        }
+        promised
     }
 
     pub(crate) fn require_room_to_renew(&self, slot: Slot) -> Result<(), Refusal> {
