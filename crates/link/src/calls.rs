@@ -56,7 +56,7 @@ impl<C> Calls<C> {
         self.open.values().any(Open::is_join)
     }
 
-    /// A grantor had no room for this device. Nothing else can be done before a join, and a repeat
+    /// A grantor had no room or time for this device. Nothing else can be done before a join, and a repeat
     /// would go to the end of the queue, so a join sits the crowd out.
     pub fn on_crowd(&mut self) {
         let joins = self.open.values_mut().filter(|open| open.is_join());

@@ -344,3 +344,12 @@ fn word_of_an_earlier_commit_does_not_end_the_doubt_about_a_later_one() {
         assert_eq!(device.wait(300).iter().any(|(_, step)| *step == Step::Ping(0)), is_asked);
     }
 }
+
+#[test]
+fn a_join_that_has_met_a_slow_grantor_outlasts_the_dials_that_a_full_backlog_drops() {
+    let mut device = Device::new();
+    device.call(JOIN);
+    device.wait(3_000);
+    device.link.on_dial_failed(device.now, key(1), Failure::TimedOut);
+    assert!(device.dial_until_ended(|_| (3_000, Some(Failure::Lost))).0 > 100);
+}

@@ -292,7 +292,7 @@ impl<C> Link<C> {
 
     fn on_failure(&mut self, now: Instant, device: DeviceId, failure: Failure) {
         self.grantors.on_failure(device, now, &failure, (self.random)());
-        if matches!(failure, Failure::NoRoom(_)) {
+        if matches!(failure, Failure::NoRoom(_) | Failure::TimedOut) {
             self.calls.on_crowd();
         }
         if self.path().is_some() {

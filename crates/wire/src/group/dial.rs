@@ -56,7 +56,11 @@ async fn greet(
     let mut connection = match timeout(GIVE_UP, &mut dialing).await {
         Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::HostUnreachable.into()),
         // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
-        Err(_) if rank == Rank::Device => dialing.await?,
+        Err(_) if rank == Rank::Device => dialing.await.map_err(|error| match error.kind() {
+            io::ErrorKind::ResourceBusy => error,
+            // A crowded listener may just hang up on those that it had no time for.
+            _ => io::Error::new(io::ErrorKind::TimedOut, error),
+        })?,
         dialed => dialed??,
     };
     // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
