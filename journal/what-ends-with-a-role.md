@@ -30,6 +30,9 @@ end when the heir is removed. It goes one level down, and names the roles that t
 the chain would strip a whole group when its founder leaves. Adding a device that is already an owner does not make one
 its giver, or a leaver could take every owner with it.
 
+`owners --remove` also ends the mirrors that the leaver appointed, since a second device that is a mirror follows the share as well as any grant does. An owner that leaves
+by itself keeps them in force: that is how a share is handed over. A mirror that several owners asked for, with the same paths, lasts until the last of them has left.
+
 The ledger stores who gave each role. The audit trail would not do: a device can push its own rows out, and rows name an
 invited device only by a name that may be used again. At the upgrade the trail and the mirrors' sponsors are all there is.
 

@@ -1,8 +1,8 @@
 //! `owners`: who may publish, grant, top up and appoint for a share.
 
 use anyhow::Result;
-use countdown_model::Name;
 use countdown_model::oversight::Reader;
+use countdown_model::{Name, Scope};
 use serde_json::json;
 
 use super::revoke::describe;
@@ -15,11 +15,12 @@ pub struct Owners {
     /// Make these devices owners
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     add: Vec<Name>,
-    /// End the ownership of these devices. They stop mirroring and following the share. What they
-    /// granted to themselves or with --follow is revoked, and their other grants are listed
+    /// End the ownership of these devices. They stop mirroring and following the share, and so do
+    /// the mirrors that only they added. What they granted to themselves or with --follow is
+    /// revoked, and their other grants are listed
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     remove: Vec<Name>,
-    /// Keep all that they granted to others, also what follows new versions
+    /// Keep all that they granted to others, also what follows new versions, and their mirrors
     #[arg(long, requires = "remove")]
     keep_grants: bool,
 }
@@ -36,10 +37,32 @@ impl Owners {
                 true => Some(list().await?),
                 false => None,
             };
+            let mirrors = async || {
+                let access = client.access(share.clone(), Scope::everything(), 0).await;
+                access.map(|access| access.mirrors)
+            };
+            let mirrors_before = mirrors().await;
             let receipt =
                 client.replace_owners(share.clone(), add, remove.clone(), keep_grants).await?;
             context.out.note(describe(&receipt));
             value = json!(receipt);
+            if let Ok(all) = mirrors_before {
+                let after = mirrors().await;
+                let (kept, ended): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| {
+                    after.as_ref().map_or(!remove.contains(it), |after| after.contains(it))
+                });
+                for mirror in &ended {
+                    context
+                        .out
+                        .note(format_args!("{mirror} is no longer a mirror, and keeps its files"));
+                }
+                for mirror in &kept {
+                    context
+                        .out
+                        .note(format_args!("{mirror} stays a mirror, and gets new versions"));
+                }
+                (value["mirrors_kept"], value["mirrors_ended"]) = (json!(kept), json!(ended));
+            }
             let stays = |it: &Reader| {
                 !remove.contains(&it.holder)
                     || (!it.follows && it.granted_by.as_ref() != Some(&it.holder))

@@ -143,7 +143,7 @@ impl Remove {
         };
         if let Ok((unheld, roles)) = &left {
             let (ended, kept): (Vec<_>, Vec<_>) =
-                roles.iter().map(|(_, it)| it).partition(|it| it.fate == RoleFate::Ended);
+                roles.iter().map(|(_, it)| it).partition(|it| it.fate.has_ended());
             report.value["appointees"] = json!(kept);
             report.value["roles_ended"] = json!(ended);
             // An heir takes things over as they are.
@@ -256,6 +256,11 @@ fn describe_appointee(Appointee { device, role, share, fate }: &Appointee, by: &
         RoleFate::Stays => "stays",
         RoleFate::Ending => "ends when you repeat this command",
         RoleFate::Ended => "has ended",
+        RoleFate::EndedWithVersion(number) => &format!(
+            "has ended. It alone had version {number}, which was granted; `countdown mirror add` \
+             has it serve that again"
+        ),
+        RoleFate::OtherGiver => "stays, as another owner asked for it too",
         RoleFate::Remover => "stays, as it is the remover",
         RoleFate::LastOwner => "stays, as the share has no other owner",
         RoleFate::OnlyCopy => "stays, as no other peer has all of the newest version",

@@ -22,8 +22,8 @@ pub type Post = (Role, DeviceRef);
 /// An entry may outlast its role. It is replaced when the role is next given.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roles {
-    #[serde(deserialize_with = "countdown_tables::map")]
-    givers: imbl::OrdMap<Post, DeviceRef>,
+    /// A role has several if others asked for it again just as it was.
+    givers: imbl::OrdSet<(Post, DeviceRef)>,
     /// By giver: those that no removal has judged yet.
     open: imbl::OrdSet<(DeviceRef, Post)>,
     /// What the removal of each device made of the roles that it had given.
@@ -32,20 +32,27 @@ pub struct Roles {
 }
 
 impl Roles {
+    /// `giver` alone now answers for it.
     pub fn give(&mut self, post: Post, giver: DeviceRef) {
         self.forget(post);
-        self.givers.insert(post, giver);
+        self.give_too(post, giver);
+    }
+
+    /// It then lasts until each of its givers has left.
+    pub fn give_too(&mut self, post: Post, giver: DeviceRef) {
+        self.givers.insert((post, giver));
         self.open.insert((giver, post));
     }
 
     pub fn forget(&mut self, post: Post) {
-        if let Some(giver) = self.givers.remove(&post) {
+        for giver in Vec::from_iter(self.givers(post)) {
+            self.givers.remove(&(post, giver));
             self.open.remove(&(giver, post));
         }
     }
 
-    pub fn giver(&self, post: Post) -> Option<DeviceRef> {
-        self.givers.get(&post).copied()
+    pub fn givers(&self, post: Post) -> impl Iterator<Item = DeviceRef> {
+        self.givers.range((post, 0)..=(post, DeviceRef::MAX)).map(|(_, giver)| *giver)
     }
 
     /// Those that `giver` gave, and no removal has judged.
@@ -54,11 +61,19 @@ impl Roles {
         self.open.range(first(giver)..first(giver + 1)).map(|(_, post)| *post)
     }
 
-    /// No removal judges it again, until it is given anew.
-    pub fn close(&mut self, post: Post) {
-        if let Some(giver) = self.giver(post) {
-            self.open.remove(&(giver, post));
-        }
+    /// Those of them that are `role`.
+    pub fn open_as(&self, giver: DeviceRef, role: Role) -> impl Iterator<Item = Post> {
+        let all = (giver, (role, 0))..=(giver, (role, DeviceRef::MAX));
+        self.open.range(all).map(|(_, post)| *post)
+    }
+
+    /// `giver` no longer answers for it. Returns another that does. With none, no removal judges it
+    /// again until it is given anew.
+    pub fn withdraw(&mut self, post: Post, giver: DeviceRef) -> Option<DeviceRef> {
+        self.open.remove(&(giver, post));
+        let other = self.givers(post).find(|other| self.open.contains(&(*other, post)))?;
+        self.givers.remove(&(post, giver));
+        Some(other)
     }
 }
 

@@ -100,7 +100,19 @@ impl Ledger {
         }
     }
 
-    /// Ends each appointment of `peer` whose sponsor it does not accept, or whose sponsor's heir it has
+    /// Call it before `admin` loses that role, which was all the consent that its appointments needed.
+    /// Their peers go on accepting it. Returns how many roles it looked at.
+    pub(crate) fn keep_consent_to(&mut self, admin: DeviceRef) -> usize {
+        let (words, mut looked_at) = (&mut self.format5.consents.words, 0);
+        for (role, peer) in self.format6.roles.open(admin).inspect(|_| looked_at += 1) {
+            if matches!(role, Role::Mirror(_) | Role::OnDemand(_)) {
+                words.entry((peer, Some(admin))).or_insert(Consent::Allowed { bytes: None });
+            }
+        }
+        looked_at
+    }
+
+    /// Ends each appointment of `peer` with a giver that it does not accept, or whose heir it has
     /// denied by name. The receipt also has what earlier dismissals left out.
     fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
         let (consents, roles) = (&self.format5.consents, &self.format6.roles);
@@ -111,11 +123,10 @@ impl Ledger {
                     && consents.words.get(&(peer, Some(heir))) == Some(&Consent::Denied))
         };
         let copies = self.shares.mirrored_by(peer);
-        let copies = Vec::from_iter(copies.filter(|it| is_denied(consents.sponsor(peer, *it))));
-        let caches =
-            Vec::from_iter(self.format5.on_demand.served_by(peer, 0).filter(|share| {
-                roles.giver((Role::OnDemand(*share), peer)).is_some_and(is_denied)
-            }));
+        let has_denied_giver = |role| roles.givers((role, peer)).any(is_denied);
+        let copies = Vec::from_iter(copies.filter(|it| has_denied_giver(Role::Mirror(*it))));
+        let caches = self.format5.on_demand.served_by(peer, 0);
+        let caches = Vec::from_iter(caches.filter(|it| has_denied_giver(Role::OnDemand(*it))));
         caches.iter().for_each(|share| self.end_on_demand(call, *share, peer));
         copies.iter().for_each(|share| self.end_appointment(call, *share, peer));
         let ended = BTreeSet::from_iter(copies.into_iter().chain(caches));

@@ -26,9 +26,10 @@ impl Ledger {
         let peer = self.devices.member(peer)?;
         self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
+        let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
         self.format5.consents.sponsors.insert((peer, share), call.by);
-        self.format6.roles.give((Role::Mirror(share), peer), call.by);
+        self.note_giver((Role::Mirror(share), peer), call.by, is_repeat);
         self.on_reappointed(peer, share, call.effects);
         self.fit_held(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
@@ -50,12 +51,13 @@ impl Ledger {
         let peer = self.devices.member(peer)?;
         self.require_not_publisher(share, peer)?;
         self.require_room_for_appointment(share, self.on_demand_scope(share, peer), scope)?;
+        let is_repeat = self.on_demand_scope(share, peer) == Some(scope);
         self.set_on_demand(share, peer, Some(scope));
         // Format 5 kept one sponsor for both kinds of appointment.
         if self.replays_format5() {
             self.format5.consents.sponsors.insert((peer, share), call.by);
         }
-        self.format6.roles.give((Role::OnDemand(share), peer), call.by);
+        self.note_giver((Role::OnDemand(share), peer), call.by, is_repeat);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

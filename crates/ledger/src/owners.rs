@@ -51,6 +51,14 @@ impl Ledger {
         if !self.replays_format5() && !removed.is_empty() {
             let mut lapsed = Selection::default();
             for device in removed {
+                // An owner that leaves by itself hands its mirrors over.
+                if !keep_grants && device != call.by {
+                    self.end_mirrors_given_by(call, share, device, &mut lapsed);
+                }
+                // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
+                if self.shares[share].is_owner(device) && self.shares[share].publisher != device {
+                    self.end_appointments(call, share, device);
+                }
                 self.end_ownership(call, share, device, keep_grants, &mut lapsed);
             }
             let selection = Selection { granted: lapsed.granted, ..self.selection(lapsed.listed) };
@@ -65,7 +73,7 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    /// Ends all that `device` has by its role, and adds the capabilities to `lapsed`. Those that it
+    /// Ends the role of `device`, and adds the capabilities that it has by it to `lapsed`. Those that it
     /// granted to others stay if they are pinned, or with `keep_grants`. Returns how many records it
     /// looked at.
     pub(crate) fn end_ownership(
@@ -83,10 +91,6 @@ impl Ledger {
         lapsed.granted.extend(following.filter(|_| !keep_grants).cloned());
         // A repeat spares what other owners have given the device since, and still tells what is out.
         let is_owner = self.shares[share].is_owner(device);
-        // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
-        if is_owner && self.shares[share].publisher != device {
-            self.end_appointments(call, share, device);
-        }
         self.set_owner(call, share, device, false);
         let (mut looked_at, is_mirror) = (0, self.answers_for(share, device));
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
@@ -94,7 +98,8 @@ impl Ledger {
                 let cap = &self.caps[*it];
                 cap.share == share
                     && (cap.follows() || (cap.for_mirror && !is_mirror))
-                    && (is_owner || (self.caps.is_revoked(*it) && cap.subtree().outstanding > 0))
+                    && (is_owner
+                        || (cap.subtree().outstanding > 0 && !self.is_live_or_renewing(*it)))
             },
         ));
         looked_at

@@ -52,9 +52,13 @@ impl Ledger {
         let first = self.format6.renewals.place(id).0;
         let last =
             self.last_replacement(id).filter(|_| first == id || self.caps.slot(first).is_err())?;
-        let is_being_renewed =
-            || self.added.sweeps.pending.iter().any(|it| it.renews == Some(last));
-        (!self.caps.is_revoked(last) || is_being_renewed()).then_some(last)
+        self.is_live_or_renewing(last).then_some(last)
+    }
+
+    /// A record is revoked as soon as its renewal begins.
+    pub(crate) fn is_live_or_renewing(&self, slot: Slot) -> bool {
+        !self.caps.is_revoked(slot)
+            || self.added.sweeps.pending.iter().any(|it| it.renews == Some(slot))
     }
 
     pub(crate) fn require_room_for_renewal(&self, by: DeviceRef, id: CapId) -> Result<(), Refusal> {

@@ -88,7 +88,9 @@ impl Ledger {
         ledger.drop_ended_appointments();
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
-                ledger.devices[device].admin = false;
+                // A removed administrator can do nothing, and the mirrors that it appointed rest on its role.
+                let Device { admin, removed, .. } = &mut ledger.devices[device];
+                *admin &= *removed;
                 ledger.drop_appointments(device);
                 ledger.drop_on_demand(device);
                 ledger.drop_ownerships(device);

@@ -19,6 +19,8 @@ use crate::state::Ledger;
 const RECORDS_PER_ROLE: usize = 8;
 /// Looking at this many records takes as long as revoking one.
 const LOOKS_PER_RECORD: usize = 8;
+/// Each is looked for on every mirror.
+const GRANTED_VERSIONS_JUDGED: usize = 16;
 
 impl Ledger {
     /// Judges the next roles that `leaver` answers for, and adds what lapses to `lapsed`.
@@ -33,18 +35,68 @@ impl Ledger {
         for giver in self.added.issuers.answered_for_by(leaver) {
             while work < self.slice() {
                 let Some(post) = self.format6.roles.open(giver).next() else { break };
-                work += RECORDS_PER_ROLE;
-                self.format6.roles.close(post);
-                if !self.has_role(post) {
-                    continue;
+                let (fate, looked_at) = self.withdraw(call, post, giver, Some(remover), lapsed);
+                work += RECORDS_PER_ROLE + looked_at / LOOKS_PER_RECORD;
+                if let Some(fate) = fate {
+                    self.format6.roles.judged.entry(leaver).or_default().push_back((post, fate));
                 }
-                let fate = self.judge(post, remover);
-                if fate == RoleFate::Ended {
-                    work += self.end_role(call, post, lapsed) / LOOKS_PER_RECORD;
-                }
-                self.format6.roles.judged.entry(leaver).or_default().push_back((post, fate));
             }
         }
+    }
+
+    /// Judges the mirrors of `share` that `owner` answers for.
+    pub(crate) fn end_mirrors_given_by(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+        owner: DeviceRef,
+        lapsed: &mut Selection,
+    ) {
+        for giver in self.added.issuers.answered_for_by(owner) {
+            for role in [Role::Mirror(share), Role::OnDemand(share)] {
+                for post in Vec::from_iter(self.format6.roles.open_as(giver, role)) {
+                    self.withdraw(call, post, giver, Some(call.by), lapsed);
+                }
+            }
+        }
+    }
+
+    /// Asking again for an appointment just as it is takes it from nobody.
+    pub(crate) fn note_giver(&mut self, post: Post, giver: DeviceRef, is_repeat: bool) {
+        match is_repeat {
+            true => self.format6.roles.give_too(post, giver),
+            false => self.format6.roles.give(post, giver),
+        }
+    }
+
+    /// The one way in which a role ends with its giver. Returns its fate if it was in force, and how
+    /// many records that looked at.
+    fn withdraw(
+        &mut self,
+        call: &mut Call,
+        post: Post,
+        giver: DeviceRef,
+        remover: Option<DeviceRef>,
+        lapsed: &mut Selection,
+    ) -> (Option<RoleFate>, usize) {
+        let other = self.format6.roles.withdraw(post, giver);
+        if !self.has_role(post) {
+            return (None, 0);
+        }
+        if let Some(other) = other {
+            if let (Role::Mirror(share), peer) = post
+                && self.format5.consents.sponsor(peer, share) == giver
+            {
+                self.format5.consents.sponsors.insert((peer, share), other);
+            }
+            return (Some(RoleFate::OtherGiver), 0);
+        }
+        let mut looked_at = 0;
+        let fate = self.judge(post, remover, &mut looked_at);
+        if fate.has_ended() {
+            looked_at += self.end_role(call, post, lapsed);
+        }
+        (Some(fate), looked_at)
     }
 
     /// What the removal of `device` made of the roles that it gave, and then those that are still open.
@@ -55,10 +107,7 @@ impl Ledger {
         let open = issuers.answered_for_by(device).into_iter().flat_map(|it| roles.open(it));
         let judged = roles.judged.get(&device).into_iter().flatten().copied();
         let all = (0..).zip(judged.chain(open.map(|post| (post, fate)))).skip(cursor as usize);
-        let shown = all.filter(|(_, (post, fate))| match fate {
-            RoleFate::Ended => !self.has_role(*post),
-            _ => self.has_role(*post),
-        });
+        let shown = all.filter(|(_, (post, fate))| fate.has_ended() != self.has_role(*post));
         page(shown.map(|(at, ((role, holder), fate))| {
             let (role, share) = match role {
                 Role::Administrator => (DeviceRole::Administrator, None),
@@ -120,13 +169,37 @@ impl Ledger {
             }
     }
 
-    fn judge(&self, (role, holder): Post, remover: DeviceRef) -> RoleFate {
+    fn judge(
+        &self,
+        (role, holder): Post,
+        remover: Option<DeviceRef>,
+        looked_at: &mut usize,
+    ) -> RoleFate {
         match role {
-            _ if holder == remover => RoleFate::Remover,
+            _ if Some(holder) == remover => RoleFate::Remover,
             Role::Owner(share) if self.shares[share].owners.len() == 1 => RoleFate::LastOwner,
             Role::Mirror(share) if !self.is_whole_without(share, holder) => RoleFate::OnlyCopy,
+            // Keeping it would let any leaver keep a mirror, by granting a version that only it has.
+            Role::Mirror(share) => (self.granted_only_on(share, holder, looked_at))
+                .map_or(RoleFate::Ended, RoleFate::EndedWithVersion),
             _ => RoleFate::Ended,
         }
+    }
+
+    /// The latest earlier version that has a live grant, and that no mirror but this one holds.
+    fn granted_only_on(
+        &self,
+        share: ShareId,
+        mirror: DeviceRef,
+        looked_at: &mut usize,
+    ) -> Option<u64> {
+        let versions = self.added.held.0.get(&(share, mirror))?.versions.iter().rev();
+        let granted = versions.inspect(|_| *looked_at += 1).filter(|it| {
+            it.version.root != self.shares[share].newest.root
+                && self.caps.live_grants(share, it.version.root) > 0
+        });
+        let mut judged = granted.take(GRANTED_VERSIONS_JUDGED);
+        judged.find(|it| self.mirrors_holding(share, it.version.root) == 1).map(|it| it.number)
     }
 
     /// Whether a peer other than `mirror` serves all of the newest version.
@@ -145,12 +218,22 @@ impl Ledger {
     fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Selection) -> usize {
         let share = match role {
             Role::Administrator => {
+                let looked_at = self.keep_consent_to(holder);
                 self.devices[holder].admin = false;
                 self.record(Row { device: Some(holder), ..call.row(AuditAction::Demoted) });
                 self.withdraw_invitations_of(call, holder);
-                return self.devices.invitations.len();
+                return looked_at + self.devices.invitations.len();
             }
-            Role::Owner(share) => return self.end_ownership(call, share, holder, false, lapsed),
+            Role::Owner(share) => {
+                // It stays a mirror if another owner made it one.
+                let mut looked_at = 0;
+                for post in [Role::Mirror(share), Role::OnDemand(share)].map(|it| (it, holder)) {
+                    if self.format6.roles.givers(post).all(|giver| giver == holder) {
+                        looked_at += self.withdraw(call, post, holder, None, lapsed).1;
+                    }
+                }
+                return looked_at + self.end_ownership(call, share, holder, false, lapsed);
+            }
             Role::Mirror(share) => {
                 self.end_appointment(call, share, holder);
                 share

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "02ff8c6e3843239c68b9f9d4919c023bbee0979f521d2cb66b87b7bcd8eb46e6",
+        "7545124f3869bc5688e56824d46fd2e5bdc207f604fed1888970049655d64785",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -328,6 +328,16 @@ pub enum RoleFate {
     LastOwner,
     /// Kept: no other peer serves all of the newest version.
     OnlyCopy,
+    /// Kept: another owner asked for it too.
+    OtherGiver,
+    /// Ended, though no other mirror holds the version of this number, which had a live grant.
+    EndedWithVersion(u64),
+}
+
+impl RoleFate {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Ended | Self::EndedWithVersion(_))
+    }
 }
 
 /// What an [`Appointee`] is.

@@ -26,7 +26,8 @@ pub struct Model {
     pub caps: Vec<Cap>,
     /// Each with the device that gave it the role.
     pub owners: BTreeMap<Device, Device>,
-    pub mirrors: BTreeMap<Device, Device>,
+    /// Each with all that asked for it, the latest last.
+    pub mirrors: BTreeMap<Device, Vec<Device>>,
     pub heirs: BTreeMap<Device, Device>,
 }
 
@@ -85,9 +86,17 @@ impl Model {
                 named.extend(self.end_ownership(owner, false));
             }
         }
-        for (mirror, giver) in self.mirrors.clone() {
-            if self.answers_for(device, giver) {
-                named.extend(self.dismiss(mirror));
+        named.extend(self.end_mirrors_of(device));
+        named
+    }
+
+    pub fn end_mirrors_of(&mut self, device: Device) -> Vec<usize> {
+        let mut named = Vec::new();
+        for (mirror, mut givers) in self.mirrors.clone() {
+            givers.retain(|giver| !self.answers_for(device, giver));
+            match givers.is_empty() {
+                true => named.extend(self.dismiss(mirror)),
+                false => _ = self.mirrors.insert(mirror, givers),
             }
         }
         named

@@ -9,6 +9,7 @@ use countdown_model::refill::Notice;
 use countdown_model::{Hash, Refusal};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
+use proptest::strategy::ValueTree;
 
 use super::model::{Cap, Device, Model};
 use super::*;
@@ -142,6 +143,26 @@ proptest! {
     }
 }
 
+#[test]
+fn ending_a_role_that_a_device_lacks_spares_its_grant_in_the_middle_of_a_renewal() {
+    let pick = |at: usize, of: usize| {
+        let mut runner = proptest::test_runner::TestRunner::deterministic();
+        let draw = || Some(any::<Index>().new_tree(&mut runner).unwrap().current());
+        std::iter::from_fn(draw).find(|index| index.index(of) == at).unwrap()
+    };
+    let (first, ending) = (pick(0, 8), Ending::Owner("ann", true));
+    let mut play = Play::new(1);
+    for event in [
+        Event::Grant { by: first, to: "ann", folder: "a", follows: true },
+        Event::Delegate { parent: first, to: "ann", pooled: false },
+        Event::Read { peer: first, cap: first, reads: 1, is_answered: false },
+        Event::End { ending, racing: Some(pick(1, 2)), entries: 0, elects: false },
+    ] {
+        play.take(event);
+        play.compare();
+    }
+}
+
 impl Play {
     fn new(slice: u32) -> Self {
         let mut world = World::new();
@@ -200,7 +221,7 @@ impl Play {
             }
             Event::Appoint { by, mirror } => {
                 if self.world.ask(owners[by.index(owners.len())], appoint(mirror)).is_ok() {
-                    self.model.mirrors.insert(mirror, owners[by.index(owners.len())]);
+                    self.model.mirrors.entry(mirror).or_default().push(*by.get(&owners));
                 }
                 let copy =
                     Command::GrantCopy { share: name("reel"), root: VERSION.root, reads: 500 };
@@ -348,10 +369,13 @@ impl Play {
             Ending::Remove(device, heir) => {
                 model.remove(device, model.heirs.get(device).copied().or(heir))
             }
-            Ending::Owner(device, keeps) => model.end_ownership(device, keeps),
+            Ending::Owner(device, true) => model.end_ownership(device, true),
+            Ending::Owner(device, false) => {
+                [model.end_mirrors_of(device), model.end_ownership(device, false)].concat()
+            }
             Ending::Dismiss(mirror) => model.dismiss(mirror),
             Ending::Deny(mirror, owner) => match model.mirrors.get(mirror) {
-                Some(&giver) if giver == owner || model.last_heir(giver) == owner => {
+                Some(givers) if givers.iter().any(|giver| model.answers_for(owner, giver)) => {
                     model.dismiss(mirror)
                 }
                 _ => Vec::new(),

@@ -3,7 +3,7 @@
 use countdown_ledger::{Admission, Ledger, Request};
 use countdown_model::command::{RequestId, Version};
 use countdown_model::consent::Consent;
-use countdown_model::mirror::{CopyReport, CopyState};
+use countdown_model::mirror::{Appointment, CopyReport, CopyState};
 use countdown_model::query::RoleFate::{self, *};
 use countdown_model::{GroupId, Hash, Refusal};
 
@@ -31,6 +31,25 @@ fn serves(world: &World, peer: &str) -> (bool, bool) {
 fn deny(peer: &str, owner: &str) -> Command {
     let owners = Some(names(&[owner]));
     Command::SetConsent { peer: name(peer), owners, consent: Consent::Denied }
+}
+
+/// `owner` has appointed every peer already.
+fn appoint_anew(world: &mut World, by: &str, peer: &str) {
+    world.ok(by, Command::Dismiss { share: name("reel"), peer: name(peer) });
+    world.ok(by, appoint(peer));
+}
+
+fn appointment(world: &World, peer: &str) -> Appointment {
+    let Ok(Answer::Appointments(own)) = world.query(peer, Query::Appointments { cursor: 0 }) else {
+        panic!()
+    };
+    own.rows[0].clone()
+}
+
+fn complete(world: &mut World, peer: &str) {
+    let target = appointment(world, peer).target;
+    let report = CopyReport { target, state: CopyState::Complete, missing: None };
+    world.ok(peer, Command::ReportCopy { share: name("reel"), report });
 }
 
 fn on_demand(peer: &str) -> Command {
@@ -88,7 +107,7 @@ fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
     world.ok("deputy", invite("spare"));
     world.ok("owner", change_owners(&["boss", "cy"], &[]));
     world.ok("boss", change_owners(&["ann", "admin", "cy"], &[]));
-    world.ok("boss", appoint("p0"));
+    appoint_anew(&mut world, "boss", "p0");
     world.ok("boss", on_demand("p1"));
     let own = world.issued("ann", following("ann"))[0];
     world.refill("p2", report(own, 0, 0, 9));
@@ -115,12 +134,7 @@ fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
 fn a_removal_keeps_a_last_owner_and_a_mirror_with_the_only_copy() {
     let mut world = World::new();
     world.ok("owner", change_owners(&["ann"], &[]));
-    let Ok(Answer::Appointments(own)) = world.query("p3", Query::Appointments { cursor: 0 }) else {
-        panic!()
-    };
-    let report =
-        CopyReport { target: own.rows[0].target, state: CopyState::Complete, missing: None };
-    world.ok("p3", Command::ReportCopy { share: name("reel"), report });
+    complete(&mut world, "p3");
     world.ok("admin", remove("owner", true));
     let expected =
         [("ann", LastOwner), ("p0", Ended), ("p1", Ended), ("p2", Ended), ("p3", OnlyCopy)];
@@ -132,7 +146,7 @@ fn a_removal_keeps_a_last_owner_and_a_mirror_with_the_only_copy() {
 fn roles_pass_to_an_heir_and_end_with_it_also_after_a_restore() {
     let mut world = World::new();
     world.ok("owner", change_owners(&["ann"], &[]));
-    world.ok("ann", appoint("p0"));
+    appoint_anew(&mut world, "ann", "p0");
     world.ok("admin", transfer("ann", "bob"));
     let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
     world.ok("admin", remove("ann", false));
@@ -263,4 +277,73 @@ fn a_search_finds_a_grant_whose_first_record_release_0_4_collected() {
 fn apply(ledger: &mut Ledger, position: u64, by: &str, command: Command) -> Done {
     let id = RequestId { floor: position, nonce: position };
     ledger.command(&Request { position, at_unix_ms: 0, by: key(by), id, command }).unwrap()
+}
+
+#[test]
+fn a_mirror_that_two_owners_asked_for_ends_only_with_both() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann", "bob"], &[]));
+    appoint_anew(&mut world, "ann", "p0");
+    world.ok("bob", appoint("p0"));
+    world.ok("admin", remove("bob", false));
+    assert_eq!(fates(&world, "bob"), [("p0".to_owned(), OtherGiver)]);
+    assert_eq!(appointment(&world, "p0").sponsor.name, name("ann"));
+    world.ok("admin", remove("ann", false));
+    assert_eq!(serves(&world, "p0"), (false, false));
+}
+
+#[test]
+fn a_former_owners_mirrors_end_unless_they_are_kept_or_handed_over() {
+    let (share, add, remove) = (name("reel"), Vec::new(), names(&["ann"]));
+    let keeping = Command::ChangeOwnersKeepingGrants { share, add, remove };
+    let ending = change_owners(&[], &["ann"]);
+    for (by, command, stays) in
+        [("owner", ending.clone(), false), ("owner", keeping, true), ("ann", ending, true)]
+    {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann"], &[]));
+        appoint_anew(&mut world, "ann", "p0");
+        world.ok("ann", on_demand("p1"));
+        world.ok(by, command);
+        assert_eq!([serves(&world, "p0"), serves(&world, "p1")], [(stays, false), (true, stays)]);
+    }
+}
+
+#[test]
+fn an_owner_that_the_leaver_added_stays_a_mirror_if_another_made_it_one() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    world.ok("ann", change_owners(&["p0", "p1"], &[]));
+    appoint_anew(&mut world, "p1", "p1");
+    world.ok("admin", remove("ann", false));
+    assert_eq!([serves(&world, "p0").0, serves(&world, "p1").0], [true, false]);
+}
+
+#[test]
+fn a_removal_names_the_granted_version_that_goes_with_a_mirror() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    appoint_anew(&mut world, "ann", "p0");
+    complete(&mut world, "p0");
+    world.grant("bob", 9);
+    let version = Version { root: Hash([9; 32]), files: 1, bytes: 1 };
+    world.ok("owner", Command::Publish { share: name("reel"), version });
+    world.ok("admin", remove("ann", false));
+    assert_eq!(fates(&world, "ann"), [("p0".to_owned(), EndedWithVersion(1))]);
+}
+
+#[test]
+fn mirrors_go_on_copying_when_the_administrator_that_appointed_them_is_one_no_more() {
+    let mut world = World::new();
+    invite_admin(&mut world, "admin", "boss");
+    invite_admin(&mut world, "boss", "deputy");
+    invite_admin(&mut world, "admin", "elder");
+    world.ok("owner", change_owners(&["deputy", "elder"], &[]));
+    world.ok("deputy", appoint("cy"));
+    world.ok("elder", appoint("bob"));
+    world.ok("admin", remove("boss", false));
+    world.ok("cy", deny("cy", "ann"));
+    world.ok("admin", transfer("elder", "owner"));
+    let world = World::on(world.ledger.restored_as(GroupId([8; 16]), |it| *it != name("elder")));
+    assert_eq!(["cy", "bob"].map(|it| appointment(&world, it).sponsor.bytes), [None, None]);
 }
