@@ -1,0 +1,94 @@
+# What independent testers found after release 0.4
+
+The testers were models. Each took one part of the product and tried it against the manual. Causes and fixes are in [bugs/](bugs/).
+
+| Part | First pass, on 3954324 and early fixes | Second pass, on 3fa25fb |
+|---|---|---|
+| The core | 8 | 9 |
+| Clients, and in the second pass publishing too | 13 | 15 |
+| The operator's tools | 18 | 12 |
+| All | 39 | 36 |
+
+The second pass found nearly as many as the first, so the counts do not show that the bugs are running out.
+The first pass's scripts were lost with their machine, and the bugs that were still open were reproduced from summaries.
+In the second, each bug had a script that showed it and a control that passed. The simulation also failed 7 of 3,200 seeds on that commit.
+
+## The second pass, by kind
+
+| Part | Kind | Bugs |
+|---|---|---|
+| The core | The machine that a grantor had left undid a revocation, or stopped the group | 2 |
+| | A removal ended or froze mirrors that should stay | 4 |
+| | A former owner's mirror got later versions | 1 |
+| | `revoke --share --path` gave the wrong exit code | 2 |
+| Clients and publishing | What was left out got out | 3 |
+| | Work was dropped or undone, with exit 0 | 5 |
+| | With no lease, a file was published too early or never | 2 |
+| | Python gave a wrong answer or a false refusal | 3 |
+| | Parallel gets left litter, and the gateway refused a named version | 2 |
+| The operator's tools | `prune` or `unshare` lost data | 4 |
+| | A restore, an upgrade or going back lost data | 4 |
+| | Ordinary work was refused, never ended or wasted a disk | 4 |
+
+At least seven were new since 0.4: five in the core, one in the clients and one in the operator's tools. Many others were neighbours of a bug that had just been mended.
+
+## What held
+
+The core:
+
+- 12 runs of random faults, with 488 faults, 2.6 million reads and 2,174 receipts. No revocation was undone, no count or receipt was passed, and no wrong byte came. The worst leak was 48 units.
+  A known bug, "exhausted" after a top-up, showed in 11. The checker raised false alarms in 3, as it did not know that a revocation follows renewals. Late reads were not judged.
+- About 450 random moves, reboots, empty disks and kills in groups of 3 and 5 lost no revocation.
+- 368 grants with overlapping frame patterns agreed with plain lists.
+- Renewals and roles of 0.4 after the upgrade, a chain of 1,024 renewals, and one `remove` of 1,200 roles beside a killed leader.
+
+Clients and publishing:
+
+- About 2,700 random versions under `get --delete`, with kills, watches and edits, lost no user's file.
+- 500 random steps of two owners broke no rule and met no false refusal. Each of 84 bursts of changes under a watch ended in an exact version.
+- Copies and shares of 0.4 after the upgrade.
+- Python's ranges and nine kinds of open file across exhaustion and top-ups. zarr 3, h5py and pandas raised when the count ran out.
+
+The operator's tools:
+
+- 47 random runs of 40 steps, 23 of them with an upgrade, kept every pinned version whole. Four more stopped at the documented need for `--allow-exposure`.
+- About 400 prunes beside `share` and `mirror verify` lost no pinned file.
+- In 373 rounds of kills, simulated reboots, and moved, old and empty homes, the group always came back and no revocation was undone.
+- Upgrades with a replaced, moved, empty or dead member. `restore` refused all of 245 cut copies of a log.
+
+## Leads not followed
+
+These are as the testers left them at 3fa25fb. None had a script, and most were seen once. Those marked ‡ have since been mended.
+
+The core:
+
+- `revoke --share --paths-from` with 2,000 paths and one typo took 50 s for an owner with no copy, and wrote 4,000 audit rows. With the peers paused, `revoke --path` and `access` each took 8 s.
+- `remove` said that a peer's role as a mirror had ended, when only its on-demand appointment had.
+- `remove` names neither the pinned grants of an owner whose role it ends, nor a grantor or relay that the leaver added.
+- After the upgrade, repeating a `remove` of 0.4 demotes the administrators that it had said stay.
+- After a mirror was dismissed and added again, `versions` showed 0 mirrors for a version that it served.
+- By reading: a member that was off during a move may keep to a grantor's old address in `names.json`, since the old machine has the key.
+- The limit of 1,024 renewals was in no page of the manual.
+
+Clients and publishing:
+
+- Under `reference://`, `getitems(on_error="omit")` left out 4 of 7 keys of an exhausted capability.
+- A mapping raised `KeyError` for a key in Unicode form NFD. ‡
+- A second Python `get` into a copy with a looping link raised `RuntimeError`.
+- A new owner's `share --path` from an old copy brings back a deleted shot. The manual allows it.
+- A watch with `--path` that gained an ignore file outside that path stopped the other owner's watch from publishing.
+- A plain `get` changes the time and the executable bit of a user's own equal file.
+- A folder that is respelled while it holds a user's file leaves empty folders that `--delete` never takes.
+- Not tried: FUSE, NFS, exFAT, full disks, ffmpeg and the oldest fsspec.
+
+The operator's tools:
+
+- `unshare` reported a mirror's copy freed while its disk was away. This is mended for a link that leads nowhere, but not for an empty mount point.
+- `prune` makes a mirror delete its only whole version for one that can never fit.
+- `unshare` said that an intact folder no longer had its files after it was copied or linked ‡, and for an `unshare` that 0.4 had left pending.
+- Just after an upgrade, `status` exited 0 while all three grantors were `recovering`.
+- After an upgrade with a dead member, a majority must be vouched for. The manual named only the waiting one.
+- A peer that was left on 0.4 shows only as `silent`, and its log says nothing.
+- The warning about a last copy was printed twice.
+- By reading: nothing is set aside while the store's disk is away, so a former owner's copy could later be swept.
+- Not tried: real power cuts, NFS, the systemd units, and the guides as typed.
