@@ -92,3 +92,8 @@ The operator's tools:
 - The warning about a last copy was printed twice.
 - By reading: nothing is set aside while the store's disk is away, so a former owner's copy could later be swept.
 - Not tried: real power cuts, NFS, the systemd units, and the guides as typed.
+
+## Third pass, on the fixes
+
+A tester of owners, mirrors and publishing found 6 bugs, all in what ends with a role. One of readers found 4. Eight of the ten had come with a fix.
+Five were mended, and no tester has tried those mends. The README's known issues have the other five.

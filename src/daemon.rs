@@ -65,18 +65,20 @@ pub fn background_command() -> io::Result<Command> {
 /// Signals are caught from this call on, not from the first poll.
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     let mut signals = Vec::new();
-    for number in [SIGTERM, SIGINT].into_iter().chain((!ignores_hang_up()?).then_some(SIGHUP)) {
+    for number in
+        [SIGTERM, SIGINT].into_iter().chain((ignores_hang_up() == Some(false)).then_some(SIGHUP))
+    {
         signal_hook::flag::register(number, IS_STOPPING.clone())?;
         signals.push(signal(SignalKind::from_raw(number))?);
     }
     Ok(async move { _ = select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await })
 }
 
-/// Read from `/proc`, since asking the kernel takes unsafe code.
-fn ignores_hang_up() -> Result<bool> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:")).unwrap_or("0");
-    Ok(u64::from_str_radix(mask.trim(), 16)? & (1 << (SIGHUP - 1)) != 0)
+/// Read from `/proc`, since asking the kernel takes unsafe code. A sandbox may have none.
+fn ignores_hang_up() -> Option<bool> {
+    let status = String::from_utf8_lossy(&std::fs::read("/proc/self/status").ok()?).into_owned();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
+    Some(u64::from_str_radix(mask.trim(), 16).ok()? & (1 << (SIGHUP - 1)) != 0)
 }
 
 /// Whether only this machine can dial `address`.

@@ -153,3 +153,13 @@ def test_a_mapping_of_references_omits_no_refused_key(spent, fs):
     mapping = fsspec.filesystem("reference", fo=references, fs=fs).get_mapper()
     with pytest.raises((ExhaustedError, RuntimeError)):
         mapping.getitems(["f", "g"], on_error="omit")
+
+
+@pytest.mark.parametrize("cache", ["filecache", "simplecache"])
+def test_a_second_worker_leaves_the_file_that_the_first_has_cached(share, fs, tmp_path, cache):
+    path = f"{share({'f': b'1'})}/f"
+    layer = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path / "cache"))
+    assert layer.cat(path) == b"1"
+    # The second found no entry a moment before, and now begins its own fetch.
+    with open(layer._make_local_details(path), "rb") as cached:
+        assert cached.read() == b"1"

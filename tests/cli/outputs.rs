@@ -175,3 +175,15 @@ fn a_caller_that_ignores_its_children_gets_the_true_exit_codes() {
     cluster.admin().ok(&format!("revoke {cap}"));
     assert_eq!(code(&format!("mount {cap} mnt")), 4);
 }
+
+#[test]
+fn get_works_in_a_sandbox_that_has_no_proc() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 9)]);
+    let get = format!("{BINARY} --home homes/agent-1 get {} copy", cluster.grant(9));
+    let mut unshare = cluster.command("unshare");
+    unshare.args(["--map-root-user", "--mount", "sh", "-ec"]);
+    let ran = Ran::of(unshare.arg(format!("mount -t tmpfs none /proc; {get}")), "");
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_eq!(fs::read(cluster.path("copy/a")).unwrap().len(), 9);
+}

@@ -124,7 +124,9 @@ impl Ledger {
         };
         let copies = self.shares.mirrored_by(peer);
         let has_denied_giver = |role| roles.givers((role, peer)).any(is_denied);
-        let copies = Vec::from_iter(copies.filter(|it| has_denied_giver(Role::Mirror(*it))));
+        let copies = Vec::from_iter(copies.filter(|it| {
+            is_denied(consents.sponsor(peer, *it)) || has_denied_giver(Role::Mirror(*it))
+        }));
         let caches = self.format5.on_demand.served_by(peer, 0);
         let caches = Vec::from_iter(caches.filter(|it| has_denied_giver(Role::OnDemand(*it))));
         caches.iter().for_each(|share| self.end_on_demand(call, *share, peer));

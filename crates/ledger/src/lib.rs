@@ -24,6 +24,7 @@ mod audit;
 mod bulk;
 mod call;
 mod cap_views;
+mod changing_owners;
 mod check;
 mod claims;
 mod command;

@@ -5,74 +5,14 @@ use std::collections::BTreeSet;
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::roles::{Role, Tie};
 use countdown_counts::Selection;
-use countdown_model::command::Done;
-use countdown_model::limits::OWNERS;
+use countdown_model::ShareId;
 use countdown_model::query::AuditAction;
-use countdown_model::{Name, Refusal, ShareId};
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::DeviceRef;
 
 use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// Safe to repeat.
-    pub(crate) fn change_owners(
-        &mut self,
-        call: &mut Call,
-        name: &Name,
-        add: &[Name],
-        remove: &[Name],
-        keep_grants: bool,
-    ) -> Result<Done, Refusal> {
-        let share = if self.devices[call.by].admin {
-            self.shares.named(name)?
-        } else {
-            self.owned_share(call.by, name, "change its owners")?
-        };
-        let added: BTreeSet<_> =
-            add.iter().map(|name| self.devices.member(name)).collect::<Result<_, _>>()?;
-        let removed: BTreeSet<_> =
-            remove.iter().map(|name| self.devices.named(name)).collect::<Result<_, _>>()?;
-        if let Some(&both) = added.intersection(&removed).next() {
-            let both = &self.devices[both].name;
-            return Err(Refusal::BadInput(format!(
-                "`{both}` is both added and removed; choose one"
-            )));
-        }
-        let staying = self.shares[share].owners.iter().filter(|owner| !removed.contains(owner));
-        let owners = staying.chain(&added).collect::<BTreeSet<_>>().len();
-        if owners == 0 {
-            return Err(Refusal::BadInput(format!("`{name}` would have no owner; add another")));
-        }
-        if owners > OWNERS {
-            return Err(Refusal::over_limit("owners of a share", OWNERS));
-        }
-        added.into_iter().for_each(|device| self.set_owner(call, share, device, true));
-        if !self.replays_format5() && !removed.is_empty() {
-            let mut lapsed = Selection::default();
-            for device in removed {
-                // An owner that leaves by itself hands its mirrors over.
-                if !keep_grants && device != call.by {
-                    self.end_mirrors_given_by(call, share, device, &mut lapsed);
-                }
-                // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
-                if self.shares[share].is_owner(device) && self.shares[share].publisher != device {
-                    self.end_appointments(call, share, device);
-                }
-                self.end_ownership(call, share, device, keep_grants, &mut lapsed);
-            }
-            let selection = Selection { granted: lapsed.granted, ..self.selection(lapsed.listed) };
-            return Ok(Done::Revoked(self.revoke_selected(call, selection)));
-        }
-        for device in removed {
-            if self.shares[share].is_owner(device) && !self.replays_format4() {
-                self.end_new_versions(call, share, device);
-            }
-            self.set_owner(call, share, device, false);
-        }
-        Ok(Done::Ok)
-    }
-
     /// Ends the role of `device`, and adds the capabilities that it has by it to `lapsed`. Those that it
     /// granted to others stay if they are pinned, or with `keep_grants`. Returns how many records it
     /// looked at.
@@ -103,16 +43,6 @@ impl Ledger {
             },
         ));
         looked_at
-    }
-
-    /// The rule of format 5. Ends both ways in which `device` gets a share's later versions without asking an owner.
-    fn end_new_versions(&mut self, call: &mut Call, share: ShareId, device: DeviceRef) {
-        // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
-        if self.shares[share].publisher != device {
-            self.dismiss_peer(call, share, device);
-        }
-        let follows = |slot: &Slot| self.caps[*slot].share == share && self.caps[*slot].follows();
-        self.revoke_all(call, self.caps.held_by(device, 0).filter(follows).collect());
     }
 
     /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.
@@ -161,7 +91,7 @@ impl Ledger {
             && grants.iter().eq(&self.shares.grants)
     }
 
-    fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
+    pub(crate) fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
         if self.shares.set_owner(share, device, owns) {
             if owns {
                 self.format6.roles.give((Role::Owner(share), device), call.by);

@@ -61,14 +61,6 @@ impl Ledger {
         }
     }
 
-    /// Asking again for an appointment just as it is takes it from nobody.
-    pub(crate) fn note_giver(&mut self, post: Post, giver: DeviceRef, is_repeat: bool) {
-        match is_repeat {
-            true => self.format6.roles.give_too(post, giver),
-            false => self.format6.roles.give(post, giver),
-        }
-    }
-
     /// The one way in which a role ends with its giver. Returns its fate if it was in force, and how
     /// many records that looked at.
     fn withdraw(
@@ -202,12 +194,13 @@ impl Ledger {
         judged.find(|it| self.mirrors_holding(share, it.version.root) == 1).map(|it| it.number)
     }
 
-    /// Whether a peer other than `mirror` serves all of the newest version.
+    /// Whether a peer other than `mirror` serves all of the newest version. A publisher that is no
+    /// owner may be lost, or about to go, and does not count.
     fn is_whole_without(&self, share: ShareId, mirror: DeviceRef) -> bool {
         let (record, everything) = (&self.shares[share], Scope::everything());
         let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
         let mut copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
-        serves(record.publisher)
+        (serves(record.publisher) && record.is_owner(record.publisher))
             || copies.any(|(&(_, peer), copy)| {
                 let is_whole = copy.scope == everything && copy.has(record.newest.root);
                 peer != mirror && serves(peer) && is_whole
@@ -228,7 +221,8 @@ impl Ledger {
                 // It stays a mirror if another owner made it one.
                 let mut looked_at = 0;
                 for post in [Role::Mirror(share), Role::OnDemand(share)].map(|it| (it, holder)) {
-                    if self.format6.roles.givers(post).all(|giver| giver == holder) {
+                    let givers = Vec::from_iter(self.format6.roles.givers(post));
+                    if givers.is_empty() || givers.contains(&holder) {
                         looked_at += self.withdraw(call, post, holder, None, lapsed).1;
                     }
                 }

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "7545124f3869bc5688e56824d46fd2e5bdc207f604fed1888970049655d64785",
+        "3da8cd495d392b490ebbd708d6f1ac993d7a9189507f97f0a1d9f53fe239a874",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

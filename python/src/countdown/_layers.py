@@ -5,7 +5,10 @@ cached before they have it. Nothing that the filesystem below does can get past 
 methods are replaced. Over any other filesystem they do what they did.
 """
 
+import contextlib
+import math
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -52,10 +55,16 @@ def _asking_below(name: str) -> Method:
 
 
 def _begin_entry(usual: Method, layer: Any, path: str) -> str:
-    """The entry is current from now on, so the outdated file must not outlast a failed fetch."""
-    cached: str = usual(layer, path)
-    Path(cached).unlink(missing_ok=True)
-    return cached
+    """The entry is current from now on, so the outdated file must not outlast a failed fetch.
+
+    A file that another worker has just fetched stays, as that worker is about to open it.
+    """
+    cached = Path(layer.storage[-1], layer._mapper(path))
+    with contextlib.suppress(FileNotFoundError):
+        age = time.time() - cached.stat().st_ctime
+        if (layer.check_files or age > (layer.expiry or math.inf)) and not layer._check_file(path):
+            cached.unlink()
+    return str(usual(layer, path))
 
 
 def _open(usual: Method, layer: Any, path: str, mode: str = "rb", **options: Any) -> Any:

@@ -347,3 +347,35 @@ fn mirrors_go_on_copying_when_the_administrator_that_appointed_them_is_one_no_mo
     let world = World::on(world.ledger.restored_as(GroupId([8; 16]), |it| *it != name("elder")));
     assert_eq!(["cy", "bob"].map(|it| appointment(&world, it).sponsor.bytes), [None, None]);
 }
+
+#[test]
+fn a_publisher_that_loses_its_ownership_is_not_counted_on_for_the_last_copy() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    complete(&mut world, "p3");
+    world.ok("ann", change_owners(&[], &["owner"]));
+    assert_eq!([serves(&world, "p0").0, serves(&world, "p3").0], [false, true]);
+}
+
+#[test]
+fn an_owner_that_ends_with_the_leaver_does_not_vouch_for_itself_as_a_mirror() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    world.ok("ann", change_owners(&["p0"], &[]));
+    appoint_anew(&mut world, "ann", "p0");
+    world.ok("p0", appoint("p0"));
+    world.ok("admin", remove("ann", false));
+    assert_eq!(serves(&world, "p0"), (false, false));
+}
+
+#[test]
+fn a_former_publisher_stays_a_mirror_when_one_who_asked_for_that_again_leaves() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann", "bob"], &[]));
+    world.open_to_all("owner");
+    let version = Version { root: Hash([9; 32]), files: 1, bytes: 1 };
+    world.ok("ann", Command::Publish { share: name("reel"), version });
+    world.ok("bob", appoint("owner"));
+    world.ok("admin", remove("bob", false));
+    assert_eq!(serves(&world, "owner"), (true, false));
+}
